@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.piton</groupId>
+    <artifactId>piton-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>piton-history</artifactId>
+  <description>Blame, text diff, grep, three-way merge, rebase and revert on top of a Repository.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jgit</groupId>
+      <artifactId>org.eclipse.jgit</artifactId>
+    </dependency>
+  </dependencies>
+</project>

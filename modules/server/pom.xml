@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.piton</groupId>
+    <artifactId>piton-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>piton-server</artifactId>
+  <description>HTTP, authentication, admission control, metrics and node wiring.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-cache</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-security</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-config</artifactId>
+    </dependency>
+  </dependencies>
+</project>
