@@ -1,0 +1,20 @@
+package dev.piton.consensus;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft log, its metadata or a snapshot is damaged. With other voters, it is safe to discard the
+ * data directory and start again: the recovery gate treats that as an empty disk.
+ */
+public final class CorruptLogException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  public CorruptLogException(String message) {
+    super(message);
+  }
+
+  public CorruptLogException(String message, @Nullable Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.piton.consensus;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's handle on a Raft log.
+ *
+ * <p>Thread-safe, and no method waits for the network. Futures fail with {@link
+ * ConsensusException}. They may complete on the apply thread or on an I/O thread, so dependent
+ * stages must not block.
+ */
+public interface ReplicatedLog extends AutoCloseable {
+  /** The hard limit of one entry. Entries of about 1 MiB or less keep the commit latency low. */
+  int MAX_ENTRY_BYTES = 8 << 20;
+
+  /**
+   * Appends {@code data} if this replica is the leader of {@code expectedTerm}. Proposals are
+   * pipelined, and are appended in the order of the calls. The caller bounds the bytes in flight.
+   *
+   * <p>The future completes with the entry's index after a quorum has synced the entry and {@link
+   * ReplicatedStateMachine#applyEntries} has returned for it on this replica. It has no timeout: a
+   * leader without a quorum steps down, which fails it. After a failure, later proposals may still
+   * commit, so an entry that depends on its predecessor must check that when it is applied.
+   *
+   * @param data owned by the log from now on; 1 to {@link #MAX_ENTRY_BYTES} bytes
+   * @param attachment passed to this replica's state machine with the entry, and never replicated
+   */
+  CompletableFuture<Long> propose(long expectedTerm, byte[] data, @Nullable Object attachment);
+
+  /**
+   * Completes once this replica has applied every entry that was committed before the call, as
+   * confirmed by a quorum round that started after the call. Works on followers too. Concurrent
+   * calls share rounds. Fails within a few seconds without a leader or a quorum, and at once while
+   * this replica is recovering; the caller owns retries.
+   */
+  CompletableFuture<Long> readIndex();
+
+  /** Returns the node id of the leader as far as this replica knows. It is only a routing hint. */
+  Optional<String> getLeaderId();
+
+  /** Returns the replica's state, for metrics and operators. */
+  LogStatus getStatus();
+
+  /**
+   * Hands leadership to {@code nodeId}, or to the most up-to-date follower if it is null. Leader
+   * only. Completes once this replica follows a new leader.
+   */
+  CompletableFuture<Void> transferLeadership(@Nullable String nodeId);
+
+  /** Replicates the log to {@code voter}, then commits it as a voter. Leader only; idempotent. */
+  CompletableFuture<Void> addVoter(Voter voter);
+
+  /** Commits a configuration without {@code nodeId}. Leader only; idempotent. */
+  CompletableFuture<Void> removeVoter(String nodeId);
+
+  /** Fails pending futures and stops the replica. No state machine callback runs afterwards. */
+  @Override
+  void close();
+}

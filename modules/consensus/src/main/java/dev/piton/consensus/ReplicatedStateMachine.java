@@ -1,0 +1,54 @@
+package dev.piton.consensus;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The deterministic state that a {@link ReplicatedLog} drives.
+ *
+ * <p>All callbacks except {@link #onFatalError} run on the apply thread, one at a time, and may
+ * start before the log's constructor returns. They must not wait for a future of the log. An
+ * exception from {@link #applyEntries} or {@link #loadSnapshot} is fatal.
+ */
+public interface ReplicatedStateMachine {
+  /**
+   * Returns the index of the last entry in the machine's own persistent state, or 0. It is read
+   * once, at start. Entries up to it are not delivered again, and a snapshot that holds nothing
+   * newer is not loaded. The machine must write this index atomically with the entries' effects,
+   * but need not sync either: the log replays what a crash lost.
+   */
+  long getAppliedIndex();
+
+  /** Applies committed entries. Indexes ascend, with gaps where Raft has entries of its own. */
+  void applyEntries(List<CommittedEntry> entries) throws IOException;
+
+  /**
+   * This replica leads {@code term}, and every entry of an earlier leadership has been applied. A
+   * term starts again after a leadership transfer that timed out.
+   */
+  void onLeaderStart(long term);
+
+  /** This replica no longer accepts proposals. Pending ones may still commit. */
+  void onLeaderStop();
+
+  /**
+   * Writes the state as of the last applied entry into {@code directory}, which does not exist yet,
+   * as a flat set of synced regular files. Applying waits for this call, so it should only flush
+   * and create hard links, as a RocksDB checkpoint does; checksums and transfer run in the
+   * background. The files must never be modified afterwards. A failure is retried later.
+   */
+  void saveSnapshot(Path directory) throws IOException;
+
+  /**
+   * Replaces the whole state with the snapshot in {@code directory}, atomically with respect to a
+   * crash. The log owns the directory: hard-link immutable files, and copy the others.
+   */
+  void loadSnapshot(Path directory) throws IOException;
+
+  /**
+   * The replica has stopped for good, and the process should exit. Called at most once, on any
+   * thread. After a {@link CorruptLogException}, discard the data directory and restart.
+   */
+  void onFatalError(Throwable cause);
+}
