@@ -1,0 +1,93 @@
+package dev.piton.cli;
+
+import dev.piton.cli.framework.Subcommand;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** A reusable picocli model of the root command and some subcommands. Not thread-safe. */
+final class CommandParser {
+  @Command(
+      name = "piton",
+      description = "Source control for one large monorepo.",
+      footer = {
+        "",
+        "Environment:",
+        "  PITON_URL     http://, https:// or unix:///path; several separated by commas",
+        "  PITON_TOKEN   The bearer token",
+        "",
+        "Exit codes: 0 success, 1 error, 2 usage, 3 conflict, 4 unavailable or",
+        "overloaded (safe to retry), 5 land outcome unknown."
+      })
+  private static final class RootCommand {
+    @Option(
+        names = {"-h", "--help"},
+        usageHelp = true,
+        scope = ScopeType.INHERIT,
+        description = "Print this help.")
+    boolean isHelpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Print the version.")
+    boolean isVersionRequested;
+  }
+
+  private final CommandLine commandLine = new CommandLine(new RootCommand());
+  private Path workingDirectory = Path.of("/");
+
+  private CommandParser(Collection<String> commandNames) {
+    for (String name : commandNames) {
+      commandLine.addSubcommand(
+          name, Objects.requireNonNull(CommandRegistry.findFactory(name)).get());
+    }
+    // These settings reach only the subcommands that are already added.
+    commandLine
+        .registerConverter(Path.class, this::resolvePath)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        // "@name" is a valid path or pattern, not a file of arguments.
+        .setExpandAtFiles(false);
+  }
+
+  static CommandParser createForAll() {
+    return new CommandParser(CommandRegistry.getNames());
+  }
+
+  static CommandParser createFor(String commandName) {
+    return new CommandParser(List.of(commandName));
+  }
+
+  CommandLine getCommandLine() {
+    return commandLine;
+  }
+
+  /** Returns the innermost command that {@code arguments} name, with its options assigned. */
+  CommandLine parseArguments(List<String> arguments, Path workingDirectory) {
+    this.workingDirectory = workingDirectory;
+    ParseResult result = commandLine.parseArgs(arguments.toArray(String[]::new));
+    while (result.hasSubcommand()
+        && !result.isUsageHelpRequested()
+        && !result.isVersionHelpRequested()) {
+      result = result.subcommand();
+    }
+    CommandLine selected = result.commandSpec().commandLine();
+    if (!(selected.getCommand() instanceof Subcommand)
+        && !selected.isUsageHelpRequested()
+        && !selected.isVersionHelpRequested()) {
+      throw new ParameterException(selected, "Missing command");
+    }
+    return selected;
+  }
+
+  private Path resolvePath(String path) {
+    if (path.isEmpty()) {
+      throw new CommandLine.TypeConversionException("the path is empty");
+    }
+    return workingDirectory.resolve(path);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.piton.cli;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The top-level commands, in the order of the help page. Each is created on demand, because
+ * picocli's reflection over all of them would dominate a short command.
+ *
+ * <p>A factory returns a {@code Subcommand}, or a group whose {@code @Command} lists subcommands.
+ */
+final class CommandRegistry {
+  private static final Map<String, Supplier<Object>> FACTORIES = new LinkedHashMap<>();
+
+  static {
+    // Reading
+
+    // Workspaces
+
+    // Git
+
+    // Operations
+
+    // Simulation
+
+    // Shell
+    FACTORIES.put("completion", () -> new CompletionCommand());
+  }
+
+  private CommandRegistry() {}
+
+  static Set<String> getNames() {
+    return FACTORIES.keySet();
+  }
+
+  static @Nullable Supplier<Object> findFactory(String name) {
+    return FACTORIES.get(name);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.piton.cli;
+
+import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import picocli.CommandLine;
+import picocli.CommandLine.Help.Ansi;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Parses a command line, runs it and reports its failure. Thread-safe. */
+public final class CommandRunner {
+  private static final int MAX_IDLE_PARSERS_PER_COMMAND = 32;
+
+  /** Building a parser costs far more than using one, so the daemon reuses them. */
+  private final Map<String, Queue<CommandParser>> idleParsers = new ConcurrentHashMap<>();
+
+  /** Returns the exit code, with both outputs flushed. */
+  public int runCommand(List<String> arguments, Invocation invocation) {
+    ExitCode exitCode = ExitCode.SUCCESS;
+    try {
+      try {
+        dispatchCommand(arguments, invocation);
+      } finally {
+        invocation.out().flush();
+      }
+    } catch (ParameterException e) {
+      exitCode = ExitCode.USAGE;
+      printError(invocation, describeUsageError(e));
+    } catch (Exception e) {
+      exitCode = ExitCode.forFailure(e);
+      printError(
+          invocation,
+          FailureMessages.describeFailure(e, invocation.getVariable("PITON_DEBUG").isPresent()));
+    }
+    return exitCode.getValue();
+  }
+
+  private void dispatchCommand(List<String> arguments, Invocation invocation) throws Exception {
+    String name = arguments.isEmpty() ? "" : arguments.getFirst();
+    if (CommandRegistry.findFactory(name) == null) {
+      runParser(CommandParser.createForAll(), arguments, invocation);
+      return;
+    }
+    Queue<CommandParser> parsers =
+        idleParsers.computeIfAbsent(
+            name, _ -> new ArrayBlockingQueue<>(MAX_IDLE_PARSERS_PER_COMMAND));
+    CommandParser parser =
+        Objects.requireNonNullElseGet(parsers.poll(), () -> CommandParser.createFor(name));
+    runParser(parser, arguments, invocation);
+    // Not in a finally block: a ParameterException still refers to the parser.
+    parsers.offer(parser);
+  }
+
+  private static void runParser(CommandParser parser, List<String> arguments, Invocation invocation)
+      throws Exception {
+    CommandLine selected = parser.parseArguments(arguments, invocation.workingDirectory());
+    if (selected.isUsageHelpRequested()) {
+      invocation.out().print(selected.getUsageMessage(Ansi.OFF));
+    } else if (selected.isVersionHelpRequested()) {
+      invocation.out().printLine("piton " + getVersion());
+    } else {
+      selected.<Subcommand>getCommand().run(invocation);
+    }
+  }
+
+  private static String getVersion() {
+    return Objects.requireNonNullElse(
+        CommandRunner.class.getPackage().getImplementationVersion(), "(unpackaged)");
+  }
+
+  private static String describeUsageError(ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    StringBuilder message = new StringBuilder(String.valueOf(error.getMessage())).append('\n');
+    if (error instanceof UnmatchedArgumentException unmatched
+        && !unmatched.getSuggestions().isEmpty()) {
+      message.append("Did you mean ").append(unmatched.getSuggestions().getFirst()).append("?\n");
+    }
+    if (command.getSubcommands().isEmpty() || error instanceof UnmatchedArgumentException) {
+      message.append("See '").append(command.getCommandSpec().qualifiedName()).append(" --help'.");
+    } else {
+      message.append(command.getUsageMessage(Ansi.OFF).stripTrailing());
+    }
+    return message.toString();
+  }
+
+  private static void printError(Invocation invocation, String message) {
+    try {
+      invocation.err().printLine("piton: " + TerminalText.escapeText(message));
+      invocation.err().flush();
+    } catch (UncheckedIOException _) {
+      // Standard error is closed; the exit code still reports the failure.
+    }
+  }
+}

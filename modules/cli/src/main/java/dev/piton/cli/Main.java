@@ -1,0 +1,64 @@
+package dev.piton.cli;
+
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.Output;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Runs one command in a JVM of its own. The script {@code piton-java} sets the properties. */
+public final class Main {
+  private static final int OUTPUT_BUFFER_BYTES = 64 * 1024;
+
+  /** How long a command may clean up, or a node drain, after SIGINT or SIGTERM. */
+  private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(60);
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    // Opens every jar now, so that replacing the distribution cannot mix two versions in this JVM.
+    ClassLoader.getSystemResource("absent");
+
+    CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+    Thread commandThread = Thread.currentThread();
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> cancelCommand(commandThread, exitCode), "cancel"));
+    try {
+      exitCode.complete(new CommandRunner().runCommand(List.of(arguments), createInvocation()));
+    } catch (Error e) {
+      commandThread.getUncaughtExceptionHandler().uncaughtException(commandThread, e);
+      exitCode.complete(1);
+    }
+    System.exit(exitCode.join());
+  }
+
+  /** A command that completes despite a signal, as {@code serve} does after draining, exits 0. */
+  private static void cancelCommand(Thread commandThread, CompletableFuture<Integer> exitCode) {
+    if (exitCode.isDone()) {
+      return;
+    }
+    commandThread.interrupt();
+    if (exitCode.completeOnTimeout(1, CANCELLATION_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join()
+        == 0) {
+      Runtime.getRuntime().halt(0);
+    }
+  }
+
+  private static Invocation createInvocation() {
+    return new Invocation(
+        Path.of("").toAbsolutePath(),
+        System.getenv(),
+        System.in,
+        new Output(
+            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES),
+            Boolean.getBoolean("piton.stdout.terminal")),
+        new Output(
+            new FileOutputStream(FileDescriptor.err), Boolean.getBoolean("piton.stderr.terminal")),
+        Path.of(System.getProperty("piton.home", "target/piton")).toAbsolutePath());
+  }
+}

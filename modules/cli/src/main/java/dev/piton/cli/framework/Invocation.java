@@ -1,0 +1,45 @@
+package dev.piton.cli.framework;
+
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The caller of one command. The umask, user and namespaces are absent because the JVM's are always
+ * the caller's.
+ *
+ * <p>Cancellation (SIGINT, SIGTERM, or the death of the launcher) interrupts the thread that runs
+ * the command, once. The command then cleans up in {@code finally} blocks and returns or throws.
+ *
+ * @param workingDirectory absolute
+ * @param home the distribution's root directory
+ */
+public record Invocation(
+    Path workingDirectory,
+    Map<String, String> environment,
+    InputStream in,
+    Output out,
+    Output err,
+    Path home) {
+
+  /** Returns the value of an environment variable, treating a blank value as absent. */
+  public Optional<String> getVariable(String name) {
+    return Optional.ofNullable(environment.get(name)).map(String::strip).filter(v -> !v.isEmpty());
+  }
+
+  /** Returns {@code bin/piton}, for starting nodes and jobs as processes. */
+  public Path getExecutable() {
+    return home.resolve("bin/piton");
+  }
+
+  public ProgressReporter startProgress() {
+    return new ProgressReporter(err, System::nanoTime);
+  }
+
+  @Override
+  public String toString() {
+    // The environment holds the token.
+    return "Invocation[workingDirectory=" + workingDirectory + "]";
+  }
+}
