@@ -15,5 +15,9 @@
       <groupId>dev.piton</groupId>
       <artifactId>piton-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-toml</artifactId>
+    </dependency>
   </dependencies>
 </project>

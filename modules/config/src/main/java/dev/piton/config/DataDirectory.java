@@ -1,0 +1,151 @@
+package dev.piton.config;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Exclusive use of a node's data directory, whose marker file records format version and epoch.
+ *
+ * <p>A store keeps its state in {@code store/} and a cache in {@code cache/}. Only {@code cache/}
+ * is ever deleted, so a cache configured with the wrong directory cannot destroy anything.
+ */
+public final class DataDirectory implements AutoCloseable {
+  public static final int FORMAT_VERSION = 1;
+  private static final String MARKER_NAME = "format.toml";
+  private static final String STORE_NAME = "store";
+  private static final String CACHE_NAME = "cache";
+
+  private final Path stateDirectory;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path stateDirectory, FileChannel lockChannel) {
+    this.stateDirectory = stateDirectory;
+    this.lockChannel = lockChannel;
+  }
+
+  public static DataDirectory open(NodeConfig config) throws IOException {
+    return open(config.dataDirectory(), config.role(), config.epoch());
+  }
+
+  /**
+   * Creates or validates {@code directory} and locks it until {@link #close}.
+   *
+   * @throws ConfigException if it is in use, has a newer format, or holds a store's state that does
+   *     not belong to this node's epoch; it is then unchanged
+   */
+  public static DataDirectory open(Path directory, Role role, String epoch) throws IOException {
+    // Validated before the lock file is created, so that a refused directory stays untouched.
+    boolean unused = validateMarker(directory, role, epoch);
+    Files.createDirectories(directory);
+    FileChannel lockChannel = acquireLock(directory);
+    try {
+      Path stateDirectory = directory.resolve(role == Role.STORE ? STORE_NAME : CACHE_NAME);
+      if (!validateMarker(directory, role, epoch)) {
+        if (role != Role.STORE) {
+          deleteRecursively(stateDirectory);
+        }
+        AtomicFiles.writeText(
+            directory.resolve(MARKER_NAME),
+            "format_version = " + FORMAT_VERSION + "\nepoch = \"" + epoch + "\"\n",
+            AtomicFiles.PUBLIC);
+      }
+      return new DataDirectory(Files.createDirectories(stateDirectory), lockChannel);
+    } catch (IOException | RuntimeException e) {
+      lockChannel.close();
+      throw e;
+    }
+  }
+
+  /** Returns the existing directory in which the store or cache keeps everything. */
+  public Path getStateDirectory() {
+    return stateDirectory;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  /** Returns whether the marker matches, or false if it may be written anew. */
+  private static boolean validateMarker(Path directory, Role role, String epoch) {
+    Path markerFile = directory.resolve(MARKER_NAME);
+    boolean hasStoreState = Files.exists(directory.resolve(STORE_NAME));
+    if (hasStoreState && role != Role.STORE) {
+      throw new ConfigException(
+          directory, "holds a store's data, but role=" + role.getWireName() + " is a cache");
+    }
+    Optional<Marker> marker = readMarker(markerFile, hasStoreState);
+    if (marker.isEmpty()) {
+      return false;
+    }
+    if (marker.get().formatVersion() > FORMAT_VERSION) {
+      throw new ConfigException(
+          markerFile,
+          "format_version=%d is newer than this release's %d; upgrade the node"
+              .formatted(marker.get().formatVersion(), FORMAT_VERSION));
+    }
+    boolean isSameEpoch = marker.get().epoch().equals(epoch);
+    if (!isSameEpoch && role == Role.STORE) {
+      throw new ConfigException(
+          markerFile,
+          "epoch=%s belongs to another cluster; the configuration has epoch=%s"
+              .formatted(marker.get().epoch(), epoch));
+    }
+    return isSameEpoch;
+  }
+
+  private static Optional<Marker> readMarker(Path markerFile, boolean isRequired) {
+    try {
+      TomlTable table = TomlTable.read(markerFile);
+      int version =
+          table.getValue("format_version", text -> Values.parseInteger(text, 1, Integer.MAX_VALUE));
+      // A newer format may spell the epoch differently.
+      String epoch = version > FORMAT_VERSION ? "" : table.getValue("epoch", Values::parseEpoch);
+      return Optional.of(new Marker(version, epoch));
+    } catch (ConfigException e) {
+      if (isRequired) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static FileChannel acquireLock(Path directory) throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    boolean isLocked = false;
+    try {
+      isLocked = channel.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      throw new ConfigException(directory, "another node in this process uses it", e);
+    } finally {
+      if (!isLocked) {
+        channel.close();
+      }
+    }
+    if (!isLocked) {
+      throw new ConfigException(directory, "another process uses this data directory");
+    }
+    return channel;
+  }
+
+  private static void deleteRecursively(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  private record Marker(int formatVersion, String epoch) {}
+}

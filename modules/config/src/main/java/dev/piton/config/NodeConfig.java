@@ -1,0 +1,134 @@
+package dev.piton.config;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's configuration, validated by {@link NodeConfigFile#read}. All paths are absolute.
+ *
+ * @param epoch identifies the cluster's incarnation; a restore starts a new one
+ * @param upstreams the nodes of the tier above; empty on a store
+ * @param raft present on a store only
+ */
+public record NodeConfig(
+    String name,
+    Role role,
+    int region,
+    String epoch,
+    Path dataDirectory,
+    Listeners listeners,
+    List<URI> upstreams,
+    @Nullable Raft raft,
+    KeyFiles keys,
+    Capacity capacity) {
+
+  public NodeConfig {
+    upstreams = List.copyOf(upstreams);
+  }
+
+  /**
+   * The endpoints that serve the API; at least one is present.
+   *
+   * @param http plain HTTP, always on loopback
+   * @param tls HTTPS for clients with a token, and mutual TLS for nodes
+   * @param socket a Unix socket
+   */
+  public record Listeners(@Nullable HostPort http, @Nullable HostPort tls, @Nullable Path socket) {}
+
+  /**
+   * The node's key material.
+   *
+   * @param keyStore PKCS12: the node's private key and certificate
+   * @param caCertificate PEM: the authority that signs node certificates
+   * @param tokenKeys JSON Web Key Set: the public keys that verify tokens
+   */
+  public record KeyFiles(Path keyStore, Path caCertificate, Path tokenKeys) {}
+
+  /**
+   * A store's consensus settings.
+   *
+   * @param listen the address to bind, which may differ from the one that peers dial
+   * @param keyStore PKCS12: the store's Raft key and certificate
+   * @param trustStore PKCS12: the Raft authority, which signs for stores only
+   * @param stores every store, this one included
+   */
+  public record Raft(HostPort listen, Path keyStore, Path trustStore, List<StorePeer> stores) {
+    public Raft {
+      stores = List.copyOf(stores);
+    }
+  }
+
+  /**
+   * How to reach a store.
+   *
+   * @param url its TLS listener, to which followers forward writes while it leads
+   */
+  public record StorePeer(String name, HostPort raftAddress, URI url) {}
+
+  /** Explicit sizes. An absent one is derived from the machine by {@link NodeConfig}'s getters. */
+  public record Capacity(
+      @Nullable Long cacheMemoryBytes,
+      @Nullable Long cacheDiskBytes,
+      @Nullable Long diskReserveBytes) {
+    public static final Capacity DEFAULT = new Capacity(null, null, null);
+  }
+
+  /** Returns the Raft settings of a store. */
+  public Raft getRaft() {
+    if (raft == null) {
+      throw new IllegalStateException("role=" + role.getWireName() + " has no Raft settings");
+    }
+    return raft;
+  }
+
+  /** Defaults to a quarter of the heap. */
+  public long getCacheMemoryBytes() {
+    Long configured = capacity.cacheMemoryBytes();
+    return configured != null ? configured : Runtime.getRuntime().maxMemory() / 4;
+  }
+
+  /** Defaults to half of the file system, or a tenth on a host, whose jobs need the rest. */
+  public long getCacheDiskBytes() {
+    Long configured = capacity.cacheDiskBytes();
+    return configured != null ? configured : getFileSystemBytes() / (role == Role.HOST ? 10 : 2);
+  }
+
+  /** The free space below which a store refuses writes. Defaults to 2%, at most 2 GiB. */
+  public long getDiskReserveBytes() {
+    Long configured = capacity.diskReserveBytes();
+    return configured != null ? configured : Math.min(getFileSystemBytes() / 50, 2L << 30);
+  }
+
+  public NodeConfig withUpstreams(List<URI> newUpstreams) {
+    return new NodeConfig(
+        name, role, region, epoch, dataDirectory, listeners, newUpstreams, raft, keys, capacity);
+  }
+
+  /** Returns a copy of a store's configuration with {@code mapper} applied to every store. */
+  public NodeConfig withStores(UnaryOperator<StorePeer> mapper) {
+    Raft old = getRaft();
+    List<StorePeer> stores = old.stores().stream().map(mapper).toList();
+    Raft newRaft = new Raft(old.listen(), old.keyStore(), old.trustStore(), stores);
+    return new NodeConfig(
+        name, role, region, epoch, dataDirectory, listeners, upstreams, newRaft, keys, capacity);
+  }
+
+  public NodeConfig withCapacity(Capacity newCapacity) {
+    return new NodeConfig(
+        name, role, region, epoch, dataDirectory, listeners, upstreams, raft, keys, newCapacity);
+  }
+
+  private long getFileSystemBytes() {
+    // The data directory may not exist yet; getTotalSpace is 0 for an absent path.
+    for (Path path = dataDirectory; path != null; path = path.getParent()) {
+      long totalBytes = path.toFile().getTotalSpace();
+      if (totalBytes > 0) {
+        return totalBytes;
+      }
+    }
+    throw new ConfigException(dataDirectory, "the size of its file system is unknown");
+  }
+}
