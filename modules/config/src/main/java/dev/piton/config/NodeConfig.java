@@ -54,9 +54,17 @@ public record NodeConfig(
    * @param keyStore PKCS12: the store's Raft key and certificate
    * @param trustStore PKCS12: the Raft authority, which signs for stores only
    * @param stores every store, this one included
+   * @param lostStores the operator's override: stores that are gone for good, for which recovery
+   *     does not wait
    */
-  public record Raft(HostPort listen, Path keyStore, Path trustStore, List<StorePeer> stores) {
+  public record Raft(
+      HostPort listen,
+      Path keyStore,
+      Path trustStore,
+      List<StorePeer> stores,
+      List<String> lostStores) {
     public Raft {
+      lostStores = List.copyOf(lostStores);
       stores = List.copyOf(stores);
     }
   }
@@ -111,7 +119,8 @@ public record NodeConfig(
   public NodeConfig withStores(UnaryOperator<StorePeer> mapper) {
     Raft old = getRaft();
     List<StorePeer> stores = old.stores().stream().map(mapper).toList();
-    Raft newRaft = new Raft(old.listen(), old.keyStore(), old.trustStore(), stores);
+    Raft newRaft =
+        new Raft(old.listen(), old.keyStore(), old.trustStore(), stores, old.lostStores());
     return new NodeConfig(
         name, role, region, epoch, dataDirectory, listeners, upstreams, newRaft, keys, capacity);
   }

@@ -105,7 +105,7 @@ public final class NodeConfigFile {
   }
 
   private static Raft readRaft(TomlTable table, String nodeName) {
-    table.allowKeys("listen", "key_store", "trust_store", "stores");
+    table.allowKeys("listen", "key_store", "trust_store", "stores", "lost_stores");
     List<StorePeer> stores = new ArrayList<>();
     Set<String> names = new HashSet<>();
     Set<HostPort> addresses = new HashSet<>();
@@ -127,10 +127,15 @@ public final class NodeConfigFile {
     if (!names.contains(nodeName)) {
       throw table.createError("stores", "expected an entry for this store, name=" + nodeName);
     }
+    List<String> lostStores = table.getValues("lost_stores", Values::parseName);
+    if (lostStores.contains(nodeName) || !names.containsAll(lostStores)) {
+      throw table.createError("lost_stores", "expected names of other stores in raft.stores");
+    }
     return new Raft(
         table.getValue("listen", HostPort::parse),
         table.getValue("key_store", table::resolvePath),
         table.getValue("trust_store", table::resolvePath),
-        stores);
+        stores,
+        lostStores);
   }
 }

@@ -59,6 +59,7 @@ public final class NodeConfigWriter {
     appendEntry("listen", raft.listen());
     appendEntry("key_store", raft.keyStore());
     appendEntry("trust_store", raft.trustStore());
+    appendEntry("lost_stores", raft.lostStores().isEmpty() ? null : raft.lostStores());
     for (StorePeer store : raft.stores()) {
       text.append("\n[[raft.stores]]\n");
       appendEntry("name", store.name());

@@ -1,0 +1,97 @@
+package dev.piton.security;
+
+import dev.piton.config.AtomicFiles;
+import dev.piton.config.ConfigException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.KeyStore.PrivateKeyEntry;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+
+/** Reads and writes PKCS12 and PEM files. An unusable file is a {@link ConfigException}. */
+public final class KeyStores {
+  /** PKCS12 requires a password. It is no secret: mode 0600 is what protects a key store. */
+  public static final String PASSWORD = "piton";
+
+  private KeyStores() {}
+
+  /** Returns the certificate of the private key in a key store. */
+  public static X509Certificate readCertificate(Path keyStoreFile) {
+    return (X509Certificate) readPrivateKey(keyStoreFile).getCertificate();
+  }
+
+  static PrivateKeyEntry readPrivateKey(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      KeyStore store = KeyStore.getInstance("PKCS12");
+      store.load(input, PASSWORD.toCharArray());
+      for (String alias : Collections.list(store.aliases())) {
+        if (store.entryInstanceOf(alias, PrivateKeyEntry.class)) {
+          return (PrivateKeyEntry) store.getEntry(alias, createProtection());
+        }
+      }
+      throw new ConfigException(file, "the key store holds no private key");
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigException(file, "cannot read the PKCS12 key store: " + e, e);
+    }
+  }
+
+  static KeyStore readPemAsTrustStore(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      Collection<? extends Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input);
+      if (certificates.isEmpty()) {
+        throw new ConfigException(file, "the file holds no certificate");
+      }
+      return createTrustStore(certificates);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigException(file, "cannot read the PEM certificate: " + e, e);
+    }
+  }
+
+  static void writePrivateKey(Path file, PrivateKeyEntry entry)
+      throws IOException, GeneralSecurityException {
+    KeyStore store = createEmptyStore();
+    store.setEntry("key", entry, createProtection());
+    writeStore(file, store);
+  }
+
+  static void writeTrustStore(Path file, Certificate certificate)
+      throws IOException, GeneralSecurityException {
+    writeStore(file, createTrustStore(List.of(certificate)));
+  }
+
+  private static KeyStore createTrustStore(Collection<? extends Certificate> certificates)
+      throws IOException, GeneralSecurityException {
+    KeyStore store = createEmptyStore();
+    for (Certificate certificate : certificates) {
+      store.setCertificateEntry("authority-" + store.size(), certificate);
+    }
+    return store;
+  }
+
+  private static KeyStore createEmptyStore() throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    return store;
+  }
+
+  private static void writeStore(Path file, KeyStore store)
+      throws IOException, GeneralSecurityException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    store.store(bytes, PASSWORD.toCharArray());
+    AtomicFiles.writeBytes(file, bytes.toByteArray(), AtomicFiles.PRIVATE);
+  }
+
+  private static KeyStore.PasswordProtection createProtection() {
+    return new KeyStore.PasswordProtection(PASSWORD.toCharArray());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.piton.security;
+
+import dev.piton.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A value parsed from a file, and parsed again on use once the file has changed. If the new content
+ * is unusable, as in the middle of a copy, the last good value stays. Thread-safe.
+ */
+final class ReloadingFile<T> {
+  private static final Logger LOG = LoggerFactory.getLogger(ReloadingFile.class);
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Path file;
+  private final Function<Path, T> parser;
+  private String fileVersion;
+  private volatile T value;
+  private volatile long nextCheckNanos;
+
+  /** {@code parser} reports an unusable file with a {@link ConfigException}. */
+  ReloadingFile(Path file, Function<Path, T> parser) {
+    this.file = file;
+    this.parser = parser;
+    // The version is read before the content, so a concurrent change causes another load.
+    this.fileVersion = readVersion(file);
+    this.value = parser.apply(file);
+    this.nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
+  }
+
+  /** Returns a value that is at most one second behind the file. */
+  T getValue() {
+    return System.nanoTime() - nextCheckNanos < 0 ? value : reloadIfChanged();
+  }
+
+  synchronized T reloadIfChanged() {
+    nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
+    String currentVersion = readVersion(file);
+    if (!currentVersion.equals(fileVersion)) {
+      fileVersion = currentVersion;
+      try {
+        value = parser.apply(file);
+        LOG.info("Reloaded file={}", file);
+      } catch (ConfigException e) {
+        LOG.warn("Keeping the previous content of {}", e.getMessage());
+      }
+    }
+    return value;
+  }
+
+  private static String readVersion(Path file) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      // The change time also covers a chown or chmod that makes a copied file readable.
+      Object changeTime = Files.getAttribute(file, "unix:ctime");
+      return attributes.fileKey() + "/" + changeTime + "/" + attributes.size();
+    } catch (IOException e) {
+      return "unreadable";
+    }
+  }
+}

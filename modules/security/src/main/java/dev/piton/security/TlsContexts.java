@@ -1,0 +1,39 @@
+package dev.piton.security;
+
+import dev.piton.config.ConfigException;
+import dev.piton.config.NodeConfig.KeyFiles;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** TLS contexts that trust the cluster's node authority and no other. */
+public final class TlsContexts {
+  private TlsContexts() {}
+
+  /**
+   * Returns the context of a node's listener and of its connections to other nodes. New handshakes
+   * use a renewed key store within a second; open connections continue.
+   */
+  public static SSLContext createNodeContext(KeyFiles keys) {
+    return createContext(keys.caCertificate(), new ReloadingKeyManager(keys.keyStore()));
+  }
+
+  /** Returns the context of a client that authenticates with a token only. */
+  public static SSLContext createClientContext(Path caCertificate) {
+    return createContext(caCertificate);
+  }
+
+  private static SSLContext createContext(Path caCertificate, KeyManager... keyManagers) {
+    try {
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(KeyStores.readPemAsTrustStore(caCertificate));
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(keyManagers, trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new ConfigException(caCertificate, "cannot create a TLS context: " + e, e);
+    }
+  }
+}
