@@ -275,6 +275,10 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
+        <configuration>
+          <!-- scripts/build skips compiling tests, but Maven still resolves test-jar dependencies. -->
+          <skip>false</skip>
+        </configuration>
       </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>

@@ -1,17 +1,22 @@
 package dev.piton.cli;
 
+import dev.piton.cli.daemon.Daemon;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Output;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Runs one command in a JVM of its own. The script {@code piton-java} sets the properties. */
+/**
+ * Runs one command in a JVM of its own, or the daemon. The script {@code piton-java} sets the
+ * properties.
+ */
 public final class Main {
   private static final int OUTPUT_BUFFER_BYTES = 64 * 1024;
 
@@ -20,9 +25,14 @@ public final class Main {
 
   private Main() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     // Opens every jar now, so that replacing the distribution cannot mix two versions in this JVM.
     ClassLoader.getSystemResource("absent");
+
+    if (arguments.length == 2 && arguments[0].equals("--daemon")) {
+      Daemon.serveCommands(Path.of(arguments[1]), getHome(), new CommandRunner());
+      System.exit(0);
+    }
 
     CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     Thread commandThread = Thread.currentThread();
@@ -59,6 +69,10 @@ public final class Main {
             Boolean.getBoolean("piton.stdout.terminal")),
         new Output(
             new FileOutputStream(FileDescriptor.err), Boolean.getBoolean("piton.stderr.terminal")),
-        Path.of(System.getProperty("piton.home", "target/piton")).toAbsolutePath());
+        getHome());
+  }
+
+  private static Path getHome() {
+    return Path.of(System.getProperty("piton.home", "target/piton")).toAbsolutePath();
   }
 }

@@ -1,0 +1,94 @@
+#define _GNU_SOURCE
+#include "launcher.h"
+
+#include <fcntl.h>
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#define LENGTH(array) (sizeof(array) / sizeof *(array))
+
+/* Short client commands. The others own their process: they start children or run for long. */
+static const char *const DAEMON_COMMANDS[] = {"checkout", "cat",  "blame",  "ls",     "log",
+                                              "show",     "grep", "diff",   "watch",  "status",
+                                              "commit",   "land", "update", "rebase", "revert"};
+
+/* Paths whose meaning depends on the process that opens them. */
+static const char *const PROCESS_PATHS[] = {"/dev/fd/", "/dev/std", "/dev/tty", "/proc/"};
+
+/* The second attempt covers a daemon that exited, being idle, as the first one connected. */
+enum { MAX_DAEMON_ATTEMPTS = 2 };
+
+/* Stores the distribution's root: this executable is HOME/bin/piton. */
+static bool find_home(const char *program_name, char home[static PATH_MAX]) {
+  ssize_t length = readlink("/proc/self/exe", home, PATH_MAX - 1);
+  if (length > 0) {
+    home[length] = '\0';
+  } else if (realpath(program_name, home) == NULL) {
+    return false;
+  }
+  for (int level = 0; level < 2; level++) {
+    char *separator = strrchr(home, '/');
+    if (separator == NULL) return false;
+    *separator = '\0';
+  }
+  return true;
+}
+
+static bool is_daemon_command(const char *name) {
+  for (size_t index = 0; index < LENGTH(DAEMON_COMMANDS); index++) {
+    if (strcmp(name, DAEMON_COMMANDS[index]) == 0) return true;
+  }
+  return false;
+}
+
+static bool names_process_path(const char *argument) {
+  const char *value = argument[0] == '-' ? strchr(argument, '/') : argument;
+  for (size_t index = 0; value != NULL && index < LENGTH(PROCESS_PATHS); index++) {
+    if (strncmp(value, PROCESS_PATHS[index], strlen(PROCESS_PATHS[index])) == 0) return true;
+  }
+  return false;
+}
+
+static bool can_use_daemon(char **arguments) {
+  const char *setting = getenv("PITON_DAEMON");
+  if (setting != NULL && (strcasecmp(setting, "off") == 0 || strcmp(setting, "0") == 0)) return false;
+  if (arguments[0] == NULL || !is_daemon_command(arguments[0])) return false;
+  for (char **argument = arguments; *argument != NULL; argument++) {
+    if (names_process_path(*argument)) return false;
+  }
+  return true;
+}
+
+/* Otherwise a socket or a jar could get the number of a closed standard stream. */
+static void open_closed_standard_streams(void) {
+  for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; descriptor++) {
+    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", O_RDWR) < 0) exit(1);
+  }
+}
+
+int main(int argument_count, char **arguments) {
+  char home[PATH_MAX];
+  if (argument_count < 1 || !find_home(arguments[0], home)) {
+    fputs("piton: cannot locate the distribution: /proc/self/exe is unreadable\n", stderr);
+    return 1;
+  }
+  char java_script[PATH_MAX + sizeof "/libexec/piton-java"];
+  strcpy(stpcpy(java_script, home), "/libexec/piton-java");
+  open_closed_standard_streams();
+
+  uint64_t key;
+  if (can_use_daemon(arguments + 1) && compute_daemon_key(home, &key)) {
+    for (int attempt = 0; attempt < MAX_DAEMON_ATTEMPTS; attempt++) {
+      int connection = connect_to_daemon(java_script, key);
+      if (connection < 0) break;
+      int exit_code = relay_command(connection, key, arguments + 1);
+      if (exit_code != COMMAND_NOT_STARTED) return exit_code;
+    }
+  }
+  execv(java_script, arguments);
+  fprintf(stderr, "piton: cannot run %s: %m\n", java_script);
+  return 1;
+}

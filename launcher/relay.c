@@ -1,0 +1,183 @@
+/* The launcher's side of the protocol that LauncherConnection.java specifies. */
+#define _GNU_SOURCE
+#include "launcher.h"
+
+#include <arpa/inet.h>
+#include <endian.h>
+#include <errno.h>
+#include <limits.h>
+#include <poll.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+enum { FRAME_STARTED = 'S', FRAME_STDOUT = 'O', FRAME_STDERR = 'E', FRAME_READ = 'R', FRAME_EXIT = 'X' };
+
+enum {
+  BUFFER_SIZE = 64 * 1024,
+  /* Covers the start of a JVM on a loaded 1-core machine. */
+  START_TIMEOUT_MILLISECONDS = 15 * 1000,
+  CANCELLATION_TIMEOUT_SECONDS = 10,
+};
+
+struct request_header {
+  uint64_t key;
+  uint32_t terminal_flags;
+  uint32_t argument_count;
+  uint32_t string_bytes;
+} __attribute__((packed));
+
+struct frame_header {
+  uint8_t type;
+  uint32_t value;
+} __attribute__((packed));
+
+static char buffer[BUFFER_SIZE];
+static volatile sig_atomic_t cancelled_connection;
+static volatile sig_atomic_t received_signal;
+
+static bool send_bytes(int connection, const void *bytes, size_t length) {
+  for (size_t offset = 0; offset < length;) {
+    ssize_t count = send(connection, (const char *)bytes + offset, length - offset, MSG_NOSIGNAL);
+    if (count < 0 && errno != EINTR) return false;
+    if (count > 0) offset += (size_t)count;
+  }
+  return true;
+}
+
+static bool receive_bytes(int connection, void *bytes, size_t length) {
+  for (size_t offset = 0; offset < length;) {
+    ssize_t count = read(connection, (char *)bytes + offset, length - offset);
+    if (count == 0 || (count < 0 && errno != EINTR)) return false;
+    if (count > 0) offset += (size_t)count;
+  }
+  return true;
+}
+
+/* Returns whether to repeat a read or write that failed. The caller's streams may be non-blocking. */
+static bool wait_for_retry(int descriptor, short event) {
+  if (errno != EAGAIN) return errno == EINTR;
+  poll(&(struct pollfd){.fd = descriptor, .events = event}, 1, -1);
+  return true;
+}
+
+/* Discards the output of a cancelled command, whose reader may have stopped. */
+static bool write_output(int descriptor, size_t length) {
+  for (size_t offset = 0; offset < length && !received_signal;) {
+    ssize_t count = write(descriptor, buffer + offset, length - offset);
+    if (count < 0 && !wait_for_retry(descriptor, POLLOUT)) return false;
+    if (count > 0) offset += (size_t)count;
+  }
+  return true;
+}
+
+static void forward_input(int connection) {
+  ssize_t count = -1;
+  while (!received_signal && (count = read(STDIN_FILENO, buffer, BUFFER_SIZE)) < 0 &&
+         wait_for_retry(STDIN_FILENO, POLLIN)) {
+  }
+  uint32_t length = htonl((uint32_t)count);
+  if (send_bytes(connection, &length, sizeof length) && count > 0) {
+    send_bytes(connection, buffer, (size_t)count);
+  }
+}
+
+static bool send_request(int connection, uint64_t key, char **arguments) {
+  char working_directory[PATH_MAX];
+  if (getcwd(working_directory, sizeof working_directory) == NULL) return false;
+  size_t size = sizeof(struct request_header) + strlen(working_directory) + 1;
+  uint32_t argument_count = 0;
+  for (; arguments[argument_count] != NULL; argument_count++) size += strlen(arguments[argument_count]) + 1;
+  for (char **variable = environ; *variable != NULL; variable++) size += strlen(*variable) + 1;
+
+  char *request = malloc(size);
+  if (request == NULL) return false;
+  struct request_header header = {
+      .key = htobe64(key),
+      .terminal_flags = htonl((isatty(STDOUT_FILENO) ? 1u : 0u) | (isatty(STDERR_FILENO) ? 2u : 0u)),
+      .argument_count = htonl(argument_count),
+      .string_bytes = htonl((uint32_t)(size - sizeof header)),
+  };
+  char *end = stpcpy(mempcpy(request, &header, sizeof header), working_directory) + 1;
+  for (char **argument = arguments; *argument != NULL; argument++) end = stpcpy(end, *argument) + 1;
+  for (char **variable = environ; *variable != NULL; variable++) end = stpcpy(end, *variable) + 1;
+  bool is_sent = send_bytes(connection, request, size);
+  free(request);
+  return is_sent;
+}
+
+/*
+ * The daemon runs a command only after it has written FRAME_STARTED. On a timeout, shutting down
+ * the read side makes that write fail, so the frame is either already here or never comes.
+ */
+static bool wait_for_start(int connection, struct frame_header *frame) {
+  if (poll(&(struct pollfd){.fd = connection, .events = POLLIN}, 1, START_TIMEOUT_MILLISECONDS) <= 0) {
+    shutdown(connection, SHUT_RD);
+  }
+  return receive_bytes(connection, frame, sizeof *frame) && frame->type == FRAME_STARTED;
+}
+
+static void exit_by_signal(int signal_number) {
+  signal(signal_number, SIG_DFL);
+  raise(signal_number);
+}
+
+/* The first signal cancels the command and lets it clean up. A second, or the alarm, does not wait. */
+static void handle_signal(int signal_number) {
+  if (received_signal) {
+    exit_by_signal(received_signal);
+    return;
+  }
+  int saved_errno = errno;
+  received_signal = signal_number;
+  shutdown(cancelled_connection, SHUT_WR);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = handle_signal}, NULL);
+  alarm(CANCELLATION_TIMEOUT_SECONDS);
+  errno = saved_errno;
+}
+
+static void install_signal_handlers(int connection) {
+  cancelled_connection = connection;
+  static const int SIGNALS[] = {SIGINT, SIGTERM, SIGHUP};
+  for (size_t index = 0; index < sizeof SIGNALS / sizeof *SIGNALS; index++) {
+    struct sigaction previous;
+    if (sigaction(SIGNALS[index], NULL, &previous) == 0 && previous.sa_handler != SIG_IGN) {
+      sigaction(SIGNALS[index], &(struct sigaction){.sa_handler = handle_signal}, NULL);
+    }
+  }
+}
+
+static int relay_frames(int connection, int lost_exit_code) {
+  struct frame_header frame;
+  while (receive_bytes(connection, &frame, sizeof frame)) {
+    uint32_t value = ntohl(frame.value);
+    if (frame.type == FRAME_EXIT) return (int)value;
+    if (frame.type == FRAME_READ) {
+      forward_input(connection);
+    } else if (value > BUFFER_SIZE || !receive_bytes(connection, buffer, value)) {
+      break;
+    } else if (frame.type == FRAME_STDERR) {
+      write_output(STDERR_FILENO, value);
+    } else if (!write_output(STDOUT_FILENO, value)) {
+      fprintf(stderr, "piton: cannot write to standard output: %m\n");
+      return 1;
+    }
+  }
+  if (!received_signal) fputs("piton: the daemon exited before the command finished\n", stderr);
+  return lost_exit_code;
+}
+
+int relay_command(int connection, uint64_t key, char **arguments) {
+  int exit_code = COMMAND_NOT_STARTED;
+  struct frame_header frame;
+  if (send_request(connection, key, arguments) && wait_for_start(connection, &frame)) {
+    install_signal_handlers(connection);
+    exit_code = relay_frames(connection, (int)ntohl(frame.value));
+    if (received_signal) exit_by_signal(received_signal);
+  }
+  close(connection);
+  return exit_code;
+}

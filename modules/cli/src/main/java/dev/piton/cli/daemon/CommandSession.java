@@ -1,0 +1,66 @@
+package dev.piton.cli.daemon;
+
+import dev.piton.cli.CommandRunner;
+import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.Output;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+
+/** Runs one launcher's command on the constructing thread, and interrupts it on cancellation. */
+final class CommandSession {
+  private final LauncherConnection connection;
+  private final Thread commandThread = Thread.currentThread();
+
+  /** Guarded by this. The thread is pooled, so a late interrupt would hit another command. */
+  private boolean isFinished;
+
+  CommandSession(LauncherConnection connection) {
+    this.connection = connection;
+  }
+
+  void runCommand(LauncherRequest request, CommandRunner runner, Path home, Executor executor)
+      throws IOException {
+    ExitCode lostExitCode =
+        request.arguments().getFirst().equals("land")
+            ? ExitCode.LAND_OUTCOME_UNKNOWN
+            : ExitCode.UNAVAILABLE;
+    connection.sendStarted(lostExitCode.getValue());
+    executor.execute(() -> {
+      connection.receiveUntilCancelled();
+      cancelCommand();
+    });
+    int exitCode;
+    try {
+      exitCode = runner.runCommand(request.arguments(), createInvocation(request, home));
+    } finally {
+      markFinished();
+    }
+    connection.sendExit(exitCode);
+  }
+
+  private Invocation createInvocation(LauncherRequest request, Path home) {
+    return new Invocation(
+        request.workingDirectory(),
+        request.environment(),
+        connection.openStdin(),
+        new Output(
+            new BufferedOutputStream(connection.openStdout(), LauncherConnection.MAX_FRAME_BYTES),
+            request.isStdoutTerminal()),
+        new Output(connection.openStderr(), request.isStderrTerminal()),
+        home);
+  }
+
+  private synchronized void cancelCommand() {
+    if (!isFinished) {
+      commandThread.interrupt();
+    }
+  }
+
+  private synchronized void markFinished() {
+    isFinished = true;
+    Thread.interrupted();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.piton.cli.daemon;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+
+/**
+ * The daemon's side of the protocol with {@code launcher/relay.c}. Both come from one build, so the
+ * protocol has no version. Numbers are big-endian.
+ *
+ * <p>The launcher sends a request: the daemon key (8 bytes), terminal flags, argument count and
+ * string size (4 each), and the strings. The daemon answers with frames of a type (1) and a value
+ * (4):
+ *
+ * <ul>
+ *   <li>{@code S}: the command starts. The value is the exit code if the connection is lost.
+ *   <li>{@code O}, {@code E}: that many bytes of standard output or standard error follow.
+ *   <li>{@code R}: asks for standard input. The launcher answers with a count (4; 0 at the end, -1
+ *       on an error) and the bytes. Input is read only on demand, so a shell loop keeps its own.
+ *   <li>{@code X}: the exit code.
+ * </ul>
+ *
+ * <p>The end of the launcher's stream cancels the command. Frames may be sent from any thread.
+ */
+final class LauncherConnection {
+  static final int MAX_FRAME_BYTES = 64 * 1024;
+
+  private static final int REQUEST_HEADER_BYTES = 20;
+  private static final int FRAME_HEADER_BYTES = 5;
+
+  /** Above Linux's limit for the arguments and environment of a process. */
+  private static final int MAX_REQUEST_BYTES = 8 * 1024 * 1024;
+
+  private final SocketChannel channel;
+  private final BlockingQueue<Optional<ByteBuffer>> inputChunks = new ArrayBlockingQueue<>(1);
+
+  LauncherConnection(SocketChannel channel) {
+    this.channel = channel;
+  }
+
+  LauncherRequest readRequest() throws IOException {
+    ByteBuffer header = readFully(REQUEST_HEADER_BYTES, REQUEST_HEADER_BYTES);
+    return LauncherRequest.decode(
+        header.getLong(),
+        header.getInt(),
+        header.getInt(),
+        readFully(header.getInt(), MAX_REQUEST_BYTES).array());
+  }
+
+  /** Passes standard input on, and returns when the launcher cancels or the channel is closed. */
+  void receiveUntilCancelled() {
+    try {
+      Optional<ByteBuffer> chunk;
+      do {
+        int count = readFully(Integer.BYTES, Integer.BYTES).getInt();
+        chunk = count < 0 ? Optional.empty() : Optional.of(readFully(count, MAX_FRAME_BYTES));
+      } while (inputChunks.offer(chunk));
+    } catch (IOException _) {
+      // The end of the stream is the cancellation.
+    }
+  }
+
+  void sendStarted(int lostExitCode) throws IOException {
+    sendFrame('S', lostExitCode, ByteBuffer.allocate(0));
+  }
+
+  void sendExit(int exitCode) throws IOException {
+    sendFrame('X', exitCode, ByteBuffer.allocate(0));
+  }
+
+  OutputStream openStdout() {
+    return new FrameOutputStream('O');
+  }
+
+  OutputStream openStderr() {
+    return new FrameOutputStream('E');
+  }
+
+  InputStream openStdin() {
+    return new DemandInputStream();
+  }
+
+  private synchronized void sendFrame(char type, int value, ByteBuffer payload) throws IOException {
+    ByteBuffer header =
+        ByteBuffer.allocate(FRAME_HEADER_BYTES).put((byte) type).putInt(value).flip();
+    ByteBuffer[] buffers = {header, payload};
+    while (header.hasRemaining() || payload.hasRemaining()) {
+      channel.write(buffers);
+    }
+  }
+
+  private ByteBuffer readFully(int sizeBytes, int maxSizeBytes) throws IOException {
+    if (sizeBytes < 0 || sizeBytes > maxSizeBytes) {
+      throw new IOException("sizeBytes=" + sizeBytes + " exceeds maxSizeBytes=" + maxSizeBytes);
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer) < 0) {
+        throw new EOFException("the launcher closed the connection");
+      }
+    }
+    return buffer.flip();
+  }
+
+  private final class FrameOutputStream extends OutputStream {
+    private final char frameType;
+
+    FrameOutputStream(char frameType) {
+      this.frameType = frameType;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      Objects.checkFromIndexSize(offset, length, bytes.length);
+      for (int sent = 0; sent < length; ) {
+        int count = Math.min(length - sent, MAX_FRAME_BYTES);
+        sendFrame(frameType, count, ByteBuffer.wrap(bytes, offset + sent, count));
+        sent += count;
+      }
+    }
+  }
+
+  private final class DemandInputStream extends InputStream {
+    private ByteBuffer chunk = ByteBuffer.allocate(0);
+
+    @Override
+    public int read() throws IOException {
+      byte[] bytes = new byte[1];
+      return read(bytes, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
+    }
+
+    @Override
+    public synchronized int read(byte[] bytes, int offset, int length) throws IOException {
+      if (length == 0) {
+        return 0;
+      }
+      if (!chunk.hasRemaining()) {
+        chunk = requestChunk();
+      }
+      int count = Math.min(length, chunk.remaining());
+      chunk.get(bytes, offset, count);
+      return count == 0 ? -1 : count;
+    }
+
+    private ByteBuffer requestChunk() throws IOException {
+      sendFrame('R', 0, ByteBuffer.allocate(0));
+      try {
+        return inputChunks.take().orElseThrow(() -> new IOException("cannot read standard input"));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.piton.systemtests;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Maven's dependencies are transitive, so they allow more than the architecture does. */
+class ModuleDependencyTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("-tests.jar"))
+          .importPackages("dev.piton");
+
+  @ParameterizedTest
+  @CsvSource({
+    "model, ''",
+    "api, model",
+    "history, model api",
+    "client, model api",
+    "consensus, ''",
+    "config, model",
+    "security, model api config",
+    "store, model api history consensus",
+    "cache, model api history",
+    "workspace, model api history",
+    "git, model api",
+    "server, model api history client consensus store cache security config",
+    "cluster, model api client security config",
+    "sim, model api client workspace git cluster security config",
+  })
+  void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
+    String[] allowedPackages =
+        Stream.of((module + " " + allowedModules).strip().split(" ", -1))
+            .map(ModuleDependencyTest::getPackage)
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage(getPackage(module))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.piton..").and(not(resideInAnyPackage(allowedPackages))))
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"com.alipay.., consensus", "picocli.., cli", "org.eclipse.jetty.server.., server"})
+  void libraryStaysBehindItsModule(String libraryPackage, String module) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(getPackage(module))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(libraryPackage)
+        .check(CLASSES);
+  }
+
+  @Test
+  void modelUsesNoFilesOrSockets() {
+    noClasses()
+        .that()
+        .resideInAPackage(getPackage("model"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.nio.file..", "java.nio.channels..", "java.net..")
+        .check(CLASSES);
+  }
+
+  /** In the daemon, the process's streams and environment are not the caller's. */
+  @Test
+  void codeThatRunsInTheDaemonUsesNoProcessState() {
+    noClasses()
+        .that(resideInAnyPackage(getPackage("cli"), getPackage("workspace"), getPackage("history")))
+        .and()
+        .doNotHaveFullyQualifiedName("dev.piton.cli.Main")
+        .should()
+        .accessField(System.class, "in")
+        .orShould()
+        .accessField(System.class, "out")
+        .orShould()
+        .accessField(System.class, "err")
+        .orShould()
+        .callMethod(System.class, "getenv")
+        .orShould()
+        .callMethod(System.class, "getenv", String.class)
+        .orShould()
+        .callMethod(System.class, "exit", int.class)
+        .check(CLASSES);
+  }
+
+  private static String getPackage(String module) {
+    return "dev.piton." + module + "..";
+  }
+}

@@ -1,0 +1,93 @@
+package dev.piton.systemtests.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One node's public HTTP API, through the JDK's client and so independent of the SDK. */
+public record HttpApi(String url, String token) {
+  public static final String AUTHOR = "Test <test@example.com>";
+
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Returns the response whatever its status. {@code target} is a path and an encoded query. */
+  public HttpResponse<byte[]> sendRequest(String method, String target, byte[] body) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url + target))
+            .header("Authorization", "Bearer " + token)
+            .timeout(REQUEST_TIMEOUT)
+            .method(
+                method,
+                body.length == 0 ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(body));
+    if (method.equals("POST")) {
+      request.header("Content-Type", "application/json");
+    }
+    try {
+      return CLIENT.send(request.build(), BodyHandlers.ofByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      throw new AssertionError("interrupted during " + method + " " + target, e);
+    }
+  }
+
+  public JsonNode getJson(String target) {
+    return parseSuccess(sendRequest("GET", target, new byte[0]));
+  }
+
+  public JsonNode postJson(String target, Object body) {
+    return parseSuccess(sendRequest("POST", target, JsonMapper.shared().writeValueAsBytes(body)));
+  }
+
+  public String readTip() {
+    return getJson("/v1/main").get("changeset").asString();
+  }
+
+  /** Lands text files, keyed by path, on main's tip, and returns the changeset id. */
+  public String landFiles(String message, Map<String, String> files) {
+    List<Map<String, String>> entries =
+        files.entrySet().stream()
+            .map(file -> Map.of("path", file.getKey(), "content", file.getValue()))
+            .toList();
+    Map<String, Object> change =
+        Map.of(
+            "base",
+            readTip(),
+            "idempotency_key",
+            UUID.randomUUID().toString(),
+            "author",
+            AUTHOR,
+            "message",
+            message,
+            "files",
+            entries);
+    return postJson("/v1/land", change).get("changeset").asString();
+  }
+
+  private static JsonNode parseSuccess(HttpResponse<byte[]> response) {
+    if (response.statusCode() != 200) {
+      throw new IllegalStateException(
+          response.uri()
+              + " answered status="
+              + response.statusCode()
+              + ": "
+              + new String(response.body(), UTF_8));
+    }
+    return JsonMapper.shared().readTree(response.body());
+  }
+}

@@ -1,0 +1,79 @@
+package dev.piton.systemtests.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** A started process whose standard streams are files. Closing kills it. */
+public final class RunningCommand implements AutoCloseable {
+  private final Process process;
+  private final String commandLine;
+  private final ScratchDirectory streams;
+  private final Duration timeout;
+
+  private RunningCommand(
+      Process process, String commandLine, ScratchDirectory streams, Duration timeout) {
+    this.process = process;
+    this.commandLine = commandLine;
+    this.streams = streams;
+    this.timeout = timeout;
+  }
+
+  static RunningCommand start(ProcessBuilder builder, byte[] input, Duration timeout) {
+    ScratchDirectory streams = ScratchDirectory.create();
+    try {
+      Path directory = streams.getPath();
+      builder
+          .redirectInput(Files.write(directory.resolve("stdin"), input).toFile())
+          .redirectOutput(directory.resolve("stdout").toFile())
+          .redirectError(directory.resolve("stderr").toFile());
+      return new RunningCommand(
+          builder.start(), String.join(" ", builder.command()), streams, timeout);
+    } catch (IOException e) {
+      streams.close();
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public ProcessHandle getHandle() {
+    return process.toHandle();
+  }
+
+  /** Returns the standard output so far. */
+  public String readStdout() {
+    return new String(readStream("stdout"), UTF_8);
+  }
+
+  public CommandResult waitForExit() {
+    boolean hasExited;
+    try {
+      hasExited = process.waitFor(timeout);
+    } catch (InterruptedException e) {
+      throw new AssertionError("interrupted while waiting for " + commandLine, e);
+    }
+    String stderr = new String(readStream("stderr"), UTF_8);
+    if (!hasExited) {
+      throw new AssertionError(
+          commandLine + " exceeded timeout=" + timeout + ", with stderr: " + stderr);
+    }
+    return new CommandResult(commandLine, process.exitValue(), readStream("stdout"), stderr);
+  }
+
+  private byte[] readStream(String name) {
+    try {
+      return Files.readAllBytes(streams.getPath().resolve(name));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+    streams.close();
+  }
+}

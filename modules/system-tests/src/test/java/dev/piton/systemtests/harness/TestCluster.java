@@ -1,0 +1,176 @@
+package dev.piton.systemtests.harness;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A cluster of real processes, started by the distribution's {@code cluster up}. Closing kills the
+ * nodes and deletes every file, which also ends the daemon of its commands. Thread-safe.
+ *
+ * <p>Starting takes seconds, so a test class shares one in an {@code @AutoClose static} field.
+ */
+public final class TestCluster implements AutoCloseable {
+  private final ScratchDirectory scratch = ScratchDirectory.create();
+  private final Path directory = scratch.getPath().resolve("cluster");
+  private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
+  private final AtomicInteger pathCount = new AtomicInteger();
+  private volatile List<TestNode> nodes = List.of();
+  private volatile String token = "";
+
+  private TestCluster() {}
+
+  /** Starts a cluster with these options of {@code cluster up}. */
+  public static TestCluster start(Object... options) {
+    TestCluster cluster = new TestCluster();
+    try {
+      cluster.runClusterCommand("up", options);
+      return cluster;
+    } catch (RuntimeException | AssertionError e) {
+      cluster.createBareCommand("cluster", "down", cluster.directory).run();
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Starts three stores and one cache of each tier. */
+  public static TestCluster startSmall() {
+    return start("--regions", 1, "--hosts", 1);
+  }
+
+  /** Runs {@code piton cluster SUBCOMMAND DIR ...}, and reads {@code cluster.json} again. */
+  public synchronized CommandResult runClusterCommand(String subcommand, Object... arguments) {
+    Object[] allArguments =
+        Stream.concat(Stream.of("cluster", subcommand, directory), Stream.of(arguments)).toArray();
+    CommandResult result = createBareCommand(allArguments).runSuccessfully();
+    JsonNode description = JsonMapper.shared().readTree(directory.resolve("cluster.json"));
+    token = description.get("token").asString();
+    List<TestNode> describedNodes = new ArrayList<>();
+    for (JsonNode entry : description.get("nodes")) {
+      TestNode node =
+          new TestNode(
+              entry.get("name").asString(),
+              entry.get("role").asString(),
+              entry.path("region").asInt(0),
+              entry.get("url").asString(),
+              entry.hasNonNull("socket")
+                  ? "unix://" + directory.resolve(entry.get("socket").asString())
+                  : null,
+              directory.resolve(entry.get("data_directory").asString()));
+      describedNodes.add(node);
+      // A known handle is kept: it holds the start time, so it never matches a reused pid.
+      long pid = entry.path("pid").asLong(0);
+      ProcessHandle known = processes.get(node.name());
+      if (pid > 0 && (known == null || known.pid() != pid)) {
+        ProcessHandle.of(pid).ifPresent(process -> processes.put(node.name(), process));
+      }
+    }
+    nodes = List.copyOf(describedNodes);
+    return result;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public String getToken() {
+    return token;
+  }
+
+  public List<TestNode> getNodes(String role) {
+    return nodes.stream().filter(node -> node.role().equals(role)).toList();
+  }
+
+  public TestNode getFirstHost() {
+    return getNodes("host").getFirst();
+  }
+
+  /** Returns an absent path that is deleted with the cluster. */
+  public Path allocatePath() {
+    return scratch.getPath().resolve("path-" + pathCount.incrementAndGet());
+  }
+
+  /** Returns the environment of a client of the first host. */
+  public Map<String, String> getClientVariables() {
+    return Map.of(
+        "PITON_URL",
+        getFirstHost().url(),
+        "PITON_TOKEN",
+        token,
+        "XDG_RUNTIME_DIR",
+        scratch.getPath().toString());
+  }
+
+  /** Returns {@code piton ARGUMENTS} as a client of the first host. */
+  public TestCommand createCommand(Object... arguments) {
+    return createBareCommand(arguments).withVariables(getClientVariables());
+  }
+
+  private TestCommand createBareCommand(Object... arguments) {
+    return TestCommand.of(Distribution.getExecutable(), arguments).inDirectory(scratch.getPath());
+  }
+
+  public HttpApi getApi() {
+    return getApi(getFirstHost());
+  }
+
+  public HttpApi getApi(TestNode node) {
+    return new HttpApi(node.url(), token);
+  }
+
+  public ProcessHandle getProcess(TestNode node) {
+    return Objects.requireNonNull(processes.get(node.name()), node.name() + " never started");
+  }
+
+  public boolean isRunning(TestNode node) {
+    return Processes.isRunning(getProcess(node));
+  }
+
+  /** Sends {@code signal} and waits for the node to exit. */
+  public void stopNode(TestNode node, Signal signal) {
+    signal.sendTo(getProcess(node));
+    Processes.waitForExit(getProcess(node));
+  }
+
+  /** Returns without waiting for the node to catch up. */
+  public void startNode(TestNode node) {
+    runClusterCommand("start", node.name());
+  }
+
+  public void waitUntilReady(TestNode node) {
+    Polling.waitUntil(
+        node.name() + " to be ready",
+        () -> getApi(node).sendRequest("GET", "/healthz", new byte[0]).statusCode() == 200);
+  }
+
+  /** Returns the only running store that leads. No store may be paused. */
+  public TestNode findLeader() {
+    return Polling.waitForValue(
+        "exactly one leader",
+        Polling.DEFAULT_TIMEOUT,
+        () -> {
+          List<TestNode> leaders =
+              getNodes("store").stream()
+                  .filter(store ->
+                      isRunning(store)
+                          && getApi(store).getJson("/v1/status").path("leader").asBoolean())
+                  .toList();
+          return leaders.size() == 1 ? Optional.of(leaders.getFirst()) : Optional.empty();
+        });
+  }
+
+  @Override
+  public void close() {
+    processes.values().forEach(ProcessHandle::destroyForcibly);
+    processes.values().forEach(Processes::waitForExit);
+    scratch.close();
+  }
+}
