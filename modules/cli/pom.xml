@@ -57,7 +57,6 @@
       <plugin>
         <!-- Lists the jars that scripts/assemble-distribution copies. -->
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
         <executions>
           <execution>
             <phase>package</phase>

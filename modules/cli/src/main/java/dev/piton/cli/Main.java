@@ -26,9 +26,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    // Opens every jar now, so that replacing the distribution cannot mix two versions in this JVM.
-    ClassLoader.getSystemResource("absent");
-
+    openJarsLater();
     if (arguments.length == 2 && arguments[0].equals("--daemon")) {
       Daemon.serveCommands(Path.of(arguments[1]), getHome(), new CommandRunner());
       System.exit(0);
@@ -45,6 +43,15 @@ public final class Main {
       exitCode.complete(1);
     }
     System.exit(exitCode.join());
+  }
+
+  /**
+   * The class loader opens a jar on first use. Opening all of them keeps a long-running JVM on one
+   * version when the distribution is replaced. It takes 100 ms, which a short command avoids.
+   */
+  private static void openJarsLater() {
+    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run)
+        .execute(() -> ClassLoader.getSystemResource("absent"));
   }
 
   /** A command that completes despite a signal, as {@code serve} does after draining, exits 0. */
