@@ -25,9 +25,13 @@ public final class NodeConfigWriter {
 
   /** Replaces {@code file} atomically. */
   public static void write(NodeConfig config, Path file) throws IOException {
+    AtomicFiles.writeText(file, format(config, file), AtomicFiles.PUBLIC);
+  }
+
+  public static String format(NodeConfig config, Path file) {
     NodeConfigWriter writer = new NodeConfigWriter(file);
     writer.appendConfig(config);
-    AtomicFiles.writeText(file, writer.text.toString(), AtomicFiles.PUBLIC);
+    return writer.text.toString();
   }
 
   private void appendConfig(NodeConfig config) {
