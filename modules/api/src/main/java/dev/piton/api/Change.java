@@ -1,0 +1,50 @@
+package dev.piton.api;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Utf8;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Proposed file modifications against a base. Construction checks the limits and sorts the paths.
+ *
+ * @param requireUnchanged paths that count as the change's own under the conflict rule
+ */
+public record Change(
+    ChangesetId base,
+    String author,
+    String message,
+    List<FileEdit> files,
+    List<RepositoryPath> requireUnchanged) {
+  public Change {
+    Limits.checkLimit(
+        "author length_bytes", Utf8.countBytes("author", author), Limits.MAX_AUTHOR_BYTES);
+    Limits.checkLimit(
+        "message length_bytes", Utf8.countBytes("message", message), Limits.MAX_MESSAGE_BYTES);
+    Limits.checkLimit("files count", files.size(), Limits.MAX_CHANGE_FILE_COUNT);
+    Limits.checkLimit(
+        "require_unchanged count", requireUnchanged.size(), Limits.MAX_CHANGE_FILE_COUNT);
+    if (files.isEmpty()) {
+      throw PitonException.invalidRequest("files=[] changes nothing");
+    }
+    files = files.stream().sorted(Comparator.comparing(FileEdit::path)).toList();
+    requireUnchanged = requireUnchanged.stream().sorted().distinct().toList();
+    if (files.getFirst().path().isRoot()) {
+      throw PitonException.invalidRequest("path=\"\" does not name a file");
+    }
+    for (int index = 1; index < files.size(); index++) {
+      RepositoryPath path = files.get(index).path();
+      if (path.equals(files.get(index - 1).path())) {
+        throw PitonException.invalidRequest(
+            "path=" + PitonException.quoteValue(path.toString()) + " is listed twice in files");
+      }
+    }
+  }
+
+  public static Change of(ChangesetId base, String author, String message, List<FileEdit> files) {
+    return new Change(base, author, message, files, List.of());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.piton.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.model.BlobId;
+import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
+import org.jspecify.annotations.Nullable;
+
+/** One file of a {@link Change}. */
+public sealed interface FileEdit {
+  RepositoryPath path();
+
+  /**
+   * Creates or replaces a file.
+   *
+   * @param mode null keeps the file's mode, or is FILE for a new one
+   * @param copyFrom a file in the base from which the content derives
+   */
+  record Write(
+      RepositoryPath path,
+      Content content,
+      @Nullable FileMode mode,
+      @Nullable RepositoryPath copyFrom)
+      implements FileEdit {}
+
+  record Delete(RepositoryPath path) implements FileEdit {}
+
+  /** The new content of a file. */
+  sealed interface Content {}
+
+  /** Bytes that travel with the change. The array is not copied. */
+  record Inline(byte[] bytes) implements Content {}
+
+  /** A blob that the repository already holds. */
+  record Uploaded(BlobId id) implements Content {}
+
+  /** The commit of a submodule. */
+  record Submodule(GitCommitId commit) implements Content {}
+
+  static FileEdit writeText(String path, String text) {
+    return new Write(RepositoryPath.of(path), new Inline(text.getBytes(UTF_8)), null, null);
+  }
+
+  static FileEdit deleteFile(String path) {
+    return new Delete(RepositoryPath.of(path));
+  }
+
+  /**
+   * Returns the edit that gives {@code path} the existing {@code value}, or deletes it if that is
+   * null.
+   */
+  static FileEdit of(
+      RepositoryPath path, @Nullable TreeValue value, @Nullable RepositoryPath copyFrom) {
+    return switch (value) {
+      case null -> new Delete(path);
+      case TreeValue.File file ->
+          new Write(path, new Uploaded(file.blob().id()), file.mode(), copyFrom);
+      case TreeValue.Submodule submodule ->
+          new Write(path, new Submodule(submodule.commit()), FileMode.SUBMODULE, null);
+      case TreeValue.Directory _ ->
+          throw new IllegalArgumentException("path=" + path + " is a directory");
+    };
+  }
+}

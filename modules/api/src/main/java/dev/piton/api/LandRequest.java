@@ -1,0 +1,58 @@
+package dev.piton.api;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.Utf8;
+import java.util.List;
+
+/**
+ * A request to append to main. Repeating it with the same key and subject returns the original
+ * answer.
+ */
+public sealed interface LandRequest {
+  String idempotencyKey();
+
+  /** Lands one change under the conflict rule. */
+  record OfChange(String idempotencyKey, Change change) implements LandRequest {
+    public OfChange {
+      checkKey(idempotencyKey);
+    }
+  }
+
+  /** Lands a draft and the drafts below it, whole or not at all, as one changeset each. */
+  record OfDraft(String idempotencyKey, ChangesetId draft) implements LandRequest {
+    public OfDraft {
+      checkKey(idempotencyKey);
+    }
+  }
+
+  /**
+   * Appends imported commits, whole or not at all, if main's tip is still {@code expectedTip};
+   * otherwise the result is a conflict with no paths. Needs the admin scope. The conflict rule does
+   * not apply, so the importer checks that it overwrites nothing that was landed by other means.
+   */
+  record OfImport(String idempotencyKey, ChangesetId expectedTip, List<ImportedCommit> commits)
+      implements LandRequest {
+    /** The encoded size up to which a batch of commits is accepted. One commit always fits. */
+    public static final int MAX_BATCH_BYTES = 512 << 10;
+
+    public OfImport {
+      checkKey(idempotencyKey);
+      commits = List.copyOf(commits);
+      if (commits.isEmpty()) {
+        throw PitonException.invalidRequest("commits=[] imports nothing");
+      }
+    }
+  }
+
+  private static void checkKey(String key) {
+    Limits.checkLimit(
+        "idempotency_key length_bytes",
+        Utf8.countBytes("idempotency_key", key),
+        Limits.MAX_IDEMPOTENCY_KEY_BYTES);
+    if (key.isEmpty()) {
+      throw PitonException.invalidRequest("idempotency_key=\"\" is empty");
+    }
+  }
+}

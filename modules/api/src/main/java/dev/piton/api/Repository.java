@@ -1,0 +1,129 @@
+package dev.piton.api;
+
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Limits;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeSource;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The primitives of a repository. A store, a cache over an upstream repository and the HTTP client
+ * implement them, and everything else is written once on top.
+ *
+ * <p>Implementations are thread-safe. Calls block, and are cheap to block on a virtual thread. A
+ * call that cannot make progress throws {@link PitonException} with UNAVAILABLE or OVERLOADED
+ * within 10 seconds. NOT_FOUND is thrown only when absence is certain, which at a store means after
+ * a read index.
+ */
+public interface Repository extends TreeSource {
+  /**
+   * Returns main's tip, linearizably: it includes every land that was acknowledged before this call
+   * began.
+   *
+   * @throws MainUnavailableException if no quorum confirms the tip in time
+   */
+  Tip readMain();
+
+  /**
+   * Returns a recent tip without waiting for the stores. It may be stale, so it is only a hint for
+   * prefetching.
+   */
+  Tip readRecentTip();
+
+  /**
+   * Waits until main has passed {@code afterSequence}, and returns a tip that may be stale. After
+   * {@code timeout} it returns the newest known tip, whatever its sequence.
+   */
+  Tip awaitTip(long afterSequence, Duration timeout);
+
+  /** Returns the id of the changeset at {@code sequence} on main. */
+  ChangesetId resolveSequence(long sequence);
+
+  /**
+   * Passes the wanted objects to {@code sink} on the calling thread, in exactly the order of {@link
+   * WalkStep}, repeats included. Memory stays bounded whatever the size of the answer. A path that
+   * a walk does not find is skipped; an absent object is NOT_FOUND. A failure may follow any prefix
+   * of the answer.
+   */
+  void fetch(List<Want> wants, Consumer<StoredObject> sink);
+
+  /** Returns the size and the manifest of a blob of which only the id is known. */
+  BlobRef findBlob(BlobId id);
+
+  /**
+   * Returns entries of the path history index. NOT_FOUND if main has not reached the query's last
+   * sequence.
+   */
+  List<HistoryEntry> readHistory(HistoryQuery query);
+
+  /**
+   * Returns the blame of {@code path} at a landed changeset or a draft. NOT_FOUND for an absent
+   * path, INVALID_REQUEST for a directory, a submodule or a binary file, and TOO_LARGE past {@link
+   * Limits#MAX_BLAME_BYTES}.
+   */
+  Blame readBlame(ChangesetId changeset, RepositoryPath path);
+
+  /**
+   * Passes each {@link FeedEvent} after {@code afterSequence} to {@code sink}, on the calling
+   * thread. Returns only by throwing: when the thread is interrupted, the sink throws or the source
+   * fails. Hosts have no feed.
+   */
+  void streamFeed(long afterSequence, Consumer<FeedEvent> sink);
+
+  /**
+   * Streams {@code content} to a quorum of stores. INVALID_REQUEST unless it hashes to {@code id}.
+   */
+  BlobRef putBlob(Caller caller, BlobId id, InputStream content);
+
+  /**
+   * Makes a batch of single-object blobs durable in one round trip; with the admin scope, file list
+   * pages too. The batch's encoded size is at most {@link Limits#MAX_REQUEST_BYTES}. Stores verify
+   * each object.
+   */
+  void putObjects(Caller caller, List<StoredObject> objects);
+
+  /** Appends to main. An exception means that this request did not land and never will. */
+  LandResult land(Caller caller, LandRequest request);
+
+  /** Creates a durable changeset off main, whose parent is the change's base. */
+  ChangesetId createDraft(Caller caller, Change change);
+
+  /**
+   * Returns the objects in the order of {@code ids}, in one round trip. The caller bounds their
+   * total size.
+   */
+  default List<StoredObject> readObjects(Collection<? extends ObjectId> ids) {
+    List<StoredObject> objects = new ArrayList<>(ids.size());
+    if (!ids.isEmpty()) {
+      fetch(ids.stream().<Want>map(Want.Single::new).toList(), objects::add);
+    }
+    return objects;
+  }
+
+  default StoredObject readObject(ObjectId id) {
+    return readObjects(List.of(id)).getFirst();
+  }
+
+  default Changeset readChangeset(ChangesetId id) {
+    return Changeset.decode(readObject(id));
+  }
+
+  /** Costs a round trip on a remote repository; see {@link PrefetchedTrees}. */
+  @Override
+  default Tree readTree(TreeId id) {
+    return Tree.decode(readObject(id));
+  }
+}

@@ -1,0 +1,61 @@
+package dev.piton.api;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.PitonException;
+
+/** A name for a changeset: main, an id or a sequence number. */
+public sealed interface Revision {
+  static Revision main() {
+    return new Main();
+  }
+
+  record Main() implements Revision {
+    @Override
+    public String toString() {
+      return "main";
+    }
+  }
+
+  record Id(ChangesetId id) implements Revision {
+    @Override
+    public String toString() {
+      return id.toString();
+    }
+  }
+
+  record Sequence(long sequence) implements Revision {
+    @Override
+    public String toString() {
+      return Long.toString(sequence);
+    }
+  }
+
+  /** Throws INVALID_REQUEST for any other text. */
+  static Revision parse(String text) {
+    if (text.equals("main")) {
+      return main();
+    }
+    if (text.length() == 2 * Digest.SIZE_BYTES) {
+      return new Id(ChangesetId.parse(text));
+    }
+    if (!text.isEmpty()
+        && text.length() <= 18
+        && text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+      return new Sequence(Long.parseLong(text));
+    }
+    throw PitonException.invalidRequest(
+        "rev="
+            + PitonException.quoteValue(text)
+            + " is not main, a changeset id or a sequence number");
+  }
+
+  /** Returns the id, without checking that a given id exists. */
+  default ChangesetId resolveId(Repository repository) {
+    return switch (this) {
+      case Main _ -> repository.readMain().changeset();
+      case Id id -> id.id();
+      case Sequence sequence -> repository.resolveSequence(sequence.sequence());
+    };
+  }
+}

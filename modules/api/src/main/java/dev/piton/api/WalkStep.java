@@ -1,0 +1,140 @@
+package dev.piton.api;
+
+import dev.piton.model.BlobRef;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Manifest;
+import dev.piton.model.ManifestId;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A step of the depth-first walk that defines the answer to a fetch. Server and client expand the
+ * same steps, so the client knows which object comes next and verifies each against the id in its
+ * parent.
+ */
+public sealed interface WalkStep {
+  /** Reports an entry that the walk reached, before the steps that read it. It has no object. */
+  record Entry(RepositoryPath directory, Tree.Entry entry) implements WalkStep {
+    public RepositoryPath getPath() {
+      return directory.resolve(entry.name());
+    }
+  }
+
+  /** Contributes one object to the answer. */
+  sealed interface Read extends WalkStep {
+    ObjectId id();
+  }
+
+  /**
+   * An object with no further steps. {@code sizeBytes} is its uncompressed size, or -1 if unknown.
+   */
+  record Leaf(ObjectId id, int sizeBytes) implements Read {}
+
+  /** The manifest of a large blob, followed by its chunks. */
+  record Chunks(ManifestId id) implements Read {}
+
+  /** A changeset, followed by its root. */
+  record Header(ChangesetId id, PathSelection paths, Want.Depth depth) implements Read {
+    public Directory expand(Changeset changeset) {
+      return Directory.ofRoot(changeset.root(), paths, depth);
+    }
+  }
+
+  /**
+   * A tree of the directory at {@code path}, to which {@code paths} are relative. The totals are
+   * {@code Long.MAX_VALUE} where the walk starts.
+   */
+  record Directory(
+      TreeId id,
+      long fileCount,
+      long sizeBytes,
+      RepositoryPath path,
+      PathSelection paths,
+      Want.Depth depth)
+      implements Read {
+    static Directory ofRoot(TreeId id, PathSelection paths, Want.Depth depth) {
+      return new Directory(id, Long.MAX_VALUE, Long.MAX_VALUE, RepositoryPath.ROOT, paths, depth);
+    }
+
+    /** Returns the steps that follow from {@code tree}, in order. */
+    public List<WalkStep> expand(Tree tree) {
+      boolean includesAll = paths.isSelected() && depth != Want.Depth.PATH;
+      List<WalkStep> steps = new ArrayList<>(includesAll ? 2 * tree.members().size() : 2);
+      for (Tree.Member member : tree.members()) {
+        if (includesAll || paths.hasChildIn(member)) {
+          switch (member) {
+            case Tree.Shard shard -> steps.add(descend(shard.value(), path, paths));
+            case Tree.Entry entry -> expandEntry(entry, includesAll, steps);
+          }
+        }
+      }
+      return steps;
+    }
+
+    private void expandEntry(Tree.Entry entry, boolean includesAll, List<WalkStep> steps) {
+      PathSelection child =
+          depth.isRecursive()
+              ? paths.getRecursiveChild(entry.name())
+              : paths.getChild(entry.name());
+      boolean isSelected = child != null && child.isSelected();
+      if (includesAll || isSelected || entry.value() instanceof TreeValue.Directory) {
+        steps.add(new Entry(path, entry));
+      }
+      if (entry.value() instanceof TreeValue.Directory directory
+          && child != null
+          && (child.hasChildren() || depth != Want.Depth.PATH)) {
+        steps.add(descend(directory, path.resolve(entry.name()), child));
+      } else if (entry.value() instanceof TreeValue.File file
+          && isSelected
+          && depth == Want.Depth.CONTENT) {
+        BlobRef blob = file.blob();
+        steps.add(
+            blob.manifest() == null
+                ? new Leaf(blob.id(), (int) blob.sizeBytes())
+                : new Chunks(blob.manifest()));
+      }
+    }
+
+    private Directory descend(
+        TreeValue.Directory value, RepositoryPath childPath, PathSelection childPaths) {
+      return new Directory(
+          value.id(), value.fileCount(), value.sizeBytes(), childPath, childPaths, depth);
+    }
+  }
+
+  static Read of(Want want) {
+    return switch (want) {
+      case Want.Single single -> new Leaf(single.id(), -1);
+      case Want.Walk walk ->
+          walk.root() instanceof ChangesetId id
+              ? new Header(id, walk.paths(), walk.depth())
+              : Directory.ofRoot((TreeId) walk.root(), walk.paths(), walk.depth());
+    };
+  }
+
+  /**
+   * Returns the steps that follow from the step's {@code object}. {@code treeParser} may cache its
+   * results.
+   */
+  static List<WalkStep> expand(
+      Read step, StoredObject object, Function<StoredObject, Tree> treeParser) {
+    return switch (step) {
+      case Leaf _ -> List.of();
+      case Header header -> List.of(header.expand(Changeset.decode(object)));
+      case Directory directory -> directory.expand(treeParser.apply(object));
+      case Chunks _ ->
+          Manifest.decode(object).chunks().stream()
+              .<WalkStep>map(chunk -> new Leaf(chunk, Manifest.CHUNK_BYTES))
+              .toList();
+    };
+  }
+}

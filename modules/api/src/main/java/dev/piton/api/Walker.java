@@ -1,0 +1,101 @@
+package dev.piton.api;
+
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.ObjectId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeValue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the walk of a fetch one object at a time. A server drives it with local reads; a client
+ * feeds it the answer, and thereby checks that the answer is complete and in order. Not
+ * thread-safe.
+ */
+public final class Walker implements Consumer<StoredObject> {
+  /** Receives the walk in path order. */
+  public interface Visitor {
+    /**
+     * Called for each entry at or under a selected path, and for each directory that leads to one.
+     */
+    default void visitEntry(RepositoryPath path, TreeValue value) {}
+
+    /**
+     * Called with the content of the last visited file: one object, or each chunk in order. Not yet
+     * verified.
+     */
+    default void visitContent(StoredObject content) {}
+
+    /** Called with each changeset, tree and manifest, after it has been verified. */
+    default void visitMetadata(StoredObject object) {}
+  }
+
+  private final Deque<WalkStep> steps = new ArrayDeque<>();
+  private final @Nullable Visitor visitor;
+  private final Function<StoredObject, Tree> treeParser;
+
+  public Walker(
+      List<Want> wants, @Nullable Visitor visitor, Function<StoredObject, Tree> treeParser) {
+    wants.forEach(want -> steps.add(WalkStep.of(want)));
+    this.visitor = visitor;
+    this.treeParser = treeParser;
+  }
+
+  /** Fetches {@code want} in one request, and reports its entries and contents. */
+  public static void visitWalk(Repository repository, Want.Walk want, Visitor visitor) {
+    Walker walker = new Walker(List.of(want), visitor, Tree::decode);
+    repository.fetch(List.of(want), walker);
+    Decoder.check(walker.getNextId() == null, "the answer to a fetch ended early");
+  }
+
+  /** Answers a fetch from a local {@code reader}. */
+  public static void answerFetch(
+      List<Want> wants,
+      Function<ObjectId, StoredObject> reader,
+      Function<StoredObject, Tree> treeParser,
+      Consumer<StoredObject> sink) {
+    Walker walker = new Walker(wants, null, treeParser);
+    for (ObjectId id = walker.getNextId(); id != null; id = walker.getNextId()) {
+      StoredObject object = reader.apply(id);
+      walker.accept(object);
+      sink.accept(object);
+    }
+  }
+
+  /** Returns the id of the next object of the answer, or null at its end. */
+  public @Nullable ObjectId getNextId() {
+    while (steps.peekFirst() instanceof WalkStep.Entry entry) {
+      steps.removeFirst();
+      if (visitor != null) {
+        visitor.visitEntry(entry.getPath(), entry.entry().value());
+      }
+    }
+    return steps.peekFirst() instanceof WalkStep.Read read ? read.id() : null;
+  }
+
+  /** Consumes the next object of the answer; any other object is corrupt data. */
+  @Override
+  public void accept(StoredObject object) {
+    ObjectId expectedId = getNextId();
+    if (!object.id().equals(expectedId)) {
+      throw new CorruptDataException(
+          "a fetch returned " + object.id().describe() + ", expected " + expectedId);
+    }
+    WalkStep.Read step = (WalkStep.Read) steps.removeFirst();
+    for (WalkStep child : WalkStep.expand(step, object, treeParser).reversed()) {
+      steps.addFirst(child);
+    }
+    if (visitor != null && step instanceof WalkStep.Leaf) {
+      visitor.visitContent(object);
+    } else if (visitor != null) {
+      visitor.visitMetadata(object);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.piton.api;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.model.TreeId;
+
+/** One part of a fetch. A client lists what it wants and never what it has. */
+public sealed interface Want {
+  /** How far a walk continues at a selected path. */
+  enum Depth {
+    /** Stops at the path's entry. */
+    PATH,
+    /** Also reads a selected directory's own tree and shards. */
+    CHILDREN,
+    /** Also reads every tree beneath a selected directory. */
+    TREES,
+    /** Also reads every blob, manifest and chunk at or beneath the path. */
+    CONTENT;
+
+    boolean isRecursive() {
+      return this == TREES || this == CONTENT;
+    }
+  }
+
+  /** One object. */
+  record Single(ObjectId id) implements Want {}
+
+  /**
+   * The trees along {@code paths} and what {@code depth} adds. {@code root} is a changeset or a
+   * tree.
+   */
+  record Walk(ObjectId root, PathSelection paths, Depth depth) implements Want {
+    public Walk {
+      if (!(root instanceof ChangesetId || root instanceof TreeId)) {
+        throw PitonException.invalidRequest(
+            "a walk starts at a changeset or a tree, not at " + root.describe());
+      }
+    }
+  }
+
+  default void writeTo(Encoder encoder) {
+    switch (this) {
+      case Single single -> encoder.writeObjectId(single.id()).writeByte(0);
+      case Walk walk ->
+          encoder
+              .writeObjectId(walk.root())
+              .writeByte(
+                  switch (walk.depth()) {
+                    case PATH -> 1;
+                    case CHILDREN -> 2;
+                    case TREES -> 3;
+                    case CONTENT -> 4;
+                  })
+              .writeList(walk.paths().toPaths(), (path, output) -> output.writePath(path));
+    }
+  }
+
+  static Want readFrom(Decoder decoder) {
+    ObjectId id = decoder.readObjectId();
+    int depthCode = decoder.readByte();
+    Decoder.check(depthCode <= Depth.values().length, "a want has an unknown depth");
+    return depthCode == 0
+        ? new Single(id)
+        : new Walk(
+            id,
+            PathSelection.of(decoder.readList(Decoder::readPath)),
+            Depth.values()[depthCode - 1]);
+  }
+}

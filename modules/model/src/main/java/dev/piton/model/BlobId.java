@@ -1,0 +1,19 @@
+package dev.piton.model;
+
+/** The SHA-256 of a file's content, or of one chunk of a large file. */
+public record BlobId(Digest digest) implements ObjectId {
+  /** Parses 64 lowercase hex digits; throws INVALID_REQUEST otherwise. */
+  public static BlobId parse(String hex) {
+    return new BlobId(Digest.parse(hex));
+  }
+
+  @Override
+  public ObjectKind kind() {
+    return ObjectKind.BLOB;
+  }
+
+  @Override
+  public String toString() {
+    return digest.toString();
+  }
+}

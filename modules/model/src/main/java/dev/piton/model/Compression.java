@@ -1,0 +1,50 @@
+package dev.piton.model;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * zstd with pooled contexts, since creating a context costs more than coding a small object. A
+ * context is held only across a native call, so each pool is bounded by the number of platform
+ * threads.
+ */
+final class Compression {
+  private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
+  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
+  private Compression() {}
+
+  static byte[] compress(byte[] content) {
+    ZstdCompressCtx context =
+        Objects.requireNonNullElseGet(COMPRESSORS.poll(), ZstdCompressCtx::new);
+    try {
+      return context.compress(content);
+    } finally {
+      COMPRESSORS.add(context);
+    }
+  }
+
+  /**
+   * The output buffer has exactly {@code sizeBytes}, so a frame cannot expand past its stated size.
+   */
+  static byte[] decompress(byte[] source, int offset, int sizeBytes) {
+    ZstdDecompressCtx context =
+        Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+    try {
+      byte[] content = new byte[sizeBytes];
+      int actualBytes =
+          context.decompressByteArray(
+              content, 0, sizeBytes, source, offset, source.length - offset);
+      Decoder.check(actualBytes == sizeBytes, "a zstd frame is shorter than its stated size");
+      return content;
+    } catch (ZstdException e) {
+      throw new CorruptDataException("invalid zstd frame: " + e.getMessage(), e);
+    } finally {
+      DECOMPRESSORS.add(context);
+    }
+  }
+}

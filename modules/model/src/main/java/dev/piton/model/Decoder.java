@@ -1,0 +1,160 @@
+package dev.piton.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what {@link Encoder} writes. Malformed or non-canonical input throws {@link
+ * CorruptDataException}, and no allocation exceeds a multiple of the input's size. Not thread-safe.
+ */
+public final class Decoder {
+  private final byte[] bytes;
+  private int position;
+
+  public Decoder(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /**
+   * Decodes all of {@code bytes}; trailing bytes and values that fail validation are corrupt data.
+   */
+  public static <T> T decodeAll(byte[] bytes, Function<Decoder, T> reader) {
+    Decoder decoder = new Decoder(bytes);
+    try {
+      T value = reader.apply(decoder);
+      check(!decoder.hasRemaining(), "the encoding has trailing bytes");
+      return value;
+    } catch (CorruptDataException e) {
+      throw e;
+    } catch (PitonException
+        | IllegalArgumentException
+        | ArithmeticException
+        | DateTimeException e) {
+      throw new CorruptDataException(
+          "invalid value before offset=" + decoder.position + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Throws {@link CorruptDataException} with {@code message} unless {@code condition} holds. */
+  public static void check(boolean condition, String message) {
+    if (!condition) {
+      throw new CorruptDataException(message);
+    }
+  }
+
+  public boolean hasRemaining() {
+    return position < bytes.length;
+  }
+
+  public int readByte() {
+    return bytes[consumeBytes(1)] & 0xff;
+  }
+
+  /** Reads a format byte that must equal {@code expected}. */
+  public void readVersion(String format, int expected) {
+    int version = readByte();
+    if (version != expected) {
+      throw new CorruptDataException(
+          format + " version=" + version + " is not the supported version " + expected);
+    }
+  }
+
+  public boolean readBoolean() {
+    int value = readByte();
+    check(value <= 1, "a boolean is neither 0 nor 1");
+    return value == 1;
+  }
+
+  public long readVarint() {
+    long value = 0;
+    for (int shift = 0; shift < 63; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7f) << shift;
+      if (next < 0x80) {
+        check(next != 0 || shift == 0, "a varint is not minimal");
+        return value;
+      }
+    }
+    throw new CorruptDataException("a varint exceeds 63 bits");
+  }
+
+  public int readInt() {
+    long value = readVarint();
+    check(value <= Integer.MAX_VALUE, "a varint exceeds 31 bits");
+    return (int) value;
+  }
+
+  public long readSignedVarint() {
+    long value = readVarint();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  public Digest readDigest() {
+    return Digest.fromBytes(bytes, consumeBytes(Digest.SIZE_BYTES));
+  }
+
+  public ObjectId readObjectId() {
+    return ObjectId.fromKey(bytes, consumeBytes(ObjectId.KEY_BYTES));
+  }
+
+  public ChangesetId readChangesetId() {
+    return new ChangesetId(readDigest());
+  }
+
+  public byte[] readBytes() {
+    int offset = consumeBytes(readInt());
+    return Arrays.copyOfRange(bytes, offset, position);
+  }
+
+  public String readString() {
+    int offset = consumeBytes(readInt());
+    String text = new String(bytes, offset, position - offset, UTF_8);
+    // Malformed input decodes to U+FFFD, so only such strings need the round trip.
+    if (text.indexOf(0xfffd) >= 0) {
+      byte[] encoded = text.getBytes(UTF_8);
+      check(
+          Arrays.equals(encoded, 0, encoded.length, bytes, offset, position),
+          "a string is not UTF-8");
+    }
+    return text;
+  }
+
+  public RepositoryPath readPath() {
+    return RepositoryPath.of(readString());
+  }
+
+  public OffsetDateTime readTime() {
+    Instant instant = Instant.ofEpochMilli(readSignedVarint());
+    return instant.atOffset(
+        ZoneOffset.ofTotalSeconds(Math.multiplyExact(Math.toIntExact(readSignedVarint()), 60)));
+  }
+
+  public <T> @Nullable T readOptional(Function<Decoder, T> reader) {
+    return readBoolean() ? reader.apply(this) : null;
+  }
+
+  public <T> List<T> readList(Function<Decoder, T> reader) {
+    int count = readInt();
+    check(count <= bytes.length - position, "a list's element count exceeds the remaining bytes");
+    List<T> values = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      values.add(reader.apply(this));
+    }
+    return values;
+  }
+
+  private int consumeBytes(int byteCount) {
+    check(byteCount <= bytes.length - position, "the encoding is truncated");
+    position += byteCount;
+    return position - byteCount;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.piton.model;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * An object in the form in which it rests and travels: a codec byte, the uncompressed size in three
+ * bytes, and the payload. The content is reachable only through {@link #decode}, which verifies it.
+ * Immutable: the array is shared and never modified.
+ */
+public record StoredObject(ObjectId id, byte[] encoded) {
+  private static final int HEADER_BYTES = 4;
+  public static final int MAX_ENCODED_BYTES = HEADER_BYTES + Limits.MAX_OBJECT_BYTES;
+  private static final byte CODEC_NONE = 0;
+  private static final byte CODEC_ZSTD = 1;
+  private static final int MIN_COMPRESSIBLE_BYTES = 64;
+
+  public StoredObject {
+    Decoder.check(
+        encoded.length >= HEADER_BYTES && encoded.length <= MAX_ENCODED_BYTES,
+        "an object's encoded length is out of range");
+    Decoder.check(
+        readSize(encoded) <= Limits.MAX_OBJECT_BYTES, "an object's stated size exceeds 1 MiB");
+  }
+
+  /**
+   * Hashes and encodes {@code content}. Kinds that consist mostly of digests are not compressed.
+   */
+  public static StoredObject create(ObjectKind kind, byte[] content) {
+    Limits.checkLimit("object size_bytes", content.length, Limits.MAX_OBJECT_BYTES);
+    boolean isCompressible =
+        (kind == ObjectKind.BLOB || kind == ObjectKind.FILE_LIST)
+            && content.length >= MIN_COMPRESSIBLE_BYTES;
+    byte[] compressed = isCompressible ? Compression.compress(content) : content;
+    boolean isCompressed = compressed.length < content.length;
+    byte[] payload = isCompressed ? compressed : content;
+    byte[] encoded = new byte[HEADER_BYTES + payload.length];
+    ByteBuffer.wrap(encoded)
+        .putInt((isCompressed ? CODEC_ZSTD : CODEC_NONE) << 24 | content.length)
+        .put(payload);
+    return new StoredObject(kind.createId(Digest.compute(content)), encoded);
+  }
+
+  /** Returns the stated uncompressed size, which {@link #decode} verifies. */
+  public int getSizeBytes() {
+    return readSize(encoded);
+  }
+
+  /**
+   * Returns the uncompressed bytes; throws {@link CorruptDataException} unless they match the id.
+   */
+  public byte[] decode() {
+    byte[] content =
+        switch (encoded[0]) {
+          case CODEC_NONE -> Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length);
+          case CODEC_ZSTD -> Compression.decompress(encoded, HEADER_BYTES, getSizeBytes());
+          default ->
+              throw new CorruptDataException(
+                  id.describe() + " has the unknown codec=" + encoded[0]);
+        };
+    if (content.length != getSizeBytes() || !Digest.compute(content).equals(id.digest())) {
+      throw new CorruptDataException("the content of " + id.describe() + " does not match its id");
+    }
+    return content;
+  }
+
+  public void writeTo(Encoder encoder) {
+    encoder.writeObjectId(id).writeBytes(encoded);
+  }
+
+  public static StoredObject readFrom(Decoder decoder) {
+    return new StoredObject(decoder.readObjectId(), decoder.readBytes());
+  }
+
+  private static int readSize(byte[] encoded) {
+    return ByteBuffer.wrap(encoded).getInt() & 0xffffff;
+  }
+}

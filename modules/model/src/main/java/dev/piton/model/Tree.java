@@ -1,0 +1,132 @@
+package dev.piton.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One object of a directory. Its members are sorted by name and are either at most {@link
+ * #MAX_ENTRY_COUNT} entries, or the shards that {@link TreeSharder} defines for a wider directory.
+ */
+public record Tree(List<Member> members) {
+  public static final int MAX_ENTRY_COUNT = 64;
+  public static final Tree EMPTY = new Tree(List.of());
+  public static final TreeId EMPTY_ID = (TreeId) EMPTY.toObject().id();
+
+  private static final int VERSION = 1;
+
+  /** A contiguous range of a directory's names. */
+  public sealed interface Member {
+    String firstName();
+
+    String lastName();
+
+    long entryCount();
+
+    TreeValue value();
+  }
+
+  /** One name in a directory. */
+  public record Entry(String name, TreeValue value) implements Member {
+    public Entry {
+      RepositoryPath.checkName(name);
+    }
+
+    @Override
+    public String firstName() {
+      return name;
+    }
+
+    @Override
+    public String lastName() {
+      return name;
+    }
+
+    @Override
+    public long entryCount() {
+      return 1;
+    }
+  }
+
+  /**
+   * A range of entries, stored as the tree that a directory of exactly those entries would have.
+   */
+  public record Shard(String firstName, String lastName, long entryCount, TreeValue.Directory value)
+      implements Member {}
+
+  public Tree {
+    members = List.copyOf(members);
+  }
+
+  /** Returns the member whose range includes {@code name}, or null. */
+  public @Nullable Member findMember(String name) {
+    int low = 0;
+    int high = members.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      Member member = members.get(middle);
+      if (Utf8.compare(name, member.firstName()) < 0) {
+        high = middle - 1;
+      } else if (Utf8.compare(name, member.lastName()) > 0) {
+        low = middle + 1;
+      } else {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  /** Returns this tree, whose id is {@code id}, as a directory value with its totals. */
+  public TreeValue.Directory toDirectory(TreeId id) {
+    return TreeValue.Directory.of(id, members);
+  }
+
+  public StoredObject toObject() {
+    Encoder encoder = new Encoder(16 + 72 * members.size()).writeByte(VERSION);
+    encoder
+        .writeBoolean(!members.isEmpty() && members.getFirst() instanceof Shard)
+        .writeVarint(members.size());
+    for (Member member : members) {
+      encoder.writeString(member.firstName());
+      if (member instanceof Shard shard) {
+        encoder.writeString(shard.lastName()).writeVarint(shard.entryCount());
+      }
+      member.value().writeTo(encoder);
+    }
+    return StoredObject.create(ObjectKind.TREE, encoder.toByteArray());
+  }
+
+  /** Verifies and parses {@code object}. Illegal, repeated or unsorted names are corrupt data. */
+  public static Tree decode(StoredObject object) {
+    return Decoder.decodeAll(object.decode(), Tree::readFrom);
+  }
+
+  private static Tree readFrom(Decoder decoder) {
+    decoder.readVersion("tree", VERSION);
+    boolean isSharded = decoder.readBoolean();
+    List<Member> members =
+        decoder.readList(
+            isSharded
+                ? Tree::readShard
+                : input -> new Entry(input.readString(), TreeValue.readFrom(input)));
+    Decoder.check(
+        isSharded ? members.size() >= 2 : members.size() <= MAX_ENTRY_COUNT,
+        "a tree's member count is out of range");
+    for (int index = 1; index < members.size(); index++) {
+      Decoder.check(
+          Utf8.compare(members.get(index - 1).lastName(), members.get(index).firstName()) < 0,
+          "a tree's names are not strictly ascending");
+    }
+    return new Tree(members);
+  }
+
+  private static Member readShard(Decoder decoder) {
+    String firstName = decoder.readString();
+    String lastName = decoder.readString();
+    long entryCount = decoder.readVarint();
+    if (TreeValue.readFrom(decoder) instanceof TreeValue.Directory value
+        && Utf8.compare(firstName, lastName) <= 0) {
+      return new Shard(firstName, lastName, entryCount, value);
+    }
+    throw new CorruptDataException("a shard is not a directory value with an ascending name range");
+  }
+}

@@ -1,0 +1,19 @@
+package dev.piton.model;
+
+/** The id of a {@link Tree}. */
+public record TreeId(Digest digest) implements ObjectId {
+  /** Parses 64 lowercase hex digits; throws INVALID_REQUEST otherwise. */
+  public static TreeId parse(String hex) {
+    return new TreeId(Digest.parse(hex));
+  }
+
+  @Override
+  public ObjectKind kind() {
+    return ObjectKind.TREE;
+  }
+
+  @Override
+  public String toString() {
+    return digest.toString();
+  }
+}
