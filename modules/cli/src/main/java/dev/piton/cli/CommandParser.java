@@ -1,10 +1,15 @@
 package dev.piton.cli;
 
+import dev.piton.api.Revision;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,6 +54,10 @@ final class CommandParser {
     // These settings reach only the subcommands that are already added.
     commandLine
         .registerConverter(Path.class, this::resolvePath)
+        .registerConverter(Revision.class, text -> convertValue(text, Revision::parse))
+        .registerConverter(ChangesetId.class, text -> convertValue(text, ChangesetId::parse))
+        .registerConverter(
+            RepositoryPath.class, text -> convertValue(text, RepositoryPath::parseSelector))
         .setCaseInsensitiveEnumValuesAllowed(true)
         // "@name" is a valid path or pattern, not a file of arguments.
         .setExpandAtFiles(false);
@@ -82,6 +91,14 @@ final class CommandParser {
       throw new ParameterException(selected, "Missing command");
     }
     return selected;
+  }
+
+  private static <T> T convertValue(String text, Function<String, T> parser) {
+    try {
+      return parser.apply(text);
+    } catch (PitonException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   private Path resolvePath(String path) {

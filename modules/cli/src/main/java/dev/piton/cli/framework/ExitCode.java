@@ -1,5 +1,8 @@
 package dev.piton.cli.framework;
 
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+
 /** The process exit codes, and the only mapping from failures to them. */
 public enum ExitCode {
   SUCCESS(0),
@@ -23,6 +26,8 @@ public enum ExitCode {
   public static ExitCode forFailure(Throwable failure) {
     return switch (failure) {
       case CommandException exception -> exception.getExitCode();
+      case PitonException exception when exception.getCode() == ErrorCode.CONFLICT -> CONFLICT;
+      case PitonException exception when exception.getCode().isTransient() -> UNAVAILABLE;
       default -> ERROR;
     };
   }

@@ -1,5 +1,7 @@
 package dev.piton.cli.framework;
 
+import dev.piton.api.Caller;
+import dev.piton.api.Repository;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Map;
@@ -26,6 +28,23 @@ public record Invocation(
   /** Returns the value of an environment variable, treating a blank value as absent. */
   public Optional<String> getVariable(String name) {
     return Optional.ofNullable(environment.get(name)).map(String::strip).filter(v -> !v.isEmpty());
+  }
+
+  /** Returns the client for PITON_URL, which the command does not close. */
+  public Repository getRepository() {
+    throw new CommandException(ExitCode.ERROR, "this build has no client");
+  }
+
+  /** Returns the principal of writes. */
+  public Caller getCaller() {
+    return Caller.ofToken(requireVariable("PITON_TOKEN"));
+  }
+
+  public String requireVariable(String name) {
+    return getVariable(name)
+        .orElseThrow(() ->
+            new CommandException(
+                ExitCode.USAGE, "the environment variable " + name + " is not set"));
   }
 
   /** Returns {@code bin/piton}, for starting nodes and jobs as processes. */

@@ -1,14 +1,26 @@
 package dev.piton.cli.framework;
 
+import dev.piton.model.GitCommitId;
+import dev.piton.model.ObjectId;
+import dev.piton.model.RepositoryPath;
+import java.nio.file.Path;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** Holds the mapper, so that a command without {@code --json} does not load Jackson. */
 final class Json {
   static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(ObjectId.class, ToStringSerializer.instance)
+                  .addSerializer(GitCommitId.class, ToStringSerializer.instance)
+                  .addSerializer(RepositoryPath.class, ToStringSerializer.instance)
+                  .addSerializer(Path.class, ToStringSerializer.instance))
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
           .build();

@@ -1,0 +1,17 @@
+package dev.piton.cli.framework;
+
+import dev.piton.api.Revision;
+import picocli.CommandLine.Option;
+
+/** The {@code --rev} mixin. */
+public final class RevisionOption {
+  @Option(
+      names = "--rev",
+      paramLabel = "REV",
+      description = "main (the default), a changeset id or a sequence number.")
+  private Revision revision = Revision.main();
+
+  public Revision getRevision() {
+    return revision;
+  }
+}
