@@ -1,0 +1,43 @@
+package dev.piton.api.query;
+
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A rebase or a revert needs a decision on some paths. It created no usable draft. */
+public final class ConflictException extends PitonException {
+  private static final long serialVersionUID = 1;
+
+  /**
+   * One conflicting path. Each id is a blob id or a submodule's Git commit, and is null where that
+   * side has no file. "Ours" is the changeset onto which the change is applied, and "theirs" is the
+   * result of the change.
+   *
+   * @param reason one of content, binary, add_add, modify_delete, mode, rename_rename,
+   *     rename_delete, file_directory and require_unchanged
+   */
+  public record Conflict(
+      RepositoryPath path,
+      String reason,
+      @Nullable String base,
+      @Nullable String ours,
+      @Nullable String theirs) {}
+
+  private final transient List<Conflict> conflicts;
+
+  public ConflictException(String message, List<Conflict> conflicts) {
+    super(ErrorCode.CONFLICT, message);
+    this.conflicts = List.copyOf(conflicts);
+  }
+
+  /** Returns one conflict per path, in path order. */
+  public List<Conflict> getConflicts() {
+    return conflicts;
+  }
+
+  public List<RepositoryPath> getPaths() {
+    return conflicts.stream().map(Conflict::path).toList();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.piton.api.query;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history operations of the HTTP API. The results are its JSON bodies. Implementations are
+ * thread-safe. An empty list of paths selects the whole repository, and a selected path that does
+ * not exist selects nothing.
+ */
+public interface Queries {
+  /**
+   * Lists a directory's entries, or with {@code isRecursive} every file beneath it. A file lists as
+   * itself, and an absent path is NOT_FOUND.
+   */
+  ListPage listFiles(Revision revision, RepositoryPath path, boolean isRecursive, PageRequest page);
+
+  ShowPage showChangeset(Revision revision, PageRequest page);
+
+  /** Returns the ancestors of {@code revision}, and itself, that touched {@code paths}. */
+  LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page);
+
+  /** Fails as {@link Repository#readBlame} does. */
+  BlameResult blameFile(Revision revision, RepositoryPath path);
+
+  DiffPage diffFiles(Revision from, Revision to, List<RepositoryPath> paths, PageRequest page);
+
+  /** Streams a patch that {@code git apply} accepts. A failure may follow any prefix of it. */
+  void writePatch(Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
+      throws IOException;
+
+  /** Returns the lines of text files that match {@code pattern}, which has RE2 syntax. */
+  GrepPage grepFiles(
+      Revision revision, List<RepositoryPath> paths, String pattern, PageRequest page);
+
+  /**
+   * Passes each changeset after {@code afterSequence} that touches {@code paths} to {@code
+   * listener}, in order and with none skipped. Returns only by throwing: when the thread is
+   * interrupted, the listener throws or the source fails.
+   */
+  void watchChangesets(long afterSequence, List<RepositoryPath> paths, WatchListener listener);
+
+  /**
+   * Reapplies {@code draft} and the drafts below it onto {@code onto}, and returns the new top
+   * draft.
+   *
+   * @throws ConflictException for the lowest draft that does not merge
+   */
+  ChangesetId rebaseDraft(Caller caller, ChangesetId draft, Revision onto);
+
+  /**
+   * Returns a new draft on {@code onto} that undoes {@code changeset}.
+   *
+   * @param author null for the caller's subject
+   * @throws ConflictException if later changes prevent it
+   */
+  ChangesetId revertChangeset(
+      Caller caller, ChangesetId changeset, Revision onto, @Nullable String author);
+}

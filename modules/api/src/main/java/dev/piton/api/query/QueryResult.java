@@ -1,0 +1,12 @@
+package dev.piton.api.query;
+
+import dev.piton.model.ChangesetId;
+import org.jspecify.annotations.Nullable;
+
+/** An answer that was computed at one changeset. */
+public interface QueryResult {
+  ChangesetId changeset();
+
+  /** Returns the changeset's position on main, or null for a draft. */
+  @Nullable Long sequence();
+}

@@ -1,0 +1,45 @@
+package dev.piton.api.query;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
+import java.time.OffsetDateTime;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A changeset's header and one page of the files that it touched.
+ *
+ * @param root the id of the root tree
+ * @param subject the authenticated subject that created the changeset
+ * @param draft the draft from which the changeset was landed
+ * @param fileCount the number of files on all pages
+ */
+public record ShowPage(
+    ChangesetId changeset,
+    @Nullable Long sequence,
+    @Nullable ChangesetId parent,
+    String root,
+    String author,
+    String subject,
+    OffsetDateTime time,
+    String message,
+    @Nullable String gitCommit,
+    @Nullable ChangesetId draft,
+    List<RepositoryPath> requireUnchanged,
+    long fileCount,
+    List<File> files,
+    @Nullable String next)
+    implements Page {
+  /**
+   * One touched file. A deletion has no mode and no blob.
+   *
+   * @param blob the blob id, or a submodule's Git commit
+   */
+  public record File(
+      RepositoryPath path,
+      @Nullable FileMode mode,
+      @Nullable String blob,
+      boolean delete,
+      @Nullable RepositoryPath copyFrom) {}
+}
