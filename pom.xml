@@ -16,6 +16,7 @@
   <modules>
     <module>modules/model</module>
     <module>modules/api</module>
+    <module>modules/testing</module>
     <module>modules/history</module>
     <module>modules/client</module>
     <module>modules/consensus</module>
@@ -50,6 +51,12 @@
         <groupId>dev.piton</groupId>
         <artifactId>piton-api</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.piton</groupId>

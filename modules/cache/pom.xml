@@ -19,5 +19,9 @@
       <groupId>dev.piton</groupId>
       <artifactId>piton-history</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

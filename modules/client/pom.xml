@@ -15,5 +15,9 @@
       <groupId>dev.piton</groupId>
       <artifactId>piton-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -57,7 +57,7 @@ public final class PrefetchedTrees implements TreeSource {
     StoredObject object = objects.get(id);
     return object == null
         ? repository.readTree(id)
-        : trees.computeIfAbsent(id, unused -> Tree.decode(object));
+        : trees.computeIfAbsent(id, _ -> Tree.decode(object));
   }
 
   /** Returns the value at {@code path}; throws NOT_FOUND if it is absent. */

@@ -23,7 +23,7 @@ public final class PathSelection {
     for (RepositoryPath path : paths) {
       PathSelection node = root;
       for (String name : path.getComponents()) {
-        node = node.children.computeIfAbsent(name, unused -> new PathSelection());
+        node = node.children.computeIfAbsent(name, _ -> new PathSelection());
       }
       node.isSelected = true;
     }

@@ -1,0 +1,449 @@
+package dev.piton.testing;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Blame;
+import dev.piton.api.Blobs;
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.api.FeedEvent;
+import dev.piton.api.FileEdit;
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryQuery;
+import dev.piton.api.ImportedCommit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Repository;
+import dev.piton.api.Scope;
+import dev.piton.api.Tip;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.BlobWriter;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
+import dev.piton.model.Digest;
+import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
+import dev.piton.model.FileListWriter;
+import dev.piton.model.FileMode;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Text;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeEditor;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeSource;
+import dev.piton.model.TreeValue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole {@link Repository} contract in its most direct form, for tests: no index, no batching,
+ * one lock. It is also the naive model of the conflict rule. Tests override single methods to
+ * inject delays and faults.
+ */
+public class InMemoryRepository implements Repository {
+  public static final Caller ADMIN = new Caller("test", Scope.ADMIN, "test-token");
+  public static final String AUTHOR = "Test <test@example.com>";
+
+  private record KeyedLand(LandRequest request, LandResult result) {}
+
+  private final Map<ObjectId, StoredObject> objects = new ConcurrentHashMap<>();
+  private final Map<BlobId, BlobRef> largeBlobs = new ConcurrentHashMap<>();
+  private final List<Tip> tips = new ArrayList<>(List.of(Tip.GENESIS));
+  private final Map<List<String>, KeyedLand> landsByKey = new HashMap<>();
+  private final AtomicLong fetchCount = new AtomicLong();
+
+  public InMemoryRepository() {
+    storeObject(Tree.EMPTY.toObject());
+    storeObject(Changeset.GENESIS.toObject());
+  }
+
+  /** Lands {@code files} on the tip, which must succeed. */
+  public synchronized Tip landFiles(List<FileEdit> files) {
+    land(
+        ADMIN,
+        new LandRequest.OfChange(
+            "land-" + tips.size(),
+            Change.of(tips.getLast().changeset(), AUTHOR, "change " + tips.size(), files)));
+    return tips.getLast();
+  }
+
+  public Tip landFiles(FileEdit... files) {
+    return landFiles(List.of(files));
+  }
+
+  /** Returns the number of calls of {@link #fetch}, each of which would be a round trip. */
+  public long getFetchCount() {
+    return fetchCount.get();
+  }
+
+  @Override
+  public Tip readMain() {
+    return getTip();
+  }
+
+  @Override
+  public Tip readRecentTip() {
+    return getTip();
+  }
+
+  @Override
+  public synchronized Tip awaitTip(long afterSequence, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try {
+      while (tips.size() - 1 <= afterSequence && deadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw PitonException.unavailable("interrupted while waiting for main", e);
+    }
+    return tips.getLast();
+  }
+
+  @Override
+  public ChangesetId resolveSequence(long sequence) {
+    return getTip(sequence).changeset();
+  }
+
+  @Override
+  public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+    fetchCount.incrementAndGet();
+    Walker.answerFetch(wants, this::getObject, Tree::decode, sink);
+  }
+
+  @Override
+  public BlobRef findBlob(BlobId id) {
+    BlobRef large = largeBlobs.get(id);
+    return large != null ? large : BlobRef.of(getObject(id));
+  }
+
+  @Override
+  public synchronized List<HistoryEntry> readHistory(HistoryQuery query) {
+    getTip(query.throughSequence());
+    List<HistoryEntry> entries = new ArrayList<>();
+    for (long sequence = query.afterSequence() + 1;
+        sequence <= query.throughSequence();
+        sequence++) {
+      Tip tip = getTip(sequence);
+      if (query.paths().contains(RepositoryPath.ROOT)
+          || getFiles(getChangeset(tip.changeset()).files()).stream()
+              .anyMatch(file -> query.paths().stream().anyMatch(file.path()::isWithin))) {
+        entries.add(new HistoryEntry(tip.changeset(), sequence));
+      }
+    }
+    return (query.isNewestFirst() ? entries.reversed() : entries)
+        .stream().limit(query.limit()).toList();
+  }
+
+  /** Blame lives in a module above this one; a test that needs it overrides this method. */
+  @Override
+  public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
+    throw new UnsupportedOperationException("override readBlame to serve path=" + path);
+  }
+
+  @Override
+  public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    long sequence = afterSequence;
+    while (true) {
+      if (awaitTip(sequence, Duration.ofSeconds(1)).sequence() <= sequence) {
+        sink.accept(FeedEvent.HEARTBEAT);
+        continue;
+      }
+      sequence++;
+      Tip tip = getTip(sequence);
+      FileList files = getChangeset(tip.changeset()).files();
+      List<StoredObject> newObjects = new ArrayList<>();
+      files
+          .iterateFiles(id -> {
+            newObjects.add(getObject(id));
+            return getObject(id);
+          })
+          .forEachRemaining(_ -> {});
+      PathSelection paths =
+          PathSelection.of(getFiles(files).stream().map(FileChange::path).toList());
+      Walker.answerFetch(
+          List.of(new Want.Walk(tip.root(), paths, Want.Depth.CONTENT)),
+          this::getObject,
+          Tree::decode,
+          newObjects::add);
+      sink.accept(new FeedEvent(List.of(getObject(tip.changeset())), newObjects));
+    }
+  }
+
+  @Override
+  public BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
+    caller.checkCanWrite();
+    try {
+      BlobRef blob = storeBlob(content.readAllBytes());
+      if (!blob.id().equals(id)) {
+        throw PitonException.invalidRequest(
+            "the content hashes to " + blob.id() + ", not to id=" + id);
+      }
+      return blob;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void putObjects(Caller caller, List<StoredObject> batch) {
+    caller.checkCanWrite();
+    batch.forEach(StoredObject::decode);
+    batch.forEach(this::storeObject);
+  }
+
+  @Override
+  public synchronized LandResult land(Caller caller, LandRequest request) {
+    List<String> key = List.of(caller.subject(), request.idempotencyKey());
+    KeyedLand previous = landsByKey.get(key);
+    if (previous != null) {
+      if (!describeRequest(previous.request()).equals(describeRequest(request))) {
+        throw PitonException.invalidRequest(
+            "idempotency_key=" + request.idempotencyKey() + " was used for another change");
+      }
+      return previous.result();
+    }
+    LandResult result =
+        switch (request) {
+          case LandRequest.OfChange land ->
+              landStack(caller, List.of(buildDraft(caller, land.change())), List.of());
+          case LandRequest.OfDraft land -> landDraft(caller, land.draft());
+          case LandRequest.OfImport land ->
+              land.expectedTip().equals(getTip().changeset())
+                  ? appendCommits(land.commits())
+                  : new LandResult.Conflict(List.of());
+        };
+    if (result instanceof LandResult.Landed) {
+      landsByKey.put(key, new KeyedLand(request, result));
+    }
+    return result;
+  }
+
+  @Override
+  public ChangesetId createDraft(Caller caller, Change change) {
+    return (ChangesetId) storeObject(buildDraft(caller, change).toObject());
+  }
+
+  private LandResult landDraft(Caller caller, ChangesetId top) {
+    List<Changeset> stack = new ArrayList<>();
+    List<ChangesetId> ids = new ArrayList<>();
+    for (ChangesetId id = top;
+        getChangeset(id).isDraft();
+        id = requireNonNull(getChangeset(id).parent())) {
+      stack.addFirst(getChangeset(id));
+      ids.addFirst(id);
+    }
+    if (stack.isEmpty()) {
+      throw PitonException.invalidRequest("draft=" + top + " is not a draft");
+    }
+    return landStack(caller, stack, ids);
+  }
+
+  private LandResult landStack(Caller caller, List<Changeset> stack, List<ChangesetId> draftIds) {
+    Changeset base = getChangeset(requireNonNull(stack.getFirst().parent()));
+    if (base.isDraft()) {
+      throw PitonException.invalidRequest("base=" + stack.getFirst().parent() + " is a draft");
+    }
+    Set<RepositoryPath> paths = new TreeSet<>();
+    List<ImportedCommit> commits = new ArrayList<>();
+    for (Changeset draft : stack) {
+      Description source = draft.description();
+      getFiles(draft.files()).forEach(file -> caller.checkCanLand(file.path()));
+      getFiles(draft.files()).forEach(file -> paths.add(file.path()));
+      paths.addAll(Text.parsePaths(Blobs.readText(this, source.requireUnchanged())));
+      ChangesetId draftId = draftIds.isEmpty() ? null : draftIds.get(commits.size());
+      commits.add(
+          new ImportedCommit(
+              new Description(
+                  source.author(),
+                  caller.subject(),
+                  source.time(),
+                  source.message(),
+                  null,
+                  draftId,
+                  Text.empty(),
+                  Map.of()),
+              draft.files()));
+    }
+    List<RepositoryPath> touchedPaths =
+        tips.stream()
+            .skip(base.getLandedSequence() + 1)
+            .flatMap(tip -> getFiles(getChangeset(tip.changeset()).files()).stream())
+            .map(FileChange::path)
+            .toList();
+    List<RepositoryPath> conflicts =
+        paths.stream()
+            .filter(path ->
+                touchedPaths.stream()
+                    .anyMatch(touched -> touched.isWithin(path) || path.isWithin(touched)))
+            .toList();
+    return conflicts.isEmpty() ? appendCommits(commits) : new LandResult.Conflict(conflicts);
+  }
+
+  private synchronized LandResult appendCommits(List<ImportedCommit> commits) {
+    for (ImportedCommit commit : commits) {
+      Tip parent = tips.getLast();
+      Changeset changeset =
+          new Changeset(
+              parent.changeset(),
+              parent.sequence() + 1,
+              editTree(parent.root(), getFiles(commit.files())),
+              commit.description(),
+              commit.files());
+      tips.add(Tip.of((ChangesetId) storeObject(changeset.toObject()), changeset));
+    }
+    notifyAll();
+    return new LandResult.Landed(tips.getLast().changeset(), tips.getLast().sequence());
+  }
+
+  private Changeset buildDraft(Caller caller, Change change) {
+    caller.checkCanWrite();
+    TreeId baseRoot = getChangeset(change.base()).root();
+    TreeSource trees = this::getTree;
+    List<FileChange> files = new ArrayList<>();
+    for (FileEdit edit : change.files()) {
+      TreeValue oldValue = trees.findValue(baseRoot, edit.path());
+      if (!(edit instanceof FileEdit.Write write)) {
+        files.add(new FileChange(edit.path(), null, null));
+      } else if (!createValue(write, oldValue).equals(oldValue)) {
+        files.add(
+            new FileChange(
+                edit.path(),
+                createValue(write, oldValue),
+                write.copyFrom() == null
+                    ? null
+                    : new FileChange.CopySource(write.copyFrom(), change.base())));
+      }
+    }
+    if (files.isEmpty()) {
+      throw PitonException.invalidRequest("the change changes nothing");
+    }
+    Description description =
+        new Description(
+            change.author(),
+            caller.subject(),
+            OffsetDateTime.now(ZoneOffset.UTC),
+            Text.create(change.message(), this::storeObject),
+            null,
+            null,
+            Text.fromPaths(change.requireUnchanged(), this::storeObject),
+            Map.of());
+    return new Changeset(
+        change.base(),
+        null,
+        editTree(baseRoot, files),
+        description,
+        FileListWriter.writeFiles(files, this::storeObject));
+  }
+
+  private TreeValue createValue(FileEdit.Write write, @Nullable TreeValue oldValue) {
+    FileMode mode =
+        write.mode() != null
+            ? write.mode()
+            : oldValue instanceof TreeValue.File file ? file.mode() : FileMode.FILE;
+    return switch (write.content()) {
+      case FileEdit.Inline inline -> new TreeValue.File(mode, storeBlob(inline.bytes()));
+      case FileEdit.Uploaded uploaded -> new TreeValue.File(mode, findBlob(uploaded.id()));
+      case FileEdit.Submodule submodule -> new TreeValue.Submodule(submodule.commit());
+    };
+  }
+
+  /**
+   * Returns a value that is equal for equal requests; inline content is an array, which compares by
+   * reference.
+   */
+  private static Object describeRequest(LandRequest request) {
+    if (!(request instanceof LandRequest.OfChange land)) {
+      return request;
+    }
+    Change change = land.change();
+    List<Object> files =
+        change.files().stream()
+            .<Object>map(edit ->
+                edit instanceof FileEdit.Write write
+                        && write.content() instanceof FileEdit.Inline inline
+                    ? new FileEdit.Write(
+                        write.path(),
+                        new FileEdit.Uploaded(new BlobId(Digest.compute(inline.bytes()))),
+                        write.mode(),
+                        write.copyFrom())
+                    : edit)
+            .toList();
+    return List.of(
+        change.base(), change.author(), change.message(), files, change.requireUnchanged());
+  }
+
+  private TreeId editTree(TreeId root, List<FileChange> files) {
+    return TreeEditor.applyChanges(
+        this::getTree, root, files.iterator(), (object, _) -> storeObject(object));
+  }
+
+  private BlobRef storeBlob(byte[] content) {
+    BlobRef blob = BlobWriter.writeBlob(content, this::storeObject);
+    if (blob.manifest() != null) {
+      largeBlobs.put(blob.id(), blob);
+    }
+    return blob;
+  }
+
+  private List<FileChange> getFiles(FileList files) {
+    List<FileChange> list = new ArrayList<>();
+    files.iterateFiles(this::getObject).forEachRemaining(list::add);
+    return list;
+  }
+
+  private synchronized Tip getTip() {
+    return tips.getLast();
+  }
+
+  private synchronized Tip getTip(long sequence) {
+    if (sequence >= tips.size()) {
+      throw PitonException.notFound("sequence=" + sequence + " is past main's tip");
+    }
+    return tips.get((int) sequence);
+  }
+
+  private Tree getTree(TreeId id) {
+    return Tree.decode(getObject(id));
+  }
+
+  private Changeset getChangeset(ChangesetId id) {
+    return Changeset.decode(getObject(id));
+  }
+
+  private StoredObject getObject(ObjectId id) {
+    StoredObject object = objects.get(id);
+    if (object == null) {
+      throw PitonException.notFound(id.describe() + " does not exist");
+    }
+    return object;
+  }
+
+  private ObjectId storeObject(StoredObject object) {
+    objects.put(object.id(), object);
+    return object.id();
+  }
+}
