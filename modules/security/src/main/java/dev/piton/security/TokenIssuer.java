@@ -1,0 +1,129 @@
+package dev.piton.security;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.piton.api.Scope;
+import dev.piton.config.AtomicFiles;
+import dev.piton.config.ConfigException;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+
+/** Signs tokens with the newest of a cluster's keys. Older keys still verify. Immutable. */
+public final class TokenIssuer {
+  private static final int MAX_SUBJECT_LENGTH = 256;
+
+  private final TokenKeys keys;
+
+  private TokenIssuer(TokenKeys keys) {
+    this.keys = keys;
+  }
+
+  /** Returns an issuer with one new key. */
+  public static TokenIssuer create() {
+    return new TokenIssuer(new TokenKeys(List.of(generateKey())));
+  }
+
+  public static TokenIssuer read(Path signingKeysFile) {
+    TokenKeys keys = TokenKeys.read(signingKeysFile);
+    if (!keys.keys().getLast().isPrivate()) {
+      throw new ConfigException(signingKeysFile, "the newest key has no private part");
+    }
+    return new TokenIssuer(keys);
+  }
+
+  public void write(Path signingKeysFile) throws IOException {
+    AtomicFiles.writeText(signingKeysFile, formatKeys(keys.keys()), AtomicFiles.PRIVATE);
+  }
+
+  /** Returns an issuer that signs with a new key and keeps only the public part of the others. */
+  public TokenIssuer addKey() {
+    List<ECKey> newKeys = new ArrayList<>(getPublicKeys());
+    newKeys.add(generateKey());
+    return new TokenIssuer(new TokenKeys(newKeys));
+  }
+
+  /** Returns an issuer for which only the tokens of the newest key are valid. */
+  public TokenIssuer removeOldKeys() {
+    return new TokenIssuer(new TokenKeys(List.of(keys.keys().getLast())));
+  }
+
+  /** Returns the key ids, oldest first. The last one signs. */
+  public List<String> getKeyIds() {
+    return keys.keys().stream().map(ECKey::getKeyID).toList();
+  }
+
+  /** Returns the content of the file that a {@link TokenVerifier} reads. */
+  public String formatPublicKeys() {
+    return formatKeys(getPublicKeys());
+  }
+
+  /** The expiry is truncated to whole seconds. */
+  public String issueToken(String subject, Scope scope, Instant expiry) {
+    Limits.checkLimit("subject length", subject.length(), MAX_SUBJECT_LENGTH);
+    if (subject.isBlank() || subject.chars().anyMatch(Character::isISOControl)) {
+      throw PitonException.invalidRequest(
+          "subject=" + PitonException.quoteValue(subject) + " is blank or has a control character");
+    }
+    JWTClaimsSet.Builder claims =
+        new JWTClaimsSet.Builder().subject(subject).expirationTime(Date.from(expiry));
+    if (scope.isAdmin()) {
+      claims.claim(TokenKeys.ADMIN_CLAIM, true);
+    } else if (scope.canWrite()) {
+      claims.claim(
+          TokenKeys.LAND_CLAIM, scope.landPaths().stream().map(RepositoryPath::toString).toList());
+    }
+    ECKey key = keys.keys().getLast();
+    SignedJWT jwt =
+        new SignedJWT(
+            new JWSHeader.Builder(TokenKeys.ALGORITHM).keyID(key.getKeyID()).build(),
+            claims.build());
+    try {
+      jwt.sign(new ECDSASigner(key));
+    } catch (JOSEException e) {
+      throw new IllegalStateException("cannot sign with keyId=" + key.getKeyID(), e);
+    }
+    String token = jwt.serialize();
+    Limits.checkLimit("token length (use fewer paths)", token.length(), TokenKeys.MAX_TOKEN_LENGTH);
+    return token;
+  }
+
+  /** Returns whether a node with these keys will accept {@code token} at {@code time}. */
+  public boolean isValidAt(String token, Instant time) {
+    try {
+      return keys.verifyToken(token).filter(valid -> time.isBefore(valid.expiry())).isPresent();
+    } catch (PitonException e) {
+      return false;
+    }
+  }
+
+  private List<ECKey> getPublicKeys() {
+    return keys.keys().stream().map(ECKey::toPublicJWK).toList();
+  }
+
+  private static String formatKeys(List<ECKey> keys) {
+    return new JWKSet(List.<JWK>copyOf(keys)).toString(/* publicKeysOnly= */ false) + "\n";
+  }
+
+  private static ECKey generateKey() {
+    try {
+      return new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate();
+    } catch (JOSEException e) {
+      throw new IllegalStateException("the runtime cannot generate a P-256 key", e);
+    }
+  }
+}

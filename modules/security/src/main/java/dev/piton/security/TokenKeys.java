@@ -1,0 +1,129 @@
+package dev.piton.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.util.Base64URL;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.piton.api.Caller;
+import dev.piton.api.Scope;
+import dev.piton.config.ConfigException;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A set of P-256 keys, oldest first, and the verification of a token's signature and claims. */
+record TokenKeys(List<ECKey> keys) {
+  static final JWSAlgorithm ALGORITHM = JWSAlgorithm.ES256;
+  static final String LAND_CLAIM = "land";
+  static final String ADMIN_CLAIM = "admin";
+
+  /** Leaves room for other headers within the 8 KiB that servers and proxies accept. */
+  static final int MAX_TOKEN_LENGTH = 6000;
+
+  /** A token with a valid signature, which may have expired. */
+  record VerifiedToken(Caller caller, Instant expiry) {}
+
+  TokenKeys {
+    keys = List.copyOf(keys);
+  }
+
+  static TokenKeys read(Path file) {
+    try {
+      List<ECKey> keys = new ArrayList<>();
+      for (JWK key : JWKSet.parse(Files.readString(file)).getKeys()) {
+        if (!(key instanceof ECKey ecKey)
+            || !ecKey.getCurve().equals(Curve.P_256)
+            || key.getKeyID() == null) {
+          throw new ConfigException(file, "expected only P-256 keys, each with a key id");
+        }
+        keys.add(ecKey);
+      }
+      if (keys.isEmpty()) {
+        throw new ConfigException(file, "the key set is empty");
+      }
+      return new TokenKeys(keys);
+    } catch (IOException e) {
+      throw new ConfigException(file, "cannot read the token keys: " + e, e);
+    } catch (ParseException e) {
+      throw new ConfigException(file, "expected a JSON Web Key Set", e);
+    }
+  }
+
+  /**
+   * Returns empty if the token names a key that is not in this set, and throws UNAUTHENTICATED for
+   * any other defect. No message or cause quotes the token.
+   */
+  Optional<VerifiedToken> verifyToken(String token) {
+    if (token.length() > MAX_TOKEN_LENGTH) {
+      throw createRefusal("the token is longer than " + MAX_TOKEN_LENGTH + " characters");
+    }
+    SignedJWT jwt = parseToken(token);
+    String keyId = jwt.getHeader().getKeyID();
+    return keys.stream()
+        .filter(key -> key.getKeyID().equals(keyId))
+        .findFirst()
+        .map(key -> verifyWithKey(jwt, key, token));
+  }
+
+  static PitonException createRefusal(String reason) {
+    return new PitonException(ErrorCode.UNAUTHENTICATED, reason);
+  }
+
+  private static SignedJWT parseToken(String token) {
+    try {
+      SignedJWT jwt = SignedJWT.parse(token);
+      // The decoder skips foreign characters and unused bits, which would admit altered tokens.
+      Base64URL signature = Base64URL.encode(jwt.getSignature().decode());
+      if (token.equals(new String(jwt.getSigningInput(), UTF_8) + "." + signature)) {
+        return jwt;
+      }
+    } catch (ParseException | RuntimeException e) {
+      throw createRefusal("the token is malformed");
+    }
+    throw createRefusal("the token is malformed");
+  }
+
+  private static VerifiedToken verifyWithKey(SignedJWT jwt, ECKey key, String token) {
+    try {
+      if (!ALGORITHM.equals(jwt.getHeader().getAlgorithm())
+          || !jwt.verify(new ECDSAVerifier(key.toECPublicKey()))) {
+        throw createRefusal("the token's signature is invalid");
+      }
+      JWTClaimsSet claims = jwt.getJWTClaimsSet();
+      if (claims.getSubject() == null || claims.getExpirationTime() == null) {
+        throw createRefusal("the token lacks a subject or an expiry");
+      }
+      return new VerifiedToken(
+          new Caller(claims.getSubject(), readScope(claims), token),
+          claims.getExpirationTime().toInstant());
+    } catch (JOSEException | ParseException e) {
+      throw createRefusal("the token's claims are malformed");
+    }
+  }
+
+  private static Scope readScope(JWTClaimsSet claims) throws ParseException {
+    if (Boolean.TRUE.equals(claims.getBooleanClaim(ADMIN_CLAIM))) {
+      return Scope.ADMIN;
+    }
+    List<String> paths = claims.getStringListClaim(LAND_CLAIM);
+    return paths == null
+        ? Scope.READ
+        : new Scope(paths.stream().map(RepositoryPath::of).toList(), false);
+  }
+}
