@@ -1,5 +1,8 @@
 package dev.piton.cli;
 
+import dev.piton.cli.operations.ClusterCommand;
+import dev.piton.cli.operations.DeployCommand;
+import dev.piton.cli.operations.TokenCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +26,9 @@ final class CommandRegistry {
     // Git
 
     // Operations
+    FACTORIES.put("cluster", () -> new ClusterCommand());
+    FACTORIES.put("deploy", () -> new DeployCommand());
+    FACTORIES.put("token", () -> new TokenCommand());
 
     // Simulation
 

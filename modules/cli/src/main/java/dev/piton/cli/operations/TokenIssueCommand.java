@@ -1,0 +1,98 @@
+package dev.piton.cli.operations;
+
+import dev.piton.api.Scope;
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.cluster.ClusterAuthority;
+import dev.piton.model.RepositoryPath;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(name = "issue", description = "Print a new token. By default it can only read.")
+final class TokenIssueCommand implements Subcommand {
+  @Parameters(paramLabel = "DIR", description = TokenCommand.DIRECTORY_HELP)
+  private Path directory;
+
+  @Option(
+      names = "--subject",
+      required = true,
+      paramLabel = "NAME",
+      description = "The holder, recorded in every changeset that the token lands.")
+  private String subject;
+
+  @Option(
+      names = "--land",
+      paramLabel = "PATH",
+      description = "Permit lands at or under PATH; '.' is the whole repository. Repeatable.")
+  private @Nullable List<String> landPaths;
+
+  @Option(
+      names = "--admin",
+      description = "Permit every write, import, backup and membership change.")
+  private boolean isAdmin;
+
+  @Option(
+      names = "--expires-in",
+      paramLabel = "DURATION",
+      defaultValue = "30d",
+      converter = ValidityConverter.class,
+      description = "Such as 90s, 15m, 12h or 365d (default: ${DEFAULT-VALUE}).")
+  private Duration validity;
+
+  @Mixin private JsonOption json;
+
+  private record IssuedToken(String token, String subject, String expiry) {}
+
+  @Override
+  public void run(Invocation invocation) {
+    Scope scope = createScope();
+    Instant expiry = Instant.now().plus(validity).truncatedTo(ChronoUnit.SECONDS);
+    String token =
+        ClusterAuthority.open(directory).readTokenIssuer().issueToken(subject, scope, expiry);
+    if (json.isEnabled()) {
+      invocation.out().printJson(new IssuedToken(token, subject, expiry.toString()));
+    } else {
+      invocation.out().printLine(token);
+    }
+  }
+
+  private Scope createScope() {
+    if (landPaths == null) {
+      return isAdmin ? Scope.ADMIN : Scope.READ;
+    }
+    if (isAdmin) {
+      throw new CommandException(ExitCode.USAGE, "--admin permits every path; omit it or --land");
+    }
+    // An unset shell variable must not grant the whole repository.
+    if (landPaths.contains("")) {
+      throw new CommandException(ExitCode.USAGE, "--land is empty; '.' is the whole repository");
+    }
+    return new Scope(landPaths.stream().map(RepositoryPath::parseSelector).toList(), false);
+  }
+
+  static final class ValidityConverter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      String duration = text.toUpperCase(Locale.ROOT);
+      if (!duration.matches("[1-9][0-9]{0,5}[SMHD]")) {
+        throw new TypeConversionException(
+            "'" + text + "' is not a duration such as 15m, 12h or 30d");
+      }
+      return Duration.parse((duration.endsWith("D") ? "P" : "PT") + duration);
+    }
+  }
+}

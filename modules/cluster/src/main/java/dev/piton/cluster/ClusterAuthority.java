@@ -1,0 +1,104 @@
+package dev.piton.cluster;
+
+import dev.piton.config.AtomicFiles;
+import dev.piton.config.ConfigException;
+import dev.piton.config.TomlTable;
+import dev.piton.config.Values;
+import dev.piton.security.CertificateAuthority;
+import dev.piton.security.TokenIssuer;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.function.UnaryOperator;
+
+/**
+ * A cluster's epoch and signing keys, kept in {@code authority/} of a local cluster or a
+ * deployment. No node needs this directory.
+ */
+public final class ClusterAuthority {
+  private static final String EPOCH_NAME = "epoch.toml";
+  private static final String NODE_AUTHORITY_NAME = "node-ca.p12";
+  private static final String RAFT_AUTHORITY_NAME = "raft-ca.p12";
+  private static final String SIGNING_KEYS_NAME = "token-signing-keys.json";
+  private static final String CA_CERTIFICATE_NAME = "ca.pem";
+
+  private final Path clusterDirectory;
+  private final Path directory;
+
+  private ClusterAuthority(Path clusterDirectory) {
+    this.clusterDirectory = clusterDirectory;
+    this.directory = getDirectory(clusterDirectory);
+  }
+
+  public static ClusterAuthority open(Path clusterDirectory) {
+    if (!Files.isDirectory(getDirectory(clusterDirectory))) {
+      throw new ConfigException(
+          clusterDirectory, "expected a directory written by `piton cluster up` or `piton deploy`");
+    }
+    return new ClusterAuthority(clusterDirectory);
+  }
+
+  static Path getDirectory(Path clusterDirectory) {
+    return clusterDirectory.resolve("authority");
+  }
+
+  /** Publishes the directory with one rename, so an interrupted run leaves no partial authority. */
+  static ClusterAuthority create(Path clusterDirectory) throws IOException {
+    Path staging = Files.createTempDirectory(clusterDirectory, ".authority");
+    String epoch = Values.createEpoch();
+    AtomicFiles.writeText(
+        staging.resolve(EPOCH_NAME), "epoch = \"" + epoch + "\"\n", AtomicFiles.PUBLIC);
+    CertificateAuthority nodeAuthority =
+        CertificateAuthority.create(staging.resolve(NODE_AUTHORITY_NAME), "Piton nodes " + epoch);
+    AtomicFiles.writeText(
+        staging.resolve(CA_CERTIFICATE_NAME),
+        nodeAuthority.formatCertificatePem(),
+        AtomicFiles.PUBLIC);
+    CertificateAuthority.create(staging.resolve(RAFT_AUTHORITY_NAME), "Piton Raft " + epoch);
+    TokenIssuer.create().write(staging.resolve(SIGNING_KEYS_NAME));
+    Files.move(staging, getDirectory(clusterDirectory), StandardCopyOption.ATOMIC_MOVE);
+    return new ClusterAuthority(clusterDirectory);
+  }
+
+  /** Returns the PEM certificate that an HTTPS client must trust. */
+  public Path getCaCertificate() {
+    return directory.resolve(CA_CERTIFICATE_NAME);
+  }
+
+  public TokenIssuer readTokenIssuer() {
+    return TokenIssuer.read(directory.resolve(SIGNING_KEYS_NAME));
+  }
+
+  /** Changes the signing keys, and rewrites the public key set of every node directory. */
+  public TokenIssuer updateTokenKeys(UnaryOperator<TokenIssuer> update) throws IOException {
+    try (DirectoryLock _ = DirectoryLock.acquire(clusterDirectory);
+        DirectoryStream<Path> nodeDirectories =
+            Files.newDirectoryStream(
+                NodeDirectory.getParentDirectory(clusterDirectory), Files::isDirectory)) {
+      TokenIssuer issuer = update.apply(readTokenIssuer());
+      // Public keys first: no token may be signed by a key that a node directory lacks.
+      for (Path path : nodeDirectories) {
+        AtomicFiles.writeText(
+            new NodeDirectory(path).getKeyFiles().tokenKeys(),
+            issuer.formatPublicKeys(),
+            AtomicFiles.PUBLIC);
+      }
+      issuer.write(directory.resolve(SIGNING_KEYS_NAME));
+      return issuer;
+    }
+  }
+
+  String readEpoch() {
+    return TomlTable.read(directory.resolve(EPOCH_NAME)).getValue("epoch", Values::parseEpoch);
+  }
+
+  CertificateAuthority readNodeAuthority() {
+    return CertificateAuthority.read(directory.resolve(NODE_AUTHORITY_NAME));
+  }
+
+  CertificateAuthority readRaftAuthority() {
+    return CertificateAuthority.read(directory.resolve(RAFT_AUTHORITY_NAME));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.piton.cluster;
+
+import dev.piton.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The result of turning a topology file into one directory per node.
+ *
+ * @param removedNodes names that have a directory but are no longer in the topology
+ */
+public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
+
+  /** What the operator has to do on a node's machine. */
+  public enum Action {
+    NONE,
+    /** Copy the directory; the running node reloads it. */
+    COPY,
+    /** Copy the directory and restart the node. */
+    RESTART,
+    /** Copy the directory and enable the unit. */
+    INSTALL;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** The files of one node that a run wrote, by name. */
+  public record NodeUpdate(String name, String address, Action action, List<String> files) {}
+
+  /**
+   * Writes {@code outputDirectory}, or updates it under the same epoch and authorities.
+   *
+   * @param renewCertificates whether to reissue certificates that are not yet near their expiry
+   */
+  public static Deployment write(Path topologyFile, Path outputDirectory, boolean renewCertificates)
+      throws IOException {
+    TopologyFile file = TopologyFile.read(topologyFile);
+    if (LocalCluster.exists(outputDirectory)) {
+      throw new ConfigException(outputDirectory, "holds a local cluster, not a deployment");
+    }
+    Path directory = Files.createDirectories(outputDirectory).toRealPath();
+    try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+      Duration renewalWindow =
+          renewCertificates
+              ? NodeProvisioner.CERTIFICATE_VALIDITY.multipliedBy(2)
+              : NodeProvisioner.DEFAULT_RENEWAL_WINDOW;
+      NodeProvisioner provisioner = new NodeProvisioner(loadAuthority(directory), renewalWindow);
+      List<NodeUpdate> updates = new ArrayList<>();
+      for (NodeSpec node : file.topology().nodes()) {
+        updates.add(writeNode(file, node, NodeDirectory.of(directory, node.name()), provisioner));
+      }
+      return new Deployment(updates, findRemovedNodes(directory, file.topology()));
+    }
+  }
+
+  private static ClusterAuthority loadAuthority(Path directory) throws IOException {
+    if (Files.exists(ClusterAuthority.getDirectory(directory))) {
+      return ClusterAuthority.open(directory);
+    }
+    if (Files.exists(NodeDirectory.getParentDirectory(directory))) {
+      throw new ConfigException(
+          ClusterAuthority.getDirectory(directory),
+          "is missing; restore it, because new keys would lock out the deployed nodes");
+    }
+    return ClusterAuthority.create(directory);
+  }
+
+  private static NodeUpdate writeNode(
+      TopologyFile file, NodeSpec node, NodeDirectory directory, NodeProvisioner provisioner)
+      throws IOException {
+    Path unitFile = directory.path().resolve(SystemdUnit.getFileName(node));
+    boolean isNew = !Files.exists(unitFile);
+    List<Path> writtenFiles =
+        new ArrayList<>(provisioner.writeNode(file.topology(), node, directory));
+    writtenFiles.addAll(NodeProvisioner.writeIfChanged(unitFile, SystemdUnit.format(file, node)));
+    Set<Path> reloadedFiles =
+        Set.of(directory.getKeyFiles().keyStore(), directory.getKeyFiles().tokenKeys());
+    Action action;
+    if (isNew) {
+      action = Action.INSTALL;
+    } else if (writtenFiles.isEmpty()) {
+      action = Action.NONE;
+    } else {
+      action = reloadedFiles.containsAll(writtenFiles) ? Action.COPY : Action.RESTART;
+    }
+    return new NodeUpdate(
+        node.name(),
+        node.address(),
+        action,
+        writtenFiles.stream().map(path -> path.getFileName().toString()).toList());
+  }
+
+  private static List<String> findRemovedNodes(Path directory, Topology topology)
+      throws IOException {
+    Set<String> names = topology.nodes().stream().map(NodeSpec::name).collect(Collectors.toSet());
+    try (Stream<Path> paths = Files.list(NodeDirectory.getParentDirectory(directory))) {
+      return paths
+          .map(path -> path.getFileName().toString())
+          .filter(name -> !names.contains(name))
+          .sorted()
+          .toList();
+    }
+  }
+}

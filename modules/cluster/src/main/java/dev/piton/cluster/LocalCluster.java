@@ -1,0 +1,273 @@
+package dev.piton.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Scope;
+import dev.piton.config.ConfigException;
+import dev.piton.config.NodeConfig;
+import dev.piton.config.NodeConfig.KeyFiles;
+import dev.piton.config.NodeConfigFile;
+import dev.piton.config.NodeConfigWriter;
+import dev.piton.config.Role;
+import dev.piton.security.NodeIdentity;
+import dev.piton.security.TokenIssuer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * A cluster whose nodes are detached processes on this machine's loopback interface.
+ *
+ * <p>All state is in the directory, so any number of threads and processes may use one cluster.
+ */
+public final class LocalCluster {
+  /** The subject of the token in {@code cluster.json}. */
+  private static final String ADMIN_SUBJECT = "admin";
+
+  private static final Duration TOKEN_VALIDITY = Duration.ofDays(365);
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+
+  private final Path directory;
+
+  private LocalCluster(Path directory) {
+    this.directory = directory;
+  }
+
+  public static boolean exists(Path directory) {
+    return Files.exists(ClusterFile.getPath(directory));
+  }
+
+  /** Writes keys, configuration and {@code cluster.json} under a new epoch, and starts nothing. */
+  public static LocalCluster create(Path directory, ClusterShape shape) throws IOException {
+    Path realDirectory = Files.createDirectories(directory).toRealPath();
+    try (DirectoryLock _ = DirectoryLock.acquire(realDirectory)) {
+      for (Path path :
+          List.of(
+              ClusterFile.getPath(realDirectory),
+              ClusterAuthority.getDirectory(realDirectory),
+              NodeDirectory.getParentDirectory(realDirectory),
+              LocalTopology.getDataDirectory(realDirectory, ""))) {
+        if (Files.exists(path)) {
+          throw new ConfigException(path, "already exists; a new cluster needs a new directory");
+        }
+      }
+      ClusterAuthority authority = ClusterAuthority.create(realDirectory);
+      Topology topology = LocalTopology.create(realDirectory, shape, authority.readEpoch());
+      NodeProvisioner provisioner =
+          new NodeProvisioner(authority, NodeProvisioner.DEFAULT_RENEWAL_WINDOW);
+      List<LocalNode> nodes = new ArrayList<>();
+      for (NodeSpec node : topology.nodes()) {
+        NodeDirectory nodeDirectory = NodeDirectory.of(realDirectory, node.name());
+        provisioner.writeNode(topology, node, nodeDirectory);
+        Files.createDirectories(node.dataDirectory());
+        nodes.add(describeNode(node, nodeDirectory, realDirectory));
+      }
+      new ClusterFile(issueAdminToken(authority.readTokenIssuer()), shape, nodes)
+          .write(realDirectory);
+    }
+    return new LocalCluster(realDirectory);
+  }
+
+  public static LocalCluster open(Path directory) throws IOException {
+    if (!exists(directory)) {
+      throw new ConfigException(directory, "no cluster.json; `piton cluster up` creates a cluster");
+    }
+    LocalCluster cluster = new LocalCluster(directory.toRealPath());
+    // A copy would otherwise signal the original's processes and write to its data.
+    for (LocalNode node : cluster.getNodes()) {
+      if (!node.configFile().startsWith(cluster.directory)) {
+        throw new ConfigException(
+            directory,
+            "the cluster was moved or copied; it expects config_file=" + node.configFile());
+      }
+    }
+    return cluster;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public ClusterAuthority getAuthority() {
+    return ClusterAuthority.open(directory);
+  }
+
+  public ClusterShape getShape() {
+    return ClusterFile.read(directory).shape();
+  }
+
+  /** Returns the token with admin scope. */
+  public String getToken() {
+    return ClusterFile.read(directory).token();
+  }
+
+  /** Returns the nodes from the top tier down, named {@code ROLE-INDEX}. */
+  public List<LocalNode> getNodes() {
+    return ClusterFile.read(directory).nodes();
+  }
+
+  public List<LocalNode> getNodes(Role role) {
+    return getNodes().stream().filter(node -> node.role() == role).toList();
+  }
+
+  public LocalNode getNode(String name) {
+    List<LocalNode> nodes = getNodes();
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "node=" + name + " is not one of " + nodes.stream().map(LocalNode::name).toList()));
+  }
+
+  public NodeConfig readConfig(String name) {
+    return NodeConfigFile.read(getNode(name).configFile());
+  }
+
+  /** Rewrites a node's configuration, for example to route a link through a proxy. */
+  public void updateConfig(String name, UnaryOperator<NodeConfig> update) throws IOException {
+    try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+      NodeConfigWriter.write(update.apply(readConfig(name)), getNode(name).configFile());
+    }
+  }
+
+  /** Issues credentials for a host that the caller runs itself. Many hosts may share them. */
+  public KeyFiles issueHostKeys(String name) throws IOException {
+    NodeIdentity identity = new NodeIdentity(name, Role.HOST);
+    if (getNodes().stream().anyMatch(node -> node.name().equals(name))) {
+      throw new IllegalArgumentException("name=" + name + " belongs to a node of the cluster");
+    }
+    NodeDirectory nodeDirectory = NodeDirectory.of(directory, name);
+    try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+      createProvisioner().writeKeys(identity, PortAllocator.LOOPBACK, nodeDirectory);
+    }
+    return nodeDirectory.getKeyFiles();
+  }
+
+  /** Replaces the token in {@code cluster.json} if it is revoked or about to expire. */
+  public void renewToken() throws IOException {
+    try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+      ClusterFile cluster = ClusterFile.read(directory);
+      TokenIssuer issuer = getAuthority().readTokenIssuer();
+      Instant deadline = Instant.now().plus(NodeProvisioner.DEFAULT_RENEWAL_WINDOW);
+      if (!issuer.isValidAt(cluster.token(), deadline)) {
+        new ClusterFile(issueAdminToken(issuer), cluster.shape(), cluster.nodes()).write(directory);
+      }
+    }
+  }
+
+  public void start(NodeLauncher launcher) throws IOException, InterruptedException {
+    start(launcher, _ -> {});
+  }
+
+  /**
+   * Renews expiring credentials, starts every stopped node, and returns once all are ready. On
+   * failure or interruption it kills the nodes that it started.
+   */
+  public void start(NodeLauncher launcher, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    renewToken();
+    List<LocalNode> startedNodes = new ArrayList<>();
+    try {
+      try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+        NodeProvisioner provisioner = createProvisioner();
+        for (LocalNode node : getNodes()) {
+          provisioner.writeKeys(
+              new NodeIdentity(node.name(), node.role()),
+              PortAllocator.LOOPBACK,
+              NodeDirectory.of(directory, node.name()));
+          if (node.readProcessState() == ProcessState.STOPPED) {
+            launchNode(node, launcher, startedNodes::add);
+          }
+        }
+      }
+      NodeProcesses.waitUntilReady(getNodes(), READY_TIMEOUT, progress);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      NodeProcesses.killNodes(startedNodes);
+      throw e;
+    }
+  }
+
+  /** Starts a stopped node on its old ports, and does not wait for it to be ready. */
+  public LocalNode startNode(String name, NodeLauncher launcher) throws IOException {
+    try (DirectoryLock _ = DirectoryLock.acquire(directory)) {
+      LocalNode node = getNode(name);
+      if (node.readProcessState() != ProcessState.STOPPED) {
+        throw new IllegalStateException(name + " is already running with pid=" + node.pid());
+      }
+      launchNode(node, launcher, _ -> {});
+      return getNode(name);
+    }
+  }
+
+  public void waitUntilReady(String name, Duration timeout)
+      throws IOException, InterruptedException {
+    NodeProcesses.waitUntilReady(List.of(getNode(name)), timeout, _ -> {});
+  }
+
+  /** Sends SIGTERM and returns once the node has exited. */
+  public void stopNode(String name) throws IOException, InterruptedException {
+    NodeProcesses.stopNodes(List.of(getNode(name)));
+  }
+
+  /** Sends SIGKILL and returns once the node has exited. */
+  public void killNode(String name) throws IOException, InterruptedException {
+    NodeProcesses.killNodes(List.of(getNode(name)));
+  }
+
+  /** Drains and stops every node, and keeps the data. */
+  public void stop() throws IOException, InterruptedException {
+    NodeProcesses.stopNodes(getNodes());
+  }
+
+  /** Kills every node, which is quicker than {@link #stop} for a temporary cluster. */
+  public void kill() throws IOException, InterruptedException {
+    NodeProcesses.killNodes(getNodes());
+  }
+
+  public ClusterStatus readStatus() {
+    return ClusterStatus.read(ClusterFile.read(directory));
+  }
+
+  /** Requires the directory lock. {@code onLaunch} runs before anything else can fail. */
+  private void launchNode(LocalNode node, NodeLauncher launcher, Consumer<LocalNode> onLaunch)
+      throws IOException {
+    if (node.socket() != null && !node.socket().startsWith(directory)) {
+      RuntimeDirectory.createIfAbsent();
+    }
+    LocalNode started = node.withProcess(launcher.launchNode(node, directory));
+    onLaunch.accept(started);
+    ClusterFile.read(directory).withNode(started).write(directory);
+  }
+
+  private NodeProvisioner createProvisioner() {
+    return new NodeProvisioner(getAuthority(), NodeProvisioner.DEFAULT_RENEWAL_WINDOW);
+  }
+
+  private static String issueAdminToken(TokenIssuer issuer) {
+    return issuer.issueToken(ADMIN_SUBJECT, Scope.ADMIN, Instant.now().plus(TOKEN_VALIDITY));
+  }
+
+  private static LocalNode describeNode(
+      NodeSpec node, NodeDirectory nodeDirectory, Path directory) {
+    return new LocalNode(
+        node.name(),
+        node.role(),
+        node.region(),
+        null,
+        null,
+        requireNonNull(node.listeners().http()).toUrl("http"),
+        node.getTlsUrl(),
+        node.listeners().socket(),
+        node.dataDirectory(),
+        nodeDirectory.getConfigFile(),
+        directory.resolve("logs").resolve(node.name() + ".log"),
+        requireNonNull(node.heapBytes()));
+  }
+}

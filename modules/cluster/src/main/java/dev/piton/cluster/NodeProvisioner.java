@@ -1,0 +1,109 @@
+package dev.piton.cluster;
+
+import dev.piton.config.AtomicFiles;
+import dev.piton.config.ConfigException;
+import dev.piton.config.NodeConfig;
+import dev.piton.config.NodeConfig.KeyFiles;
+import dev.piton.config.NodeConfigWriter;
+import dev.piton.config.Role;
+import dev.piton.security.CertificateAuthority;
+import dev.piton.security.KeyStores;
+import dev.piton.security.NodeIdentity;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Brings node directories up to date, for local clusters and deployments alike. A file that is
+ * already right is not touched. Each method returns the files that it wrote. Immutable.
+ */
+final class NodeProvisioner {
+  static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(365);
+  static final Duration DEFAULT_RENEWAL_WINDOW = Duration.ofDays(90);
+
+  private final String epoch;
+  private final CertificateAuthority nodeAuthority;
+  private final CertificateAuthority raftAuthority;
+  private final String tokenKeys;
+  private final Duration renewalWindow;
+
+  /** A certificate that expires within {@code renewalWindow} is issued again. */
+  NodeProvisioner(ClusterAuthority authority, Duration renewalWindow) {
+    this.epoch = authority.readEpoch();
+    this.nodeAuthority = authority.readNodeAuthority();
+    this.raftAuthority = authority.readRaftAuthority();
+    this.tokenKeys = authority.readTokenIssuer().formatPublicKeys();
+    this.renewalWindow = renewalWindow;
+  }
+
+  List<Path> writeNode(Topology topology, NodeSpec node, NodeDirectory directory)
+      throws IOException {
+    NodeIdentity identity = new NodeIdentity(node.name(), node.role());
+    List<Path> writtenFiles = new ArrayList<>(writeKeys(identity, node.address(), directory));
+    NodeConfig config = topology.createConfig(node, epoch, directory);
+    Path configFile = directory.getConfigFile();
+    writtenFiles.addAll(writeIfChanged(configFile, NodeConfigWriter.format(config, configFile)));
+    return writtenFiles;
+  }
+
+  List<Path> writeKeys(NodeIdentity identity, String address, NodeDirectory directory)
+      throws IOException {
+    Files.createDirectories(directory.path());
+    KeyFiles keys = directory.getKeyFiles();
+    List<Path> writtenFiles = new ArrayList<>();
+    writtenFiles.addAll(writeIfChanged(keys.caCertificate(), nodeAuthority.formatCertificatePem()));
+    writtenFiles.addAll(writeIfChanged(keys.tokenKeys(), tokenKeys));
+    writtenFiles.addAll(issueIfNeeded(nodeAuthority, keys.keyStore(), identity, address));
+    if (identity.role() == Role.STORE) {
+      writtenFiles.addAll(
+          issueIfNeeded(raftAuthority, directory.getRaftKeyStore(), identity, address));
+      if (!Files.exists(directory.getRaftTrustStore())) {
+        raftAuthority.writeTrustStore(directory.getRaftTrustStore());
+        writtenFiles.add(directory.getRaftTrustStore());
+      }
+    } else {
+      // The name may have belonged to a store, whose Raft key must not reach a cache's machine.
+      Files.deleteIfExists(directory.getRaftKeyStore());
+    }
+    return writtenFiles;
+  }
+
+  static List<Path> writeIfChanged(Path file, String text) throws IOException {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    if (Files.exists(file) && Arrays.equals(Files.readAllBytes(file), bytes)) {
+      return List.of();
+    }
+    AtomicFiles.writeBytes(file, bytes, AtomicFiles.PUBLIC);
+    return List.of(file);
+  }
+
+  private List<Path> issueIfNeeded(
+      CertificateAuthority authority, Path keyStore, NodeIdentity identity, String address)
+      throws IOException {
+    if (isCurrent(authority, keyStore, identity, address)) {
+      return List.of();
+    }
+    authority.issueKeyStore(
+        keyStore, identity, List.of(address), Instant.now().plus(CERTIFICATE_VALIDITY));
+    return List.of(keyStore);
+  }
+
+  private boolean isCurrent(
+      CertificateAuthority authority, Path keyStore, NodeIdentity identity, String address)
+      throws IOException {
+    try {
+      X509Certificate certificate = KeyStores.readCertificate(keyStore);
+      return authority.isIssuedFor(certificate, identity, List.of(address))
+          && certificate.getNotAfter().toInstant().isAfter(Instant.now().plus(renewalWindow));
+    } catch (ConfigException absentOrDamaged) {
+      return false;
+    }
+  }
+}
