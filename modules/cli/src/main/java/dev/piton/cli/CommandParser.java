@@ -31,7 +31,7 @@ final class CommandParser {
         "Exit codes: 0 success, 1 error, 2 usage, 3 conflict, 4 unavailable or",
         "overloaded (safe to retry), 5 land outcome unknown."
       })
-  private static final class RootCommand {
+  static final class RootCommand {
     @Option(
         names = {"-h", "--help"},
         usageHelp = true,

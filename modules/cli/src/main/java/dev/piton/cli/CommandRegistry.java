@@ -3,6 +3,13 @@ package dev.piton.cli;
 import dev.piton.cli.operations.ClusterCommand;
 import dev.piton.cli.operations.DeployCommand;
 import dev.piton.cli.operations.TokenCommand;
+import dev.piton.cli.read.BlameCommand;
+import dev.piton.cli.read.CatCommand;
+import dev.piton.cli.read.GrepCommand;
+import dev.piton.cli.read.ListCommand;
+import dev.piton.cli.read.LogCommand;
+import dev.piton.cli.read.ShowCommand;
+import dev.piton.cli.read.WatchCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +27,13 @@ final class CommandRegistry {
 
   static {
     // Reading
+    FACTORIES.put("cat", () -> new CatCommand());
+    FACTORIES.put("ls", () -> new ListCommand());
+    FACTORIES.put("blame", () -> new BlameCommand());
+    FACTORIES.put("log", () -> new LogCommand());
+    FACTORIES.put("show", () -> new ShowCommand());
+    FACTORIES.put("grep", () -> new GrepCommand());
+    FACTORIES.put("watch", () -> new WatchCommand());
 
     // Workspaces
 

@@ -1,5 +1,6 @@
 package dev.piton.cli;
 
+import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
@@ -32,9 +33,6 @@ public final class CommandRunner {
       } finally {
         invocation.out().flush();
       }
-    } catch (ParameterException e) {
-      exitCode = ExitCode.USAGE;
-      printError(invocation, describeUsageError(e));
     } catch (Exception e) {
       exitCode = ExitCode.forFailure(e);
       printError(
@@ -55,13 +53,16 @@ public final class CommandRunner {
             name, _ -> new ArrayBlockingQueue<>(MAX_IDLE_PARSERS_PER_COMMAND));
     CommandParser parser =
         Objects.requireNonNullElseGet(parsers.poll(), () -> CommandParser.createFor(name));
-    runParser(parser, arguments, invocation);
-    // Not in a finally block: a ParameterException still refers to the parser.
-    parsers.offer(parser);
+    try {
+      runParser(parser, arguments, invocation);
+    } finally {
+      parsers.offer(parser);
+    }
   }
 
   private static void runParser(CommandParser parser, List<String> arguments, Invocation invocation)
       throws Exception {
+try {
     CommandLine selected = parser.parseArguments(arguments, invocation.workingDirectory());
     if (selected.isUsageHelpRequested()) {
       invocation.out().print(selected.getUsageMessage(Ansi.OFF));
@@ -69,6 +70,9 @@ public final class CommandRunner {
       invocation.out().printLine("piton " + getVersion());
     } else {
       selected.<Subcommand>getCommand().run(invocation);
+    }
+  } catch (ParameterException e) {
+      throw new CommandException(ExitCode.USAGE, describeUsageError(e), e);
     }
   }
 

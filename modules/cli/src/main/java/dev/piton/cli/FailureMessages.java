@@ -1,6 +1,5 @@
 package dev.piton.cli;
 
-import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -29,10 +28,8 @@ final class FailureMessages {
   /** The JDK's file exceptions carry only a path as their message. */
   private static String describeCause(Throwable failure) {
     return switch (failure) {
-      case UncheckedIOException e
-          when e.getCause() instanceof IOException cause
-              && cause.toString().equals(e.getMessage()) ->
-          describeCause(cause);
+      case UncheckedIOException e when e.getCause() != null && String.valueOf(e.getCause()).equals(e.getMessage()) ->
+          describeCause(e.getCause());
       case NoSuchFileException e -> e.getFile() + ": no such file or directory";
       case AccessDeniedException e -> e.getFile() + ": permission denied";
       case FileAlreadyExistsException e -> e.getFile() + ": already exists";

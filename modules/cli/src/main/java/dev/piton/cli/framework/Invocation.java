@@ -2,6 +2,7 @@ package dev.piton.cli.framework;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Repository;
+import dev.piton.api.query.Queries;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Map;
@@ -33,6 +34,11 @@ public record Invocation(
   /** Returns the client for PITON_URL, which the command does not close. */
   public Repository getRepository() {
     throw new CommandException(ExitCode.ERROR, "this build has no client");
+  }
+
+  /** Returns the server-side history operations of the same client. */
+  public Queries getQueries() {
+    return (Queries) getRepository();
   }
 
   /** Returns the principal of writes. */

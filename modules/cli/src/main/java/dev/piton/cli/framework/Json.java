@@ -6,12 +6,13 @@ import dev.piton.model.RepositoryPath;
 import java.nio.file.Path;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** Holds the mapper, so that a command without {@code --json} does not load Jackson. */
-final class Json {
+public final class Json {
   static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -21,9 +22,15 @@ final class Json {
                   .addSerializer(GitCommitId.class, ToStringSerializer.instance)
                   .addSerializer(RepositoryPath.class, ToStringSerializer.instance)
                   .addSerializer(Path.class, ToStringSerializer.instance))
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
           .build();
 
   private Json() {}
+
+  /** Returns one line. Record components get snake_case names. */
+  public static String formatValue(Object value) {
+    return MAPPER.writeValueAsString(value);
+  }
 }

@@ -29,9 +29,20 @@ public final class Output {
     return stream;
   }
 
-  public synchronized void print(String text) {
+  /** Returns a line of a file, escaped for a terminal and otherwise exact. */
+  public String escapeFileLine(String line) {
+    return isTerminal
+        ? TerminalText.escapeLine(line.endsWith("\r") ? line.substring(0, line.length() - 1) : line)
+        : line;
+  }
+
+  public void print(String text) {
+    printBytes(text.getBytes(UTF_8));
+  }
+
+  public synchronized void printBytes(byte[] bytes) {
     try {
-      stream.write(text.getBytes(UTF_8));
+      stream.write(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,0 +1,74 @@
+package dev.piton.cli.framework;
+
+import dev.piton.api.query.Page;
+import dev.piton.api.query.PageRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Prints all pages of a query as one answer, holding one page in memory.
+ *
+ * @param itemsField the name of the items in the page's JSON
+ * @param maxItemCount at least 1; no page is requested beyond it
+ */
+public record PagedListing<P extends Page, T>(
+    Function<PageRequest, P> query,
+    String itemsField,
+    Function<P, List<T>> items,
+    int pageSize,
+    long maxItemCount) {
+
+  public static <P extends Page, T> PagedListing<P, T> of(
+      Function<PageRequest, P> query, String itemsField, Function<P, List<T>> items) {
+    return new PagedListing<>(query, itemsField, items, PageRequest.MAX_LIMIT, Long.MAX_VALUE);
+  }
+
+  /** Prints the JSON of the HTTP API, with the items of every page and without {@code next}. */
+  public void printJson(Output output) {
+    // After a failure the generator is not closed, since that would complete a partial document.
+    JsonGenerator generator = Json.MAPPER.createGenerator(output.getStream());
+    visitItems(firstPage -> writeHeader(generator, firstPage), generator::writePOJO);
+    generator.writeEndArray().writeEndObject().close();
+    output.print("\n");
+  }
+
+  public void printText(Output output, Function<T, String> itemFormatter) {
+    printText(output, _ -> "", itemFormatter);
+  }
+
+  /** Prints the header of the first page, then each item with a line feed. */
+  public void printText(
+      Output output, Function<P, String> headerFormatter, Function<T, String> itemFormatter) {
+    visitItems(
+        firstPage -> output.print(headerFormatter.apply(firstPage)),
+        item -> output.printLine(itemFormatter.apply(item)));
+  }
+
+  private void writeHeader(JsonGenerator generator, P page) {
+    generator.writeStartObject();
+    for (Map.Entry<String, JsonNode> field : Json.MAPPER.valueToTree(page).properties()) {
+      if (!field.getKey().equals(itemsField) && !field.getKey().equals("next")) {
+        generator.writePOJOProperty(field.getKey(), field.getValue());
+      }
+    }
+    generator.writeArrayPropertyStart(itemsField);
+  }
+
+  private void visitItems(Consumer<P> firstPageVisitor, Consumer<T> itemVisitor) {
+    long remainingCount = maxItemCount;
+    String cursor = null;
+    do {
+      P page = query.apply(new PageRequest((int) Math.min(pageSize, remainingCount), cursor));
+      if (cursor == null) {
+        firstPageVisitor.accept(page);
+      }
+      items.apply(page).forEach(itemVisitor);
+      remainingCount -= items.apply(page).size();
+      cursor = page.next();
+    } while (cursor != null && remainingCount > 0);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.piton.cli.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.api.query.BlameResult;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Output;
+import dev.piton.cli.framework.RevisionOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
+import dev.piton.model.RepositoryPath;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "blame",
+    description = "Show the changeset that last modified each line of a file.",
+    footer =
+        "%nEach line starts with the sequence number, the date and the author. With --json only the ranges are printed.")
+public final class BlameCommand implements Subcommand {
+  private static final int MAX_AUTHOR_WIDTH = 24;
+
+  @Parameters(paramLabel = "PATH", description = "The file, from the repository root.")
+  RepositoryPath path;
+
+  @Mixin RevisionOption revision;
+  @Mixin JsonOption json;
+
+  @Override
+  public void run(Invocation invocation) {
+    BlameResult blame = invocation.getQueries().blameFile(revision.getRevision(), path);
+    if (json.isEnabled()) {
+      invocation.out().printJson(blame);
+    } else if (!blame.ranges().isEmpty()) {
+      // The server blames at most Limits.MAX_BLAME_BYTES.
+      ByteArrayOutputStream content = new ByteArrayOutputStream();
+      FileContent.visitFile(
+          invocation.getRepository(), blame.changeset(), path, _ -> {}, content::writeBytes);
+      printLines(invocation.out(), blame.ranges(), content.toString(UTF_8));
+    }
+  }
+
+  private static void printLines(Output output, List<BlameResult.Range> ranges, String content) {
+    int sequenceWidth =
+        measureColumn(ranges, range -> ChangesetText.formatSequence(range.sequence()));
+    int authorWidth =
+        Math.min(MAX_AUTHOR_WIDTH, measureColumn(ranges, BlameCommand::formatAuthorName));
+    int numberWidth =
+        measureColumn(ranges, range -> Integer.toString(range.startLine() + range.lineCount() - 1));
+    String originFormat = "%" + sequenceWidth + "s %s %-" + authorWidth + "s ";
+    int lineStart = 0;
+    for (BlameResult.Range range : ranges) {
+      String origin =
+          String.format(
+              originFormat,
+              ChangesetText.formatSequence(range.sequence()),
+              range.time().toLocalDate(),
+              formatAuthorName(range));
+      for (int index = 0; index < range.lineCount(); index++) {
+        int lineFeed = content.indexOf('\n', lineStart);
+        int lineEnd = lineFeed < 0 ? content.length() : lineFeed;
+        String number = Integer.toString(range.startLine() + index);
+        output.printLine(
+            origin
+                + " ".repeat(numberWidth - number.length())
+                + number
+                + ") "
+                + output.escapeFileLine(content.substring(lineStart, lineEnd)));
+        lineStart = lineEnd + 1;
+      }
+    }
+  }
+
+  private static int measureColumn(
+      List<BlameResult.Range> ranges, Function<BlameResult.Range, String> formatter) {
+    return ranges.stream().map(formatter).mapToInt(String::length).reduce(1, Math::max);
+  }
+
+  private static String formatAuthorName(BlameResult.Range range) {
+    int addressIndex = range.author().indexOf(" <");
+    return TerminalText.escapeLine(
+        addressIndex > 0 ? range.author().substring(0, addressIndex) : range.author());
+  }
+}

@@ -1,0 +1,68 @@
+package dev.piton.cli.read;
+
+import dev.piton.api.query.ListPage;
+import dev.piton.api.query.Queries;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.PagedListing;
+import dev.piton.cli.framework.RevisionOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
+import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "ls", description = "List a directory. A directory's name ends with a slash.")
+public final class ListCommand implements Subcommand {
+  @Parameters(
+      paramLabel = "PATH",
+      arity = "0..1",
+      description = "A directory or file, from the repository root. Default: the root.")
+  RepositoryPath path = RepositoryPath.ROOT;
+
+  @Option(
+      names = {"-r", "-R", "--recursive"},
+      description = "List every file beneath PATH.")
+  boolean isRecursive;
+
+  @Option(
+      names = {"-l", "--long"},
+      description = "Also print each mode, id and size in bytes.")
+  boolean isLong;
+
+  @Mixin RevisionOption revision;
+  @Mixin JsonOption json;
+
+  @Override
+  public void run(Invocation invocation) {
+    Queries queries = invocation.getQueries();
+    PagedListing<ListPage, ListPage.Entry> listing =
+        PagedListing.of(
+            page -> queries.listFiles(revision.getRevision(), path, isRecursive, page),
+            "entries",
+            ListPage::entries);
+    if (json.isEnabled()) {
+      listing.printJson(invocation.out());
+    } else {
+      listing.printText(invocation.out(), this::formatEntry);
+    }
+  }
+
+  private String formatEntry(ListPage.Entry entry) {
+    String name =
+        TerminalText.quotePath(entry.path() + (entry.mode() == FileMode.DIRECTORY ? "/" : ""));
+    return isLong
+        ? String.format(
+            Locale.ROOT,
+            "%-10s %-64s %12d %s",
+            entry.mode().getWireName(),
+            entry.id(),
+            entry.size(),
+            name)
+        : name;
+  }
+}

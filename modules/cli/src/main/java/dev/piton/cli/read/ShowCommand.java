@@ -1,0 +1,52 @@
+package dev.piton.cli.read;
+
+import dev.piton.api.query.LogEntry;
+import dev.piton.api.query.Queries;
+import dev.piton.api.query.ShowPage;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.PagedListing;
+import dev.piton.cli.framework.RevisionOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "show",
+    description = "Show a changeset and the files that it touched.",
+    footer = "%nFor the changed lines, run: piton diff --from PARENT --to REV")
+public final class ShowCommand implements Subcommand {
+  @Mixin RevisionOption revision;
+  @Mixin JsonOption json;
+
+  @Override
+  public void run(Invocation invocation) {
+    Queries queries = invocation.getQueries();
+    PagedListing<ShowPage, ShowPage.File> listing =
+        PagedListing.of(
+            page -> queries.showChangeset(revision.getRevision(), page), "files", ShowPage::files);
+    if (json.isEnabled()) {
+      listing.printJson(invocation.out());
+    } else {
+      listing.printText(invocation.out(), ShowCommand::formatHeader, ShowCommand::formatFile);
+    }
+  }
+
+  private static String formatHeader(ShowPage page) {
+    LogEntry entry =
+        new LogEntry(page.changeset(), page.sequence(), page.author(), page.time(), page.message());
+    String extraFields =
+        ChangesetText.formatField("parent", page.parent())
+            + ChangesetText.formatField("draft", page.draft())
+            + ChangesetText.formatField("git", page.gitCommit());
+    return ChangesetText.formatDetails(entry, extraFields) + (page.fileCount() > 0 ? "\n" : "");
+  }
+
+  private static String formatFile(ShowPage.File file) {
+    String mode = file.mode() == null ? "deleted" : file.mode().getWireName();
+    String source =
+        file.copyFrom() == null ? "" : " (from " + TerminalText.quotePath(file.copyFrom()) + ")";
+    return "%-10s %s%s".formatted(mode, TerminalText.quotePath(file.path()), source);
+  }
+}
