@@ -286,7 +286,6 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>
-              jqwik.seeds.whenfixed = allow
               jqwik.database =
               jqwik.reporting.onlyfailures = true
             </configurationParameters>
