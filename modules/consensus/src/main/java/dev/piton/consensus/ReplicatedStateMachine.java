@@ -7,16 +7,16 @@ import java.util.List;
 /**
  * The deterministic state that a {@link ReplicatedLog} drives.
  *
- * <p>All callbacks except {@link #onFatalError} run on the apply thread, one at a time, and may
- * start before the log's constructor returns. They must not wait for a future of the log. An
- * exception from {@link #applyEntries} or {@link #loadSnapshot} is fatal.
+ * <p>All callbacks except {@link #saveSnapshot} and {@link #onFatalError} run on the apply thread,
+ * one at a time, and may start before {@link ReplicatedLog#open} returns. They must not wait for a
+ * future of the log. An exception from {@link #applyEntries} or {@link #loadSnapshot} is fatal.
  */
 public interface ReplicatedStateMachine {
   /**
-   * Returns the index of the last entry in the machine's own persistent state, or 0. It is read
-   * once, at start. Entries up to it are not delivered again, and a snapshot that holds nothing
-   * newer is not loaded. The machine must write this index atomically with the entries' effects,
-   * but need not sync either: the log replays what a crash lost.
+   * Returns the index of the last entry in the machine's own persistent state, or 0. It is read at
+   * start and after {@link #loadSnapshot}. Entries up to it are not delivered again, and a snapshot
+   * that holds nothing newer is not loaded. The machine must write this index atomically with the
+   * entries' effects, but need not sync either: the log replays what a crash lost.
    */
   long getAppliedIndex();
 
@@ -33,10 +33,11 @@ public interface ReplicatedStateMachine {
   void onLeaderStop();
 
   /**
-   * Writes the state as of the last applied entry into {@code directory}, which does not exist yet,
-   * as a flat set of synced regular files. Applying waits for this call, so it should only flush
-   * and create hard links, as a RocksDB checkpoint does; checksums and transfer run in the
-   * background. The files must never be modified afterwards. A failure is retried later.
+   * Writes a consistent copy of the current state, its applied index included, into {@code
+   * directory}, which does not exist yet, as a flat set of synced regular files: a RocksDB
+   * checkpoint, for example. Runs on a background thread, concurrently with {@link #applyEntries}
+   * but never with {@link #loadSnapshot}. The files must never be modified afterwards. A failure is
+   * retried later.
    */
   void saveSnapshot(Path directory) throws IOException;
 
