@@ -1,0 +1,231 @@
+package dev.piton.workspace.checkout;
+
+import static java.util.Objects.requireNonNull;
+import dev.piton.workspace.state.Base;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Decoder;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.api.PrefetchedTrees;
+import dev.piton.api.Repository;
+import dev.piton.model.RepositoryPath;
+import dev.piton.api.Revision;
+import java.util.Set;
+import dev.piton.model.StoredObject;
+import dev.piton.workspace.files.SystemCallException;
+import dev.piton.api.Tip;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeValue;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+import dev.piton.workspace.WorkspaceException;
+import java.util.concurrent.FutureTask;
+
+/**
+ * Resolves a revision and passes its files to a {@link FileSink}.
+ *
+ * <p>A read of main costs a round trip to the stores. Meanwhile the files of a recent tip are
+ * fetched, and only their difference from the real tip is fetched afterwards. No failure of that
+ * speculative part affects the result. Not thread-safe.
+ */
+public final class Download implements AutoCloseable {
+  /** Beyond this, fetching the tip from the start is simpler and bounds memory. */
+  private static final int MAX_CORRECTED_FILE_COUNT = 20_000;
+
+  /** Receives the progress of a download, on its thread. */
+  @FunctionalInterface
+  public interface Progress {
+    /** {@code totalFileCount} grows as the walk reaches each selected path. */
+    void reportProgress(long fileCount, long totalFileCount, long sizeBytes);
+  }
+
+  private final Repository repository;
+  private final Revision revision;
+  private final List<RepositoryPath> paths;
+  private final @Nullable FutureTask<Tip> mainTip;
+
+  /** Starts the read of main, if {@code revision} needs one. An empty {@code paths} selects everything. */
+  public Download(Repository repository, Revision revision, List<RepositoryPath> paths) {
+    this.repository = repository;
+    this.revision = revision;
+    this.paths = paths.isEmpty() ? List.of(RepositoryPath.ROOT) : paths.stream().sorted().distinct().toList();
+    mainTip = revision instanceof Revision.Main ? new FutureTask<>(repository::readMain) : null;
+    if (mainTip != null) {
+      Thread.startVirtualThread(mainTip);
+    }
+  }
+
+  /** Runs a whole download. Throws NOT_FOUND if one of {@code paths} is absent. */
+  public static Base downloadFiles(Repository repository, Revision revision, List<RepositoryPath> paths, FileSink sink) {
+    try (Download download = new Download(repository, revision, paths)) {
+      return download.fetchFiles(sink, (_, _, _) -> {});
+    }
+  }
+
+  List<RepositoryPath> getPaths() {
+    return paths;
+  }
+
+  Base fetchFiles(FileSink sink, Progress progress) {
+    if (mainTip == null) {
+      return walkFiles(revision.resolveId(repository), sink, progress).requireBase();
+    }
+    
+    try {
+      Tip recent = mainTip.isDone() ? null : repository.readRecentTip();
+      if (recent != null && !mainTip.isDone()) {
+        Walk speculative = walkFiles(recent.changeset(), sink, progress);
+        if (correctFiles(speculative, awaitMain(), sink)) {
+          return new Base(awaitMain().changeset(), awaitMain().sequence());
+        }
+        sink.clear();
+      }
+    } catch (PitonException | SystemCallException | WorkspaceException _) {
+      // If the failure also concerns the real tip, it recurs below.
+      WorkspaceException.checkNotInterrupted();
+      sink.clear();
+    }
+    return walkFiles(awaitMain().changeset(), sink, progress).requireBase();
+  }
+
+  /** Turns the files of {@code speculative} into those of {@code tip}, or returns false. */
+  private boolean correctFiles(Walk speculative, Tip tip, FileSink sink) {
+    Walk actual = tip.changeset().equals(speculative.changeset) ? speculative : walkPaths(tip.changeset());
+    actual.requireBase();
+    if (actual.selectedValues.equals(speculative.selectedValues)) {
+      return true;
+    }
+    List<TreeDiff.Difference> differences =
+        Differences.listDifferences(repository, speculative.changeset, tip.changeset(), paths, MAX_CORRECTED_FILE_COUNT);
+    if (differences.size() >= MAX_CORRECTED_FILE_COUNT) {
+      return false;
+    }
+    sink.applyDifferences(differences);
+    ContentFetcher.fetchNewSides(repository, differences, sink);
+    return true;
+  }
+
+  /** Throws NOT_FOUND if a path is absent, without fetching content. */
+  void checkPathsExist() {
+    walkPaths(mainTip == null ? revision.resolveId(repository) : awaitMain().changeset()).requireBase();
+  }
+
+  private Walk walkPaths(ChangesetId changeset) {
+    Walk walk = new Walk(changeset, null, (_, _, _) -> {});
+    Walker.visitWalk(repository, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.PATH), walk);
+    return walk;
+  }
+
+  private Walk walkFiles(ChangesetId changeset, FileSink sink, Progress progress) {
+    Walk walk = new Walk(changeset, sink, progress);
+    Walker.visitWalk(repository, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.CONTENT), walk);
+    walk.checkFileComplete();
+    sink.flush();
+    return walk;
+  }
+
+  private Tip awaitMain() {
+    try {
+      return requireNonNull(mainTip).get();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new WorkspaceException("interrupted");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (mainTip != null) {
+      mainTip.cancel(true);
+    }
+  }
+
+  /** Forwards one walk to a sink, and records what the selected paths hold. */
+  private final class Walk implements Walker.Visitor {
+    private final ChangesetId changeset;
+    private final @Nullable FileSink sink;
+    private final Progress progress;
+    
+    private final Set<RepositoryPath> selectedPaths = new HashSet<>(paths);
+    private final Map<RepositoryPath, TreeValue> selectedValues = new HashMap<>();
+    private @Nullable Changeset header;
+ private RepositoryPath outermostSelected = RepositoryPath.ROOT;
+    private long fileCount;
+    private long totalFileCount;
+    private long sizeBytes;
+    private long remainingBytes;
+
+    Walk(ChangesetId changeset, @Nullable FileSink sink, Progress progress) {
+      this.changeset = changeset;
+      this.sink = sink;
+      this.progress = progress;
+      
+    }
+
+    @Override
+    public void visitMetadata(StoredObject object) {
+      if (header == null) {
+        header = Changeset.decode(object);
+      } else if (selectedValues.isEmpty() && selectedPaths.contains(RepositoryPath.ROOT)) {
+        recordSelected(RepositoryPath.ROOT, Tree.decode(object).toDirectory(header.root()));
+      }
+    }
+
+    @Override
+    public void visitEntry(RepositoryPath path, TreeValue value) {
+      checkFileComplete();
+      if (selectedPaths.contains(path)) {
+        recordSelected(path, value);
+      }
+      if (sink != null && !(value instanceof TreeValue.Directory)) {
+        sink.beginFile(path, value);
+        remainingBytes = value.sizeBytes();
+        fileCount++;
+      }
+    }
+
+    private void recordSelected(RepositoryPath path, TreeValue value) {
+      if (selectedValues.isEmpty() || !path.isBelow(outermostSelected)) {
+        outermostSelected = path;
+        totalFileCount += value.fileCount();
+      }
+      selectedValues.put(path, value);
+    }
+
+    @Override
+    public void visitContent(StoredObject content) {
+      WorkspaceException.checkNotInterrupted();
+      if (mainTip != null && mainTip.state() == Future.State.FAILED) {
+        awaitMain();
+      }
+      remainingBytes -= content.getSizeBytes();
+      sizeBytes += content.getSizeBytes();
+      requireNonNull(sink).appendContent(content);
+      progress.reportProgress(fileCount, totalFileCount, sizeBytes);
+    }
+
+    void checkFileComplete() {
+      Decoder.check(remainingBytes == 0, "a file's content does not have the size in its tree entry");
+    }
+
+    Base requireBase() {
+      for (RepositoryPath path : paths) {
+        if (!selectedValues.containsKey(path)) {
+          throw PrefetchedTrees.createAbsentPathError(changeset, path);
+        }
+      }
+      return new Base(changeset, requireNonNull(header).sequence());
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.piton.workspace.checkout;
+
+import java.util.List;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeValue;
+/** Receives the files of a checkout, on one thread. */
+public interface FileSink {
+  /** Starts a file or a submodule. Paths ascend, until {@link #applyDifferences} or {@link #clear}. */
+  void beginFile(RepositoryPath path, TreeValue value);
+
+  /** Receives the last begun file's object, or its next chunk. The sink verifies it. */
+  void appendContent(StoredObject content);
+
+  /** Completes every begun file, or throws. */
+  void flush();
+
+  /**
+   * Removes the old side of each of {@code differences}. The new sides follow through {@link
+   * #beginFile}.
+   */
+  void applyDifferences(List<TreeDiff.Difference> differences);
+
+  /** Discards everything received so far, and any failure. */
+  void clear();
+}

@@ -1,0 +1,126 @@
+package dev.piton.workspace.checkout;
+
+import java.util.Collections;
+import dev.piton.workspace.files.Directories;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.Errno;
+import dev.piton.workspace.files.FileStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.piton.workspace.files.SystemCallException;
+import java.util.concurrent.ThreadLocalRandom;
+import dev.piton.workspace.WorkspaceException;
+/**
+ * A locked staging directory beside a checkout's target. The staging directories of one user share
+ * one container, so finding stale ones never lists the target's parent: a directory in the container
+ * whose lock is free has lost its process. The last user removes the container.
+ */
+final class StagingArea implements AutoCloseable {
+  private static final String CONTAINER_PREFIX = ".piton-staging-";
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
+  /** Bounds each job's work when hundreds share a parent; random choice finds every stale one in time. */
+  private static final int MAX_INSPECTED_COUNT = 16;
+
+  private final Directory parent;
+  private final String containerName;
+  private final Directory container;
+  private final String name;
+  private final Directory directory;
+
+  private StagingArea(Directory parent, String containerName, Directory container, String name, Directory directory) {
+    this.parent = parent;
+    this.containerName = containerName;
+    this.container = container;
+    this.name = name;
+    this.directory = directory;
+  }
+
+  static StagingArea create(Directory parent) {
+    int userId = parent.getEffectiveUserId();
+    String containerName = CONTAINER_PREFIX + Integer.toUnsignedString(userId);
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      try {
+        StagingArea area = tryCreate(parent, containerName, userId);
+        if (area != null) {
+          return area;
+        }
+      } catch (SystemCallException e) {
+        // Another checkout removed the empty container, or the directory before it was locked.
+        if (e.getErrno() != Errno.ENOENT) {
+          throw e;
+        }
+      }
+    }
+    throw new SystemCallException("create", parent.describeChild(containerName), Errno.ENOENT);
+  }
+
+  private static @Nullable StagingArea tryCreate(Directory parent, String containerName, int userId) {
+    boolean isNew = parent.createDirectory(containerName, 0700);
+    Directory container = parent.openDirectory(containerName);
+    Directory directory = null;
+    StagingArea area = null;
+    try {
+      if (!isNew) {
+        // In a shared parent such as /tmp, the owner of the container could replace staged files.
+        if (container.getStatus().ownerId() != userId && parent.getStatus().ownerId() != container.getStatus().ownerId()) {
+          throw new WorkspaceException(parent.describeChild(containerName) + " belongs to another user");
+        }
+        removeStaleDirectories(container);
+      }
+      String name = Long.toHexString(ThreadLocalRandom.current().nextLong());
+      directory = container.ensureDirectory(name);
+      if (Directories.tryLockChild(container, name, directory)) {
+        area = new StagingArea(parent, containerName, container, name, directory);
+      }
+      return area;
+    } finally {
+      if (area == null) {
+        if (directory != null) {
+          directory.close();
+        }
+        container.close();
+      }
+    }
+  }
+
+  private static void removeStaleDirectories(Directory container) {
+    List<String> names = container.listNames();
+    Collections.shuffle(names, ThreadLocalRandom.current());
+    for (String name : names.subList(0, Math.min(names.size(), MAX_INSPECTED_COUNT))) {
+      try (Directory candidate = container.findDirectory(name)) {
+        if (candidate != null && Directories.tryLockChild(container, name, candidate)) {
+          Directories.removeTree(container, name);
+        }
+      } catch (SystemCallException _) {
+        // What another job left behind must not fail this one.
+      }
+    }
+  }
+
+  Directory getDirectory() {
+    return directory;
+  }
+
+  /** Returns false if {@code targetName} appeared in the meantime. */
+  boolean publishAs(String targetName) {
+    return container.renameChild(name, parent, targetName, Directory.RenameMode.NO_REPLACE);
+  }
+
+  /** Swaps with the locked directory {@code targetName}, keeping its permissions. */
+  void exchangeWith(String targetName, FileStatus targetStatus) {
+    container.setPermissions(name, targetStatus.getPermissions());
+    container.renameChild(name, parent, targetName, Directory.RenameMode.EXCHANGE);
+  }
+
+  /** Removes the unpublished files, or the workspace that they replaced. */
+  @Override
+  public void close() {
+    try (container; directory) {
+      Directories.removeTree(container, name);
+      parent.removeEmptyDirectory(containerName);
+    } catch (SystemCallException _) {
+      // The checkout's outcome stands, and a later one retries the removal.
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.piton.workspace.files;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.io.UncheckedIOException;
+/** Operations on a {@link Directory} that take several system calls. */
+public final class Directories {
+  private static final int OWNER_ACCESS = 0700;
+
+  private Directories() {}
+
+  /**
+   * Removes {@code name} and everything beneath it, read-only directories included. Never follows a
+   * symlink and never enters a mount.
+   */
+  public static void removeTree(Directory parent, String name) {
+    FileStatus status = parent.removeFile(name) ? null : parent.findStatus(name);
+    if (status == null) {
+      return;
+    }
+    if (status.isMountRoot()) {
+      throw new SystemCallException("remove", parent.describeChild(name), Errno.EBUSY);
+    }
+    if (status.isDirectory() && (status.getPermissions() & OWNER_ACCESS) != OWNER_ACCESS) {
+      parent.setPermissions(name, status.getPermissions() | OWNER_ACCESS);
+    }
+    try (Directory directory = parent.openDirectory(name)) {
+      for (String child : directory.listNames()) {
+        removeTree(directory, child);
+      }
+    }
+    if (!parent.removeEmptyDirectory(name) && parent.findStatus(name) != null) {
+      throw new SystemCallException("remove", parent.describeChild(name), Errno.ENOTEMPTY);
+    }
+  }
+
+  /** Removes {@code name} if it is a directory with only directories beneath it. */
+  public static boolean removeEmptyTree(Directory parent, String name) {
+    try (Directory directory = parent.findDirectory(name)) {
+      return directory != null
+          && directory.listNames().stream().allMatch(child -> removeEmptyTree(directory, child))
+          && parent.removeEmptyDirectory(name);
+    }
+  }
+
+  /**
+   * Locks {@code directory}, which was opened as {@code name}. Returns false if it is locked, or if
+   * its previous holder has renamed or removed it.
+   */
+  public static boolean tryLockChild(Directory parent, String name, Directory directory) {
+    return directory.tryLock() && directory.getStatus().isSameInode(parent.findStatus(name));
+  }
+
+  /** Returns the content of a small file, or null if it is absent. */
+  public static byte @Nullable [] findContent(Directory directory, String name) {
+    try (OpenFile file = directory.findFile(name)) {
+      return file == null ? null : file.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Creates or replaces {@code name} atomically and durably. The caller excludes other writers. */
+  public static void replaceFile(Directory directory, String name, byte[] content) {
+    String temporaryName = name + ".tmp";
+    directory.removeFile(temporaryName);
+    try (OpenFile file = directory.createFile(temporaryName, false, true)) {
+      file.writeAt(0, content);
+      file.sync();
+    }
+    directory.renameChild(temporaryName, directory, name, Directory.RenameMode.REPLACE);
+    directory.sync();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.piton.workspace.files;
+
+import dev.piton.model.FileMode;
+import org.jspecify.annotations.Nullable;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+import java.lang.foreign.MemorySegment;
+
+/** The result of {@code statx}, whose layout is the same on every architecture. */
+public record FileStatus(
+    int mode,
+    int ownerId,
+    long device,
+    long inode,
+    long sizeBytes,
+    long modifiedNanos,
+    long changedNanos,
+    boolean isMountRoot) {
+  static final int STRUCT_BYTES = 256;
+  static final int BASIC_FIELDS = 0x7ff;
+  private static final long ATTRIBUTE_MOUNT_ROOT = 0x2000;
+  private static final int TYPE_MASK = 0170000;
+
+  static FileStatus readFrom(MemorySegment struct) {
+    return new FileStatus(
+        struct.get(JAVA_SHORT, 28) & 0xffff,
+        struct.get(JAVA_INT, 20),
+        struct.get(JAVA_LONG, 136),
+        struct.get(JAVA_LONG, 32),
+        struct.get(JAVA_LONG, 40),
+        readTime(struct, 112),
+        readTime(struct, 96),
+        (struct.get(JAVA_LONG, 8) & ATTRIBUTE_MOUNT_ROOT) != 0);
+  }
+
+  private static long readTime(MemorySegment struct, long offset) {
+    return struct.get(JAVA_LONG, offset) * 1_000_000_000 + struct.get(JAVA_INT, offset + 8);
+  }
+
+  public boolean isDirectory() {
+    return (mode & TYPE_MASK) == 0040000;
+  }
+
+  public int getPermissions() {
+    return mode & 07777;
+  }
+
+  /** Returns the mode that a tree would record, or null for a socket, a pipe or a device. */
+  public @Nullable FileMode getFileMode() {
+    return switch (mode & TYPE_MASK) {
+      case 0040000 -> FileMode.DIRECTORY;
+      case 0120000 -> FileMode.SYMLINK;
+      case 0100000 -> (mode & 0100) != 0 ? FileMode.EXECUTABLE : FileMode.FILE;
+      default -> null;
+    };
+  }
+
+  public boolean isSameInode(@Nullable FileStatus other) {
+    return other != null && device == other.device && inode == other.inode;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.piton.workspace.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayDeque;
+import dev.piton.model.BlobRef;
+import dev.piton.api.Blobs;
+import java.io.ByteArrayInputStream;
+import java.util.Deque;
+import dev.piton.workspace.files.Directories;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.model.FileMode;
+import dev.piton.workspace.files.FileStatus;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import dev.piton.workspace.state.Layout;
+import dev.piton.model.Limits;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.PathSelection;
+import dev.piton.api.Repository;
+import dev.piton.model.RepositoryPath;
+import java.util.Set;
+import java.util.function.Supplier;
+import dev.piton.model.TreeValue;
+import java.io.UncheckedIOException;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+import dev.piton.workspace.state.WorkspaceState;
+import org.eclipse.jgit.ignore.IgnoreNode;
+
+/**
+ * Applies {@code .gitignore} files. They are read only when an untracked file needs them. A sparse
+ * workspace lacks those of the directories above its paths, so they come from the repository. Not
+ * thread-safe.
+ */
+final class IgnoreRules implements AutoCloseable {
+  private static final String FILE_NAME = ".gitignore";
+  private static final int MAX_FILE_BYTES = 16 << 20;
+
+  private record Level(RepositoryPath path, IgnoreNode rules, boolean isIgnored) {}
+
+  private final DirectoryCursor cursor;
+  private final WorkspaceState state;
+  private final PathSelection selection;
+  private final Supplier<Repository> repository;
+  private final Deque<Level> levels = new ArrayDeque<>();
+  private @Nullable Map<RepositoryPath, byte[]> inheritedFiles;
+
+  IgnoreRules(Directory root, WorkspaceState state, Supplier<Repository> repository) {
+    this.cursor = new DirectoryCursor(root);
+    this.state = state;
+    this.selection = PathSelection.of(state.paths());
+    this.repository = repository;
+  }
+
+  boolean isIgnored(RepositoryPath parent, String name, boolean isDirectory) {
+    if (name.equals(".git") || name.equals(Layout.METADATA)) {
+      return true;
+    }
+    while (!levels.isEmpty() && !parent.isWithin(levels.getLast().path())) {
+      levels.removeLast();
+    }
+    if (levels.isEmpty()) {
+      levels.add(new Level(RepositoryPath.ROOT, readRules(RepositoryPath.ROOT), false));
+    }
+    while (!levels.getLast().path().equals(parent)) {
+      RepositoryPath ancestor = levels.getLast().path();
+      String component = parent.getComponentBelow(ancestor);
+      RepositoryPath path = ancestor.resolve(component);
+      levels.add(new Level(path, readRules(path), matchChild(component, true)));
+    }
+    return matchChild(name, isDirectory);
+  }
+
+  private boolean matchChild(String name, boolean isDirectory) {
+    if (levels.getLast().isIgnored()) {
+      return true;
+    }
+    String relativePath = name;
+    for (Level level : levels.reversed()) {
+      Boolean isIgnored = level.rules().checkIgnored(relativePath, isDirectory);
+      if (isIgnored != null) {
+        return isIgnored;
+      }
+      relativePath = level.path().getName() + "/" + relativePath;
+    }
+    return false;
+  }
+
+  private IgnoreNode readRules(RepositoryPath directoryPath) {
+    RepositoryPath path = directoryPath.resolve(FILE_NAME);
+    Directory directory = cursor.findParent(path);
+    FileStatus status = directory == null ? null : directory.findStatus(FILE_NAME);
+    byte[] content = null;
+    if (directory != null && status != null && !status.isDirectory()) {
+      Limits.checkLimit(path + " size_bytes", status.sizeBytes(), MAX_FILE_BYTES);
+      content = Directories.findContent(directory, FILE_NAME);
+    } else if (!selection.contains(path)) {
+      content = getInheritedFiles().get(path);
+    }
+    IgnoreNode rules = new IgnoreNode();
+    if (content != null) {
+      boolean hasByteOrderMark = content.length >= 3 && new String(content, 0, 3, UTF_8).equals("\ufeff");
+      int offset = hasByteOrderMark ? 3 : 0;
+      try {
+        rules.parse(path.toString(), new ByteArrayInputStream(content, offset, content.length - offset));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return rules;
+  }
+
+  private Map<RepositoryPath, byte[]> getInheritedFiles() {
+    if (inheritedFiles == null) {
+      Set<RepositoryPath> paths = new HashSet<>();
+      for (RepositoryPath selected : state.paths()) {
+        for (RepositoryPath path = selected; !path.isRoot(); path = path.getParent()) {
+          paths.add(path.getParent().resolve(FILE_NAME));
+        }
+      }
+      Map<RepositoryPath, byte[]> files = new HashMap<>();
+      Map<RepositoryPath, BlobRef> blobs = new HashMap<>();
+      Walker.visitWalk(repository.get(), new Want.Walk(state.base().changeset(), PathSelection.of(paths), Want.Depth.PATH),
+          new Walker.Visitor() {
+            @Override
+            public void visitEntry(RepositoryPath path, TreeValue value) {
+              if (value instanceof TreeValue.File file && file.mode() != FileMode.SYMLINK) {
+                Limits.checkLimit(path + " size_bytes", file.sizeBytes(), MAX_FILE_BYTES);
+                blobs.put(path, file.blob());
+              }
+            }
+          });
+      blobs.forEach((path, blob) -> files.put(path, Blobs.readBytes(repository.get(), blob)));
+      inheritedFiles = files;
+    }
+    return inheritedFiles;
+  }
+
+  @Override
+  public void close() {
+    cursor.close();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.piton.workspace.state;
+
+import static java.util.Objects.requireNonNull;
+import dev.piton.model.BlobId;
+import dev.piton.model.Decoder;
+import dev.piton.model.Digest;
+import dev.piton.workspace.files.Directory;
+import dev.piton.model.Encoder;
+import dev.piton.model.FileMode;
+import dev.piton.workspace.files.FileStatus;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+import dev.piton.workspace.files.OpenFile;
+import dev.piton.model.TreeValue;
+import dev.piton.workspace.WorkspaceException;
+
+/** A file's mode and content, comparable between a tree and the disk. */
+public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
+  /** On disk, every submodule is a directory whose content is not tracked. */
+  public static final FileVersion SUBMODULE =
+      new FileVersion(FileMode.SUBMODULE, new BlobId(new Digest(0, 0, 0, 0)), 0);
+
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  /** {@code value} is a file or a submodule. */
+  public static FileVersion of(TreeValue value) {
+    return value instanceof TreeValue.File file
+        ? new FileVersion(file.mode(), file.blob().id(), file.sizeBytes())
+        : SUBMODULE;
+  }
+
+  public static @Nullable FileVersion ofNullable(@Nullable TreeValue value) {
+    return value == null ? null : of(value);
+  }
+
+  public static FileVersion ofContent(FileMode mode, byte[] content) {
+    return new FileVersion(mode, new BlobId(Digest.compute(content)), content.length);
+  }
+
+  /** Hashes the regular file or symlink {@code name}, whose status is {@code status}. */
+  public static FileVersion compute(Directory directory, String name, FileStatus status) {
+    FileMode mode = requireNonNull(status.getFileMode(), "a special file has no version");
+    if (mode == FileMode.SYMLINK) {
+      return ofContent(mode, directory.readSymlink(name));
+    }
+    MessageDigest hasher = Digest.createHasher();
+    byte[] buffer = new byte[(int) Math.min(status.sizeBytes() + 1, MAX_READ_BYTES)];
+    long sizeBytes = 0;
+    try (OpenFile file = directory.openFile(name)) {
+      for (int byteCount; (byteCount = file.read(buffer, 0, buffer.length)) > 0; ) {
+        WorkspaceException.checkNotInterrupted();
+        hasher.update(buffer, 0, byteCount);
+        sizeBytes += byteCount;
+        if (byteCount < buffer.length && sizeBytes == status.sizeBytes()) {
+          break;
+        }
+      }
+    }
+    return new FileVersion(mode, new BlobId(Digest.fromBytes(hasher.digest(), 0)), sizeBytes);
+  }
+
+  void writeTo(Encoder encoder) {
+    encoder.writeByte(switch (mode) {
+      case FILE -> 'f';
+      case EXECUTABLE -> 'x';
+      case SYMLINK -> 'l';
+      case SUBMODULE, DIRECTORY -> 's';
+    }).writeDigest(blob.digest()).writeVarint(sizeBytes);
+  }
+
+  static FileVersion readFrom(Decoder decoder) {
+    FileMode mode = switch (decoder.readByte()) {
+      case 'f' -> FileMode.FILE;
+      case 'x' -> FileMode.EXECUTABLE;
+      case 'l' -> FileMode.SYMLINK;
+      default -> FileMode.SUBMODULE;
+    };
+    return new FileVersion(mode, new BlobId(decoder.readDigest()), decoder.readVarint());
+  }
+}

@@ -1,0 +1,42 @@
+package dev.piton.workspace.state;
+
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.model.RepositoryPath;
+/**
+ * One tracked file.
+ *
+ * @param fingerprint a hash of the status at which the file was seen to have {@code version}, or
+ *     {@link #NO_FINGERPRINT}
+ */
+public record IndexEntry(RepositoryPath path, FileVersion version, long fingerprint) {
+  public static final long NO_FINGERPRINT = 0;
+
+  public IndexEntry(RepositoryPath path, FileVersion version) {
+    this(path, version, NO_FINGERPRINT);
+  }
+
+  /** Returns a positive value. It covers the boot id, so a reboot invalidates every fingerprint. */
+  public static long computeFingerprint(FileStatus status) {
+    long hash = mixValue(BootId.getCurrent().text().hashCode(), status.inode());
+    hash = mixValue(mixValue(hash, status.sizeBytes()), status.mode());
+    hash = mixValue(mixValue(hash, status.modifiedNanos()), status.changedNanos());
+    return (hash >>> 1) | 1;
+  }
+
+  // The finalizer of SplitMix64.
+  private static long mixValue(long hash, long value) {
+    long mixed = hash + value;
+    mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+
+  /** Returns whether the file {@code path().getName()} with {@code status} has this version. */
+  public boolean matchesFile(Directory directory, FileStatus status) {
+    return status.getFileMode() == version.mode()
+        && status.sizeBytes() == version.sizeBytes()
+        && (fingerprint == computeFingerprint(status)
+            || FileVersion.compute(directory, path.getName(), status).equals(version));
+  }
+}

@@ -1,0 +1,23 @@
+package dev.piton.workspace.state;
+import dev.piton.workspace.files.Directory;
+
+
+/** The names in a workspace's metadata directory. */
+public final class Layout {
+  public static final String METADATA = ".piton";
+  public static final String STATE = "state";
+  public static final String INDEX = "index";
+
+  /** Local files that an update had to move away. Only the user or a clean checkout removes it. */
+  public static final String SAVED = "saved";
+
+  /** Belongs to the file system when a workspace is a mount point. */
+  private static final String LOST_AND_FOUND = "lost+found";
+
+  private Layout() {}
+
+  /** Returns whether the child {@code name} of a workspace's root is neither tracked nor local data. */
+  public static boolean isReserved(Directory root, String name) {
+    return name.equals(METADATA) || (name.equals(LOST_AND_FOUND) && root.getStatus().isMountRoot());
+  }
+}

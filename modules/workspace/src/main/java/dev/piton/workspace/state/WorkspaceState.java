@@ -1,0 +1,82 @@
+package dev.piton.workspace.state;
+
+import java.util.Collection;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.RepositoryPath;
+import java.util.concurrent.ThreadLocalRandom;
+/**
+ * The content of {@code .piton/state}, whose presence marks a workspace as complete.
+ *
+ * @param generation identifies the index that lists {@code paths} at {@code base}
+ * @param bootId the boot in which the files were written or last verified
+ * @param unresolvedPaths local changes that need review before they are committed
+ * @param pendingLand a land whose outcome the workspace does not reflect yet
+ * @param landedMessage present if {@code base} is the result of this workspace's last land
+ */
+public record WorkspaceState(
+    Base base,
+    List<RepositoryPath> paths,
+    long generation,
+    BootId bootId,
+    List<RepositoryPath> unresolvedPaths,
+    @Nullable LandRecord pendingLand,
+    @Nullable String landedMessage) {
+  private static final int VERSION = 1;
+
+  public static WorkspaceState of(Base base, List<RepositoryPath> paths, long generation) {
+    return new WorkspaceState(base, paths, generation, BootId.getCurrent(), List.of(), null, null);
+  }
+
+  public static long createGeneration() {
+    return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  }
+
+  public WorkspaceState withPendingLand(@Nullable LandRecord land) {
+    return new WorkspaceState(base, paths, generation, bootId, unresolvedPaths, land, landedMessage);
+  }
+
+  public WorkspaceState withLandedMessage(@Nullable String message) {
+    return new WorkspaceState(base, paths, generation, bootId, unresolvedPaths, pendingLand, message);
+  }
+
+  /** Also records that the files were verified in this boot. */
+  public WorkspaceState withUnresolvedPaths(Collection<RepositoryPath> unresolved) {
+    return new WorkspaceState(base, paths, generation, BootId.getCurrent(), List.copyOf(unresolved), pendingLand, landedMessage);
+  }
+
+  public byte[] encode() {
+    byte[] payload = new Encoder().writeByte(VERSION)
+        .writeDigest(base.changeset().digest())
+        .writeOptional(base.sequence(), (sequence, output) -> output.writeVarint(sequence))
+        .writeList(paths, (path, output) -> output.writePath(path))
+        .writeVarint(generation)
+        .writeString(bootId.text())
+        .writeList(unresolvedPaths, (path, output) -> output.writePath(path))
+        .writeOptional(pendingLand, LandRecord::writeTo)
+        .writeOptional(landedMessage, (message, output) -> output.writeString(message))
+        .toByteArray();
+    return new Encoder().writeBytes(payload).writeSignedVarint(IndexWriter.computeChecksum(payload)).toByteArray();
+  }
+
+  public static WorkspaceState decode(byte[] bytes) {
+    byte[] payload = Decoder.decodeAll(bytes, decoder -> {
+      byte[] checked = decoder.readBytes();
+      Decoder.check(decoder.readSignedVarint() == IndexWriter.computeChecksum(checked), "the checksum is wrong");
+      return checked;
+    });
+    return Decoder.decodeAll(payload, decoder -> {
+      decoder.readVersion("workspace state", VERSION);
+      return new WorkspaceState(
+          new Base(decoder.readChangesetId(), decoder.readOptional(Decoder::readVarint)),
+          decoder.readList(Decoder::readPath),
+          decoder.readVarint(),
+          new BootId(decoder.readString()),
+          decoder.readList(Decoder::readPath),
+          decoder.readOptional(LandRecord::readFrom),
+          decoder.readOptional(Decoder::readString));
+    });
+  }
+}
