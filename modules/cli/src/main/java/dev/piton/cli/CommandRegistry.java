@@ -10,6 +10,7 @@ import dev.piton.cli.read.ListCommand;
 import dev.piton.cli.read.LogCommand;
 import dev.piton.cli.read.ShowCommand;
 import dev.piton.cli.read.WatchCommand;
+import dev.piton.cli.workspace.CheckoutCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,7 @@ final class CommandRegistry {
     FACTORIES.put("watch", () -> new WatchCommand());
 
     // Workspaces
+    FACTORIES.put("checkout", () -> new CheckoutCommand());
 
     // Git
 

@@ -62,16 +62,16 @@ public final class CommandRunner {
 
   private static void runParser(CommandParser parser, List<String> arguments, Invocation invocation)
       throws Exception {
-try {
-    CommandLine selected = parser.parseArguments(arguments, invocation.workingDirectory());
-    if (selected.isUsageHelpRequested()) {
-      invocation.out().print(selected.getUsageMessage(Ansi.OFF));
-    } else if (selected.isVersionHelpRequested()) {
-      invocation.out().printLine("piton " + getVersion());
-    } else {
-      selected.<Subcommand>getCommand().run(invocation);
-    }
-  } catch (ParameterException e) {
+    try {
+      CommandLine selected = parser.parseArguments(arguments, invocation.workingDirectory());
+      if (selected.isUsageHelpRequested()) {
+        invocation.out().print(selected.getUsageMessage(Ansi.OFF));
+      } else if (selected.isVersionHelpRequested()) {
+        invocation.out().printLine("piton " + getVersion());
+      } else {
+        selected.<Subcommand>getCommand().run(invocation);
+      }
+    } catch (ParameterException e) {
       throw new CommandException(ExitCode.USAGE, describeUsageError(e), e);
     }
   }

@@ -28,7 +28,8 @@ final class FailureMessages {
   /** The JDK's file exceptions carry only a path as their message. */
   private static String describeCause(Throwable failure) {
     return switch (failure) {
-      case UncheckedIOException e when e.getCause() != null && String.valueOf(e.getCause()).equals(e.getMessage()) ->
+      case UncheckedIOException e
+          when e.getCause() != null && String.valueOf(e.getCause()).equals(e.getMessage()) ->
           describeCause(e.getCause());
       case NoSuchFileException e -> e.getFile() + ": no such file or directory";
       case AccessDeniedException e -> e.getFile() + ": permission denied";

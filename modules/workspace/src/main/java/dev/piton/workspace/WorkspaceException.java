@@ -1,8 +1,9 @@
 package dev.piton.workspace;
 
+import dev.piton.model.PitonException;
 import java.util.Collection;
 import java.util.stream.Collectors;
-import dev.piton.model.PitonException;
+
 /** The workspace's state forbids an operation, or the operation was cancelled. */
 public final class WorkspaceException extends RuntimeException {
   private static final long serialVersionUID = 1;

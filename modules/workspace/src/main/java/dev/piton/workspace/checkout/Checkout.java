@@ -1,28 +1,30 @@
 package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import dev.piton.workspace.state.Base;
+
+import dev.piton.api.Repository;
+import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.piton.workspace.state.IndexReader;
-import dev.piton.workspace.state.Layout;
-import java.util.List;
-import dev.piton.workspace.state.LockedWorkspace;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.piton.api.Repository;
-import java.util.Set;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
-import dev.piton.workspace.state.Transaction;
-import java.io.UncheckedIOException;
-import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.scan.WorkspaceScanner;
+import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.WorkspaceState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Makes a directory hold exactly the selected paths of one changeset. */
 public final class Checkout {
   /** Each retry means that another checkout of the same target completed. */
@@ -33,7 +35,14 @@ public final class Checkout {
   private final Download download;
   private final Download.Progress progress;
 
-  private Checkout(Repository repository, CheckoutRequest request, Download download, Download.Progress progress) {
+  /** Decided before an in-place checkout makes any directory look like a workspace. */
+  private boolean wasWorkspace;
+
+  private Checkout(
+      Repository repository,
+      CheckoutRequest request,
+      Download download,
+      Download.Progress progress) {
     this.repository = repository;
     this.request = request;
     this.download = download;
@@ -44,8 +53,15 @@ public final class Checkout {
     return checkOut(repository, request, (_, _, _) -> {}, SystemCalls.getNative());
   }
 
-  /** On a failure the directory holds its old files, or an in-place update that the next command finishes. */
-  public static Base checkOut(Repository repository, CheckoutRequest request, Download.Progress progress, SystemCalls calls) {
+  /**
+   * On a failure the directory holds its old files, or an in-place update that the next command
+   * finishes.
+   */
+  public static Base checkOut(
+      Repository repository,
+      CheckoutRequest request,
+      Download.Progress progress,
+      SystemCalls calls) {
     try (Download download = new Download(repository, request.revision(), request.paths())) {
       return new Checkout(repository, request, download, progress).checkOutTarget(calls);
     } catch (IOException e) {
@@ -81,7 +97,8 @@ public final class Checkout {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try (LockedWorkspace workspace = LockedWorkspace.lockChild(parent, name)) {
         if (workspace != null) {
-          return replaceExisting(parent, name, workspace, request.workingDirectory().startsWith(target));
+          return replaceExisting(
+              parent, name, workspace, request.workingDirectory().startsWith(target));
         }
       }
       FileStatus status = parent.findStatus(name);
@@ -98,10 +115,14 @@ public final class Checkout {
     throw new WorkspaceException(target + " is repeatedly created and removed by another process");
   }
 
-  private Base replaceExisting(Directory parent, String name, LockedWorkspace workspace, boolean holdsWorkingDirectory) {
+  private Base replaceExisting(
+      Directory parent, String name, LockedWorkspace workspace, boolean holdsWorkingDirectory) {
+    wasWorkspace = workspace.isWorkspace();
     checkReplaceable(workspace);
     FileStatus status = workspace.getRoot().getStatus();
-    if (!holdsWorkingDirectory && !status.isMountRoot() && status.ownerId() == parent.getEffectiveUserId()) {
+    if (!holdsWorkingDirectory
+        && !status.isMountRoot()
+        && status.ownerId() == parent.getEffectiveUserId()) {
       Base base = tryExchange(parent, name, workspace, status);
       if (base != null) {
         return base;
@@ -111,7 +132,8 @@ public final class Checkout {
   }
 
   /** Returns null if the parent is not writable or the file system cannot exchange. */
-  private @Nullable Base tryExchange(Directory parent, String name, LockedWorkspace workspace, FileStatus status) {
+  private @Nullable Base tryExchange(
+      Directory parent, String name, LockedWorkspace workspace, FileStatus status) {
     try (StagingArea staging = StagingArea.create(parent)) {
       Base base = stageFiles(staging.getDirectory());
       // Files may have been edited while the download ran.
@@ -119,7 +141,8 @@ public final class Checkout {
       staging.exchangeWith(name, status);
       return base;
     } catch (SystemCallException e) {
-      if (e.isPermissionDenied() || Set.of(Errno.EINVAL, Errno.EXDEV, Errno.EBUSY).contains(e.getErrno())) {
+      if (e.isPermissionDenied()
+          || Set.of(Errno.EINVAL, Errno.EXDEV, Errno.EBUSY).contains(e.getErrno())) {
         return null;
       }
       throw e;
@@ -127,11 +150,11 @@ public final class Checkout {
   }
 
   private Base replaceInPlace(LockedWorkspace workspace) {
-    boolean hadMetadata = workspace.hasMetadata();
+
     try (Transaction transaction = new Transaction(workspace)) {
       Base base = stageFiles(transaction.getStaging());
       WorkspaceState state = checkReplaceable(workspace);
-      if (request.discardsLocalData() && hadMetadata) {
+      if (request.discardsLocalData() && wasWorkspace) {
         transaction.commitDiscardingAll();
       } else if (state == null) {
         transaction.commit(_ -> {});
@@ -142,7 +165,7 @@ public final class Checkout {
       }
       return base;
     } catch (RuntimeException e) {
-      if (!hadMetadata) {
+      if (!wasWorkspace) {
         workspace.getRoot().removeEmptyDirectory(Layout.METADATA);
       }
       throw e;
@@ -151,13 +174,16 @@ public final class Checkout {
 
   /** Returns the state whose files are on disk unchanged; null if there are none or all may go. */
   private @Nullable WorkspaceState checkReplaceable(LockedWorkspace workspace) {
-    if (request.discardsLocalData() && workspace.hasMetadata()) {
+    if (request.discardsLocalData() && wasWorkspace) {
       return null;
     }
     WorkspaceState state = workspace.recoverState();
     List<String> paths;
     if (state == null) {
-      paths = workspace.getRoot().listNames().stream().filter(name -> !Layout.isReserved(workspace.getRoot(), name)).toList();
+      paths =
+          workspace.getRoot().listNames().stream()
+              .filter(name -> !Layout.isReserved(workspace.getRoot(), name))
+              .toList();
     } else {
       paths = new ArrayList<>(WorkspaceScanner.findLocalData(workspace, state, repository));
       if (workspace.hasSavedFiles()) {
@@ -168,9 +194,13 @@ public final class Checkout {
       return state;
     }
     String directory = workspace.getRoot().describeChild("");
-    throw new WorkspaceException(workspace.hasMetadata()
-        ? directory + " has local edits or untracked files: " + WorkspaceException.describePaths(paths) + "; --clean discards them"
-        : directory + " is neither empty nor a workspace");
+    throw new WorkspaceException(
+        wasWorkspace
+            ? directory
+                + " has local edits or untracked files: "
+                + WorkspaceException.describePaths(paths)
+                + "; --clean discards them"
+            : directory + " is neither empty nor a workspace");
   }
 
   private Base stageFiles(Directory staging) {

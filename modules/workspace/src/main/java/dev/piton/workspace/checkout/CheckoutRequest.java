@@ -1,9 +1,10 @@
 package dev.piton.workspace.checkout;
 
-import java.util.List;
-import java.nio.file.Path;
-import dev.piton.model.RepositoryPath;
 import dev.piton.api.Revision;
+import dev.piton.model.RepositoryPath;
+import java.nio.file.Path;
+import java.util.List;
+
 /**
  * What to check out, and where.
  *
@@ -13,4 +14,8 @@ import dev.piton.api.Revision;
  * @param workingDirectory the caller's; a checkout of a directory that contains it works in place
  */
 public record CheckoutRequest(
-    Path directory, List<RepositoryPath> paths, Revision revision, boolean discardsLocalData, Path workingDirectory) {}
+    Path directory,
+    List<RepositoryPath> paths,
+    Revision revision,
+    boolean discardsLocalData,
+    Path workingDirectory) {}

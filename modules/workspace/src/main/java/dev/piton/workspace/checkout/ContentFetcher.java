@@ -1,22 +1,24 @@
 package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+
+import dev.piton.api.Repository;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Decoder;
-import java.util.List;
 import dev.piton.model.Manifest;
-import java.util.Queue;
-import dev.piton.api.Repository;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
-import dev.piton.api.Walker;
-import dev.piton.api.Want;
 import dev.piton.workspace.WorkspaceException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
 /** Fetches listed files into a {@link FileSink}, many per request. */
 public final class ContentFetcher {
   private static final int MAX_WANT_COUNT = 4096;
@@ -24,7 +26,8 @@ public final class ContentFetcher {
   private ContentFetcher() {}
 
   /** Passes the new side of each of {@code differences} to {@code sink}. */
-  public static void fetchNewSides(Repository repository, List<TreeDiff.Difference> differences, FileSink sink) {
+  public static void fetchNewSides(
+      Repository repository, List<TreeDiff.Difference> differences, FileSink sink) {
     List<Want> wants = new ArrayList<>();
     Queue<TreeDiff.Difference> files = new ArrayDeque<>();
     for (TreeDiff.Difference difference : differences) {
@@ -43,29 +46,36 @@ public final class ContentFetcher {
   }
 
   private static List<BlobId> listObjects(Repository repository, BlobRef blob) {
-    return blob.manifest() == null ? List.of(blob.id()) : Manifest.decode(repository.readObject(blob.manifest())).chunks();
+    return blob.manifest() == null
+        ? List.of(blob.id())
+        : Manifest.decode(repository.readObject(blob.manifest())).chunks();
   }
 
-  private static void fetchBatch(Repository repository, List<Want> wants, Queue<TreeDiff.Difference> files, FileSink sink) {
+  private static void fetchBatch(
+      Repository repository, List<Want> wants, Queue<TreeDiff.Difference> files, FileSink sink) {
     if (wants.isEmpty()) {
       return;
     }
-    Walker walker = new Walker(wants, new Walker.Visitor() {
-      private long remainingBytes;
+    Walker walker =
+        new Walker(
+            wants,
+            new Walker.Visitor() {
+              private long remainingBytes;
 
-      @Override
-      public void visitContent(StoredObject content) {
-        WorkspaceException.checkNotInterrupted();
-        if (remainingBytes <= 0) {
-          TreeDiff.Difference file = files.remove();
-          TreeValue value = requireNonNull(file.newValue());
-          remainingBytes = value.sizeBytes();
-          sink.beginFile(file.path(), value);
-        }
-        remainingBytes -= Manifest.CHUNK_BYTES;
-        sink.appendContent(content);
-      }
-    }, Tree::decode);
+              @Override
+              public void visitContent(StoredObject content) {
+                WorkspaceException.checkNotInterrupted();
+                if (remainingBytes <= 0) {
+                  TreeDiff.Difference file = files.remove();
+                  TreeValue value = requireNonNull(file.newValue());
+                  remainingBytes = value.sizeBytes();
+                  sink.beginFile(file.path(), value);
+                }
+                remainingBytes -= Manifest.CHUNK_BYTES;
+                sink.appendContent(content);
+              }
+            },
+            Tree::decode);
     repository.fetch(List.copyOf(wants), walker);
     Decoder.check(walker.getNextId() == null, "the answer to a fetch ended early");
     wants.clear();

@@ -1,34 +1,35 @@
 package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
-import dev.piton.workspace.state.Base;
+
+import dev.piton.api.PrefetchedTrees;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.Tip;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeValue;
+import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.state.Base;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.PathSelection;
-import dev.piton.model.PitonException;
-import dev.piton.api.PrefetchedTrees;
-import dev.piton.api.Repository;
-import dev.piton.model.RepositoryPath;
-import dev.piton.api.Revision;
 import java.util.Set;
-import dev.piton.model.StoredObject;
-import dev.piton.workspace.files.SystemCallException;
-import dev.piton.api.Tip;
-import dev.piton.model.Tree;
-import dev.piton.model.TreeDiff;
-import dev.piton.model.TreeValue;
-import dev.piton.api.Walker;
-import dev.piton.api.Want;
-import dev.piton.workspace.WorkspaceException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves a revision and passes its files to a {@link FileSink}.
@@ -53,11 +54,17 @@ public final class Download implements AutoCloseable {
   private final List<RepositoryPath> paths;
   private final @Nullable FutureTask<Tip> mainTip;
 
-  /** Starts the read of main, if {@code revision} needs one. An empty {@code paths} selects everything. */
+  /**
+   * Starts the read of main, if {@code revision} needs one. An empty {@code paths} selects
+   * everything.
+   */
   public Download(Repository repository, Revision revision, List<RepositoryPath> paths) {
     this.repository = repository;
     this.revision = revision;
-    this.paths = paths.isEmpty() ? List.of(RepositoryPath.ROOT) : paths.stream().sorted().distinct().toList();
+    this.paths =
+        paths.isEmpty()
+            ? List.of(RepositoryPath.ROOT)
+            : paths.stream().sorted().distinct().toList();
     mainTip = revision instanceof Revision.Main ? new FutureTask<>(repository::readMain) : null;
     if (mainTip != null) {
       Thread.startVirtualThread(mainTip);
@@ -65,7 +72,8 @@ public final class Download implements AutoCloseable {
   }
 
   /** Runs a whole download. Throws NOT_FOUND if one of {@code paths} is absent. */
-  public static Base downloadFiles(Repository repository, Revision revision, List<RepositoryPath> paths, FileSink sink) {
+  public static Base downloadFiles(
+      Repository repository, Revision revision, List<RepositoryPath> paths, FileSink sink) {
     try (Download download = new Download(repository, revision, paths)) {
       return download.fetchFiles(sink, (_, _, _) -> {});
     }
@@ -79,7 +87,7 @@ public final class Download implements AutoCloseable {
     if (mainTip == null) {
       return walkFiles(revision.resolveId(repository), sink, progress).requireBase();
     }
-    
+
     try {
       Tip recent = mainTip.isDone() ? null : repository.readRecentTip();
       if (recent != null && !mainTip.isDone()) {
@@ -99,13 +107,15 @@ public final class Download implements AutoCloseable {
 
   /** Turns the files of {@code speculative} into those of {@code tip}, or returns false. */
   private boolean correctFiles(Walk speculative, Tip tip, FileSink sink) {
-    Walk actual = tip.changeset().equals(speculative.changeset) ? speculative : walkPaths(tip.changeset());
+    Walk actual =
+        tip.changeset().equals(speculative.changeset) ? speculative : walkPaths(tip.changeset());
     actual.requireBase();
     if (actual.selectedValues.equals(speculative.selectedValues)) {
       return true;
     }
     List<TreeDiff.Difference> differences =
-        Differences.listDifferences(repository, speculative.changeset, tip.changeset(), paths, MAX_CORRECTED_FILE_COUNT);
+        Differences.listDifferences(
+            repository, speculative.changeset, tip.changeset(), paths, MAX_CORRECTED_FILE_COUNT);
     if (differences.size() >= MAX_CORRECTED_FILE_COUNT) {
       return false;
     }
@@ -116,18 +126,21 @@ public final class Download implements AutoCloseable {
 
   /** Throws NOT_FOUND if a path is absent, without fetching content. */
   void checkPathsExist() {
-    walkPaths(mainTip == null ? revision.resolveId(repository) : awaitMain().changeset()).requireBase();
+    walkPaths(mainTip == null ? revision.resolveId(repository) : awaitMain().changeset())
+        .requireBase();
   }
 
   private Walk walkPaths(ChangesetId changeset) {
     Walk walk = new Walk(changeset, null, (_, _, _) -> {});
-    Walker.visitWalk(repository, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.PATH), walk);
+    Walker.visitWalk(
+        repository, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.PATH), walk);
     return walk;
   }
 
   private Walk walkFiles(ChangesetId changeset, FileSink sink, Progress progress) {
     Walk walk = new Walk(changeset, sink, progress);
-    Walker.visitWalk(repository, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.CONTENT), walk);
+    Walker.visitWalk(
+        repository, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.CONTENT), walk);
     walk.checkFileComplete();
     sink.flush();
     return walk;
@@ -156,11 +169,11 @@ public final class Download implements AutoCloseable {
     private final ChangesetId changeset;
     private final @Nullable FileSink sink;
     private final Progress progress;
-    
+
     private final Set<RepositoryPath> selectedPaths = new HashSet<>(paths);
     private final Map<RepositoryPath, TreeValue> selectedValues = new HashMap<>();
     private @Nullable Changeset header;
- private RepositoryPath outermostSelected = RepositoryPath.ROOT;
+    private RepositoryPath outermostSelected = RepositoryPath.ROOT;
     private long fileCount;
     private long totalFileCount;
     private long sizeBytes;
@@ -170,7 +183,6 @@ public final class Download implements AutoCloseable {
       this.changeset = changeset;
       this.sink = sink;
       this.progress = progress;
-      
     }
 
     @Override
@@ -216,7 +228,8 @@ public final class Download implements AutoCloseable {
     }
 
     void checkFileComplete() {
-      Decoder.check(remainingBytes == 0, "a file's content does not have the size in its tree entry");
+      Decoder.check(
+          remainingBytes == 0, "a file's content does not have the size in its tree entry");
     }
 
     Base requireBase() {

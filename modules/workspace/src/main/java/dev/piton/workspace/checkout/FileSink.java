@@ -1,13 +1,16 @@
 package dev.piton.workspace.checkout;
 
-import java.util.List;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
+import java.util.List;
+
 /** Receives the files of a checkout, on one thread. */
 public interface FileSink {
-  /** Starts a file or a submodule. Paths ascend, until {@link #applyDifferences} or {@link #clear}. */
+  /**
+   * Starts a file or a submodule. Paths ascend, until {@link #applyDifferences} or {@link #clear}.
+   */
   void beginFile(RepositoryPath path, TreeValue value);
 
   /** Receives the last begun file's object, or its next chunk. The sink verifies it. */

@@ -1,41 +1,45 @@
 package dev.piton.workspace.checkout;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import dev.piton.model.Decoder;
-import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.DirectoryCursor;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import dev.piton.model.FileMode;
-import java.util.stream.IntStream;
 import dev.piton.model.Limits;
-import java.util.List;
 import dev.piton.model.Manifest;
-import org.jspecify.annotations.Nullable;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
-import java.util.concurrent.Semaphore;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.OpenFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Verifies and writes files under a directory that nothing else modifies. With several cores,
  * batches of consecutive files go to a shared pool while the caller reads on. Not thread-safe.
  */
 final class FileWriter implements AutoCloseable {
-  private static final int THREAD_COUNT = Integer.getInteger("piton.writers", Math.min(Runtime.getRuntime().availableProcessors(), 8));
+  private static final int THREAD_COUNT =
+      Integer.getInteger("piton.writers", Math.min(Runtime.getRuntime().availableProcessors(), 8));
   private static final int BATCH_FILE_COUNT = Integer.getInteger("piton.batch", 16);
   private static final int BATCH_BYTES = 256 << 10;
   private static final int MAX_PENDING_BATCH_COUNT = 4 * THREAD_COUNT;
 
   /** Platform threads, since a native call would pin a virtual thread's carrier. */
   private static final Executor POOL =
-      Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofPlatform().daemon().name("file-writer-", 0).factory());
+      Executors.newFixedThreadPool(
+          THREAD_COUNT, Thread.ofPlatform().daemon().name("file-writer-", 0).factory());
 
   /** A whole file, one chunk of a file, or a submodule. */
-  private record Piece(RepositoryPath path, TreeValue value, long offset, @Nullable StoredObject content) {}
+  private record Piece(
+      RepositoryPath path, TreeValue value, long offset, @Nullable StoredObject content) {}
 
   private final Directory root;
   private final DirectoryCursor cursor;
@@ -50,7 +54,8 @@ final class FileWriter implements AutoCloseable {
   }
 
   /** {@code content} is null for a submodule. */
-  void writePiece(RepositoryPath path, TreeValue value, long offset, @Nullable StoredObject content) {
+  void writePiece(
+      RepositoryPath path, TreeValue value, long offset, @Nullable StoredObject content) {
     Piece piece = new Piece(path, value, offset, content);
     if (THREAD_COUNT == 1) {
       writePiece(cursor, piece);
@@ -116,7 +121,8 @@ final class FileWriter implements AutoCloseable {
     }
     byte[] content = piece.content().decode();
     long sizeBytes = piece.value().sizeBytes();
-    Decoder.check(content.length == Math.min(Manifest.CHUNK_BYTES, sizeBytes - piece.offset()),
+    Decoder.check(
+        content.length == Math.min(Manifest.CHUNK_BYTES, sizeBytes - piece.offset()),
         "a file's content does not have the size in its tree entry");
     if (piece.value().mode() == FileMode.SYMLINK) {
       checkSymlinkTarget(piece.path(), content);
@@ -124,16 +130,21 @@ final class FileWriter implements AutoCloseable {
       return;
     }
     // The chunks of one file may be written in any order.
-    try (OpenFile file = parent.createFile(name, piece.value().mode() == FileMode.EXECUTABLE, content.length == sizeBytes)) {
+    try (OpenFile file =
+        parent.createFile(
+            name, piece.value().mode() == FileMode.EXECUTABLE, content.length == sizeBytes)) {
       file.writeAt(piece.offset(), content);
     }
   }
 
   private static void checkSymlinkTarget(RepositoryPath path, byte[] target) {
-    if (target.length == 0 || target.length >= Limits.MAX_PATH_BYTES
+    if (target.length == 0
+        || target.length >= Limits.MAX_PATH_BYTES
         || IntStream.range(0, target.length).anyMatch(index -> target[index] == 0)) {
-      throw new WorkspaceException("the symlink at path=" + PitonException.quoteValue(path.toString())
-          + " cannot be created: its target is empty, contains NUL or exceeds 4095 bytes");
+      throw new WorkspaceException(
+          "the symlink at path="
+              + PitonException.quoteValue(path.toString())
+              + " cannot be created: its target is empty, contains NUL or exceeds 4095 bytes");
     }
   }
 

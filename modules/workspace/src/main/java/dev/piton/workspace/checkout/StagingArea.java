@@ -1,25 +1,29 @@
 package dev.piton.workspace.checkout;
 
-import java.util.Collections;
+import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.piton.workspace.files.SystemCallException;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import dev.piton.workspace.WorkspaceException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A locked staging directory beside a checkout's target. The staging directories of one user share
- * one container, so finding stale ones never lists the target's parent: a directory in the container
- * whose lock is free has lost its process. The last user removes the container.
+ * one container, so finding stale ones never lists the target's parent: a directory in the
+ * container whose lock is free has lost its process. The last user removes the container.
  */
 final class StagingArea implements AutoCloseable {
   private static final String CONTAINER_PREFIX = ".piton-staging-";
   private static final int MAX_ATTEMPT_COUNT = 100;
 
-  /** Bounds each job's work when hundreds share a parent; random choice finds every stale one in time. */
+  /**
+   * Bounds each job's work when hundreds share a parent; random choice finds every stale one in
+   * time.
+   */
   private static final int MAX_INSPECTED_COUNT = 16;
 
   private final Directory parent;
@@ -28,7 +32,12 @@ final class StagingArea implements AutoCloseable {
   private final String name;
   private final Directory directory;
 
-  private StagingArea(Directory parent, String containerName, Directory container, String name, Directory directory) {
+  private StagingArea(
+      Directory parent,
+      String containerName,
+      Directory container,
+      String name,
+      Directory directory) {
     this.parent = parent;
     this.containerName = containerName;
     this.container = container;
@@ -55,7 +64,8 @@ final class StagingArea implements AutoCloseable {
     throw new SystemCallException("create", parent.describeChild(containerName), Errno.ENOENT);
   }
 
-  private static @Nullable StagingArea tryCreate(Directory parent, String containerName, int userId) {
+  private static @Nullable StagingArea tryCreate(
+      Directory parent, String containerName, int userId) {
     boolean isNew = parent.createDirectory(containerName, 0700);
     Directory container = parent.openDirectory(containerName);
     Directory directory = null;
@@ -63,8 +73,10 @@ final class StagingArea implements AutoCloseable {
     try {
       if (!isNew) {
         // In a shared parent such as /tmp, the owner of the container could replace staged files.
-        if (container.getStatus().ownerId() != userId && parent.getStatus().ownerId() != container.getStatus().ownerId()) {
-          throw new WorkspaceException(parent.describeChild(containerName) + " belongs to another user");
+        if (container.getStatus().ownerId() != userId
+            && parent.getStatus().ownerId() != container.getStatus().ownerId()) {
+          throw new WorkspaceException(
+              parent.describeChild(containerName) + " belongs to another user");
         }
         removeStaleDirectories(container);
       }
@@ -116,7 +128,8 @@ final class StagingArea implements AutoCloseable {
   /** Removes the unpublished files, or the workspace that they replaced. */
   @Override
   public void close() {
-    try (container; directory) {
+    try (container;
+        directory) {
       Directories.removeTree(container, name);
       parent.removeEmptyDirectory(containerName);
     } catch (SystemCallException _) {

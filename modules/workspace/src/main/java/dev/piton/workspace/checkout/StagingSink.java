@@ -1,22 +1,24 @@
 package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.IndexWriter;
 import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.WorkspaceState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.piton.workspace.files.OpenFile;
-import dev.piton.model.RepositoryPath;
-import dev.piton.model.StoredObject;
-import dev.piton.model.TreeDiff;
-import dev.piton.model.TreeValue;
-import dev.piton.workspace.state.WorkspaceState;
+
 /**
  * Builds a workspace in an empty directory: the files, their index and finally the state. Not
  * thread-safe.
@@ -29,6 +31,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
 
   /** Lists the files of the first walk; null before it and once the index is complete. */
   private @Nullable IndexWriter index;
+
   private boolean isIndexComplete;
   private RepositoryPath path = RepositoryPath.ROOT;
   private @Nullable TreeValue value;
@@ -44,7 +47,9 @@ public final class StagingSink implements FileSink, AutoCloseable {
     return generation;
   }
 
-  /** Sets the index to {@code source} with {@code differences} applied; later files do not alter it. */
+  /**
+   * Sets the index to {@code source} with {@code differences} applied; later files do not alter it.
+   */
   public void deriveIndex(IndexReader source, List<TreeDiff.Difference> differences) {
     metadata.removeFile(Layout.INDEX);
     try (IndexWriter derived = new IndexWriter(metadata, Layout.INDEX, generation)) {
@@ -91,7 +96,8 @@ public final class StagingSink implements FileSink, AutoCloseable {
     try (DirectoryCursor cursor = new DirectoryCursor(root)) {
       for (TreeDiff.Difference difference : differences) {
         if (difference.oldValue() != null) {
-          Directories.removeTree(cursor.ensureParent(difference.path()), difference.path().getName());
+          Directories.removeTree(
+              cursor.ensureParent(difference.path()), difference.path().getName());
           if (difference.newValue() == null) {
             cursor.removeEmptyParents(difference.path(), RepositoryPath.ROOT);
           }

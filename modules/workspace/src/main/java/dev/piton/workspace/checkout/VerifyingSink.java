@@ -1,14 +1,17 @@
 package dev.piton.workspace.checkout;
 
-import java.util.Collections;
-import java.util.List;
-import java.util.NavigableMap;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeDiff;
-import java.util.TreeMap;
 import dev.piton.model.TreeValue;
-/** Verifies a checkout and lists its files without writing them, for load tests. Not thread-safe. */
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Verifies a checkout and lists its files without writing them, for load tests. Not thread-safe.
+ */
 public final class VerifyingSink implements FileSink {
   private final NavigableMap<RepositoryPath, TreeValue> files = new TreeMap<>();
 

@@ -1,8 +1,9 @@
 package dev.piton.workspace.files;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
 /** Operations on a {@link Directory} that take several system calls. */
 public final class Directories {
   private static final int OWNER_ACCESS = 0700;

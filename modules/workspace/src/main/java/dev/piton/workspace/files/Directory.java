@@ -1,20 +1,21 @@
 package dev.piton.workspace.files;
 
-import static java.util.Objects.requireNonNull;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Deque;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.piton.model.Utf8;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.Utf8;
 import dev.piton.workspace.files.SystemCalls.Call;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open directory. Every method takes one name and never follows a symlink, so nothing reached
@@ -88,7 +89,8 @@ public final class Directory implements AutoCloseable {
 
   /** Returns false if {@code name} exists. The umask applies to {@code permissions}. */
   public boolean createDirectory(String name, int permissions) {
-    return checkResultExcept(Errno.EEXIST, "create", name, invokeAt(Call.MKDIRAT, name, permissions, 0));
+    return checkResultExcept(
+        Errno.EEXIST, "create", name, invokeAt(Call.MKDIRAT, name, permissions, 0));
   }
 
   public Directory ensureDirectory(String name) {
@@ -122,9 +124,11 @@ public final class Directory implements AutoCloseable {
   /** {@code target} must not contain NUL. */
   public void createSymlink(String name, byte[] target) {
     try (Arena arena = Arena.ofConfined()) {
-      long address = arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(target, target.length + 1)).address();
+      long address =
+          arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(target, target.length + 1)).address();
       long nameAddress = FileNames.allocateName(arena, name);
-      checkResult("create", name, calls.invoke(Call.SYMLINKAT, address, descriptor, nameAddress, 0, 0));
+      checkResult(
+          "create", name, calls.invoke(Call.SYMLINKAT, address, descriptor, nameAddress, 0, 0));
     }
   }
 
@@ -141,9 +145,16 @@ public final class Directory implements AutoCloseable {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment struct = arena.allocate(FileStatus.STRUCT_BYTES, Long.BYTES);
       int result =
-          calls.invoke(Call.STATX, descriptor, FileNames.allocateName(arena, name),
-              AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH, FileStatus.BASIC_FIELDS, struct.address());
-      return checkResultExcept(Errno.ENOENT, "stat", name, result) ? FileStatus.readFrom(struct) : null;
+          calls.invoke(
+              Call.STATX,
+              descriptor,
+              FileNames.allocateName(arena, name),
+              AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH,
+              FileStatus.BASIC_FIELDS,
+              struct.address());
+      return checkResultExcept(Errno.ENOENT, "stat", name, result)
+          ? FileStatus.readFrom(struct)
+          : null;
     }
   }
 
@@ -161,7 +172,8 @@ public final class Directory implements AutoCloseable {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment buffer = arena.allocate(BUFFER_BYTES, Long.BYTES);
       while (true) {
-        int result = calls.invoke(Call.GETDENTS64, descriptor, buffer.address(), BUFFER_BYTES, 0, 0);
+        int result =
+            calls.invoke(Call.GETDENTS64, descriptor, buffer.address(), BUFFER_BYTES, 0, 0);
         // ENOENT means that the directory was removed.
         if (!checkResultExcept(Errno.ENOENT, "list", "", result) || result == 0) {
           break;
@@ -175,7 +187,9 @@ public final class Directory implements AutoCloseable {
 
   private static void parseNames(byte[] records, List<String> names) {
     ByteBuffer buffer = ByteBuffer.wrap(records).order(ByteOrder.nativeOrder());
-    for (int offset = 0; offset < records.length; offset += buffer.getShort(offset + DIRENT_LENGTH_OFFSET)) {
+    for (int offset = 0;
+        offset < records.length;
+        offset += buffer.getShort(offset + DIRENT_LENGTH_OFFSET)) {
       int start = offset + DIRENT_NAME_OFFSET;
       int end = start;
       while (records[end] != 0) {
@@ -190,21 +204,30 @@ public final class Directory implements AutoCloseable {
 
   /** Returns false if {@code newName} exists and cannot be replaced under {@code mode}. */
   public boolean renameChild(String name, Directory destination, String newName, RenameMode mode) {
-    int flags = switch (mode) {
-      case REPLACE -> 0;
-      case NO_REPLACE -> 1;
-      case EXCHANGE -> 2;
-    };
+    int flags =
+        switch (mode) {
+          case REPLACE -> 0;
+          case NO_REPLACE -> 1;
+          case EXCHANGE -> 2;
+        };
     int result;
     try (Arena arena = Arena.ofConfined()) {
-      result = calls.invoke(Call.RENAMEAT2, descriptor, FileNames.allocateName(arena, name),
-              destination.descriptor, FileNames.allocateName(arena, newName), flags);
+      result =
+          calls.invoke(
+              Call.RENAMEAT2,
+              descriptor,
+              FileNames.allocateName(arena, name),
+              destination.descriptor,
+              FileNames.allocateName(arena, newName),
+              flags);
     }
     if (result == -Errno.EINVAL && mode == RenameMode.NO_REPLACE) {
       // NFS supports no flags.
-      return destination.findStatus(newName) == null && renameChild(name, destination, newName, RenameMode.REPLACE);
+      return destination.findStatus(newName) == null
+          && renameChild(name, destination, newName, RenameMode.REPLACE);
     }
-    return result != -Errno.ENOTEMPTY && destination.checkResultExcept(Errno.EEXIST, "rename to", newName, result);
+    return result != -Errno.ENOTEMPTY
+        && destination.checkResultExcept(Errno.EEXIST, "rename to", newName, result);
   }
 
   /** Returns false if {@code name} is a directory. An absent name counts as removed. */
@@ -216,7 +239,9 @@ public final class Directory implements AutoCloseable {
   /** Returns whether {@code name} was an empty directory and is now removed. */
   public boolean removeEmptyDirectory(String name) {
     int result = invokeAt(Call.UNLINKAT, name, AT_REMOVEDIR, 0);
-    return result != -Errno.ENOENT && result != -Errno.ENOTDIR && result != -Errno.EBUSY
+    return result != -Errno.ENOENT
+        && result != -Errno.ENOTDIR
+        && result != -Errno.EBUSY
         && checkResultExcept(Errno.ENOTEMPTY, "remove", name, result);
   }
 
@@ -275,7 +300,8 @@ public final class Directory implements AutoCloseable {
     return invokeAt(calls, call, descriptor, name, third, fourth);
   }
 
-  private static int invokeAt(SystemCalls calls, Call call, int descriptor, String name, long third, long fourth) {
+  private static int invokeAt(
+      SystemCalls calls, Call call, int descriptor, String name, long third, long fourth) {
     try (Arena arena = Arena.ofConfined()) {
       return calls.invoke(call, descriptor, FileNames.allocateName(arena, name), third, fourth, 0);
     }

@@ -1,10 +1,12 @@
 package dev.piton.workspace.files;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.RepositoryPath;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
-import dev.piton.model.RepositoryPath;
+
 /**
  * Keeps the directories along one path open, so that visiting paths in order opens each directory
  * once. A returned directory is valid until the next call. Not thread-safe.

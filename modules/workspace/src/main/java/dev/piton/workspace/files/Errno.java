@@ -1,6 +1,5 @@
 package dev.piton.workspace.files;
 
-
 /** Linux error numbers. */
 public final class Errno {
   public static final int EPERM = 1;

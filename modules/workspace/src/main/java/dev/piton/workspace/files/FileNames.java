@@ -1,10 +1,11 @@
 package dev.piton.workspace.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 
 /**
  * Converts names to and from UTF-8, whatever the locale. In a name that is not UTF-8, each byte

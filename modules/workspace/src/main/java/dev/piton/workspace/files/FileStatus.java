@@ -1,11 +1,12 @@
 package dev.piton.workspace.files;
 
-import dev.piton.model.FileMode;
-import org.jspecify.annotations.Nullable;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import dev.piton.model.FileMode;
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** The result of {@code statx}, whose layout is the same on every architecture. */
 public record FileStatus(

@@ -1,16 +1,17 @@
 package dev.piton.workspace.files;
 
-import java.util.List;
-import java.util.Locale;
-import java.util.stream.Stream;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
 
 /**
  * Calls the C library. On x86-64 and AArch64 Linux every integer or pointer argument travels in a
@@ -23,8 +24,7 @@ final class NativeSystemCalls implements SystemCalls {
   private static final long ERRNO_OFFSET =
       CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
   private static final MethodHandle DOWNCALL = linkDowncall();
-  private static final List<MemorySegment> ADDRESSES =
-      Stream.of(Call.values()).map(NativeSystemCalls::findAddress).toList();
+  private static final Map<Call, MemorySegment> ADDRESSES = findAddresses();
 
   private NativeSystemCalls() {}
 
@@ -36,17 +36,24 @@ final class NativeSystemCalls implements SystemCalls {
             Linker.Option.captureCallState("errno"));
   }
 
-  private static MemorySegment findAddress(Call call) {
-    return Linker.nativeLinker().defaultLookup().findOrThrow(call.name().toLowerCase(Locale.ROOT));
+  private static Map<Call, MemorySegment> findAddresses() {
+    Map<Call, MemorySegment> addresses = new EnumMap<>(Call.class);
+    for (Call call : Call.values()) {
+      addresses.put(
+          call,
+          Linker.nativeLinker().defaultLookup().findOrThrow(call.name().toLowerCase(Locale.ROOT)));
+    }
+    return addresses;
   }
 
   @Override
   public int invoke(Call call, long first, long second, long third, long fourth, long fifth) {
-    MemorySegment address = ADDRESSES.get(call.ordinal());
+    MemorySegment address = ADDRESSES.get(call);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(CALL_STATE);
       while (true) {
-        int result = (int) DOWNCALL.invokeExact(address, state, first, second, third, fourth, fifth);
+        int result =
+            (int) DOWNCALL.invokeExact(address, state, first, second, third, fourth, fifth);
         if (result != -1) {
           return result;
         }

@@ -1,11 +1,12 @@
 package dev.piton.workspace.files;
 
-import java.util.Arrays;
-import java.io.InputStream;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import dev.piton.workspace.files.SystemCalls.Call;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 
 /** An open regular file. Failures throw {@link SystemCallException}. Not thread-safe. */
 public final class OpenFile extends InputStream {

@@ -1,6 +1,5 @@
 package dev.piton.workspace.files;
 
-
 /** A failed system call. */
 public final class SystemCallException extends RuntimeException {
   private static final long serialVersionUID = 1;

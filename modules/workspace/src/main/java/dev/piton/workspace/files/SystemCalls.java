@@ -1,6 +1,5 @@
 package dev.piton.workspace.files;
 
-
 /**
  * The boundary to the kernel, at which tests inject faults. NIO offers neither {@code mkdirat},
  * {@code renameat2} nor {@code flock}, and encodes names by the locale. Thread-safe.

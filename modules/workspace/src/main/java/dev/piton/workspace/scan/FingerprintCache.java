@@ -2,14 +2,15 @@ package dev.piton.workspace.scan;
 
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.WorkspaceState;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import dev.piton.workspace.files.SystemCallException;
-import dev.piton.workspace.state.WorkspaceState;
+
 /**
  * Collects the fingerprints of files that a scan verified, and stores them in the index so that the
  * next scan reads no content. Not thread-safe.
@@ -58,18 +59,21 @@ final class FingerprintCache {
       return;
     }
     long[] values = positionsAndFingerprints.build().toArray();
-    try (IndexReader reader = new IndexReader(workspace.getMetadata(), Layout.INDEX, state.generation())) {
-      workspace.replaceIndex(state, writer -> {
-        int offset = 0;
-        long position = 0;
-        for (IndexEntry entry; (entry = reader.readEntry()) != null; position++) {
-          if (offset < values.length && values[offset] == position) {
-            entry = new IndexEntry(entry.path(), entry.version(), values[offset + 1]);
-            offset += 2;
-          }
-          writer.appendEntry(entry);
-        }
-      });
+    try (IndexReader reader =
+        new IndexReader(workspace.getMetadata(), Layout.INDEX, state.generation())) {
+      workspace.replaceIndex(
+          state,
+          writer -> {
+            int offset = 0;
+            long position = 0;
+            for (IndexEntry entry; (entry = reader.readEntry()) != null; position++) {
+              if (offset < values.length && values[offset] == position) {
+                entry = new IndexEntry(entry.path(), entry.version(), values[offset + 1]);
+                offset += 2;
+              }
+              writer.appendEntry(entry);
+            }
+          });
     } catch (SystemCallException _) {
       // The old index stays valid; the next scan reads the files again.
     }

@@ -1,34 +1,35 @@
 package dev.piton.workspace.scan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayDeque;
-import dev.piton.model.BlobRef;
+
 import dev.piton.api.Blobs;
-import java.io.ByteArrayInputStream;
-import java.util.Deque;
+import dev.piton.api.Repository;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+import dev.piton.model.BlobRef;
+import dev.piton.model.FileMode;
+import dev.piton.model.Limits;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
-import dev.piton.model.FileMode;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.WorkspaceState;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.io.IOException;
-import dev.piton.workspace.state.Layout;
-import dev.piton.model.Limits;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.PathSelection;
-import dev.piton.api.Repository;
-import dev.piton.model.RepositoryPath;
 import java.util.Set;
 import java.util.function.Supplier;
-import dev.piton.model.TreeValue;
-import java.io.UncheckedIOException;
-import dev.piton.api.Walker;
-import dev.piton.api.Want;
-import dev.piton.workspace.state.WorkspaceState;
 import org.eclipse.jgit.ignore.IgnoreNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies {@code .gitignore} files. They are read only when an untracked file needs them. A sparse
@@ -102,10 +103,12 @@ final class IgnoreRules implements AutoCloseable {
     }
     IgnoreNode rules = new IgnoreNode();
     if (content != null) {
-      boolean hasByteOrderMark = content.length >= 3 && new String(content, 0, 3, UTF_8).equals("\ufeff");
+      boolean hasByteOrderMark =
+          content.length >= 3 && new String(content, 0, 3, UTF_8).equals("\ufeff");
       int offset = hasByteOrderMark ? 3 : 0;
       try {
-        rules.parse(path.toString(), new ByteArrayInputStream(content, offset, content.length - offset));
+        rules.parse(
+            path.toString(), new ByteArrayInputStream(content, offset, content.length - offset));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -123,7 +126,9 @@ final class IgnoreRules implements AutoCloseable {
       }
       Map<RepositoryPath, byte[]> files = new HashMap<>();
       Map<RepositoryPath, BlobRef> blobs = new HashMap<>();
-      Walker.visitWalk(repository.get(), new Want.Walk(state.base().changeset(), PathSelection.of(paths), Want.Depth.PATH),
+      Walker.visitWalk(
+          repository.get(),
+          new Want.Walk(state.base().changeset(), PathSelection.of(paths), Want.Depth.PATH),
           new Walker.Visitor() {
             @Override
             public void visitEntry(RepositoryPath path, TreeValue value) {

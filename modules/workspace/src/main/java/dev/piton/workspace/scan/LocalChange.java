@@ -1,9 +1,10 @@
 package dev.piton.workspace.scan;
 
 import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.state.FileVersion;
 import org.jspecify.annotations.Nullable;
-import dev.piton.model.RepositoryPath;
+
 /**
  * A path at which the disk differs from the base.
  *
@@ -12,4 +13,8 @@ import dev.piton.model.RepositoryPath;
  * @param changedNanos the file's status change time; 0 for a deleted file
  */
 public record LocalChange(
-    RepositoryPath path, @Nullable FileVersion base, @Nullable FileMode mode, long sizeBytes, long changedNanos) {}
+    RepositoryPath path,
+    @Nullable FileVersion base,
+    @Nullable FileMode mode,
+    long sizeBytes,
+    long changedNanos) {}

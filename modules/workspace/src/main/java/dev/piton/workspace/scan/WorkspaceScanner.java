@@ -1,24 +1,25 @@
 package dev.piton.workspace.scan;
 
-import java.util.ArrayList;
-import dev.piton.workspace.files.Directory;
+import dev.piton.api.Repository;
 import dev.piton.model.FileMode;
+import dev.piton.model.Limits;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Utf8;
+import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
-import dev.piton.model.Limits;
-import java.util.List;
 import dev.piton.workspace.state.LockedWorkspace;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.PathSelection;
-import dev.piton.model.PitonException;
-import dev.piton.api.Repository;
-import dev.piton.model.RepositoryPath;
-import java.util.function.Supplier;
-import dev.piton.model.Utf8;
-import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Compares the disk with the index in one ordered pass over both. */
 public final class WorkspaceScanner {
   /** Enough for a message. */
@@ -28,10 +29,15 @@ public final class WorkspaceScanner {
   private final FingerprintCache fingerprints;
   private final @Nullable IgnoreRules ignoreRules;
   private final int maxResultCount;
-  private final ScanResult result = new ScanResult(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+  private final ScanResult result =
+      new ScanResult(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   private long position;
 
-  private WorkspaceScanner(LockedWorkspace workspace, IndexReader index, @Nullable IgnoreRules ignoreRules, int maxResultCount) {
+  private WorkspaceScanner(
+      LockedWorkspace workspace,
+      IndexReader index,
+      @Nullable IgnoreRules ignoreRules,
+      int maxResultCount) {
     this.index = index;
     this.fingerprints = new FingerprintCache(workspace);
     this.ignoreRules = ignoreRules;
@@ -39,20 +45,26 @@ public final class WorkspaceScanner {
   }
 
   /** Returns what a commit would record. Throws TOO_LARGE past the limit of one change. */
-  public static ScanResult scanChanges(LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
+  public static ScanResult scanChanges(
+      LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
     try (IndexReader index = workspace.openIndex(state, repository);
         IgnoreRules ignoreRules = new IgnoreRules(workspace.getRoot(), state, repository)) {
-      WorkspaceScanner scanner = new WorkspaceScanner(workspace, index, ignoreRules, Limits.MAX_CHANGE_FILE_COUNT + 1);
+      WorkspaceScanner scanner =
+          new WorkspaceScanner(workspace, index, ignoreRules, Limits.MAX_CHANGE_FILE_COUNT + 1);
       ScanResult result = scanner.scanRoot(workspace, state);
-      Limits.checkLimit("changed files count", scanner.getResultCount(), Limits.MAX_CHANGE_FILE_COUNT);
+      Limits.checkLimit(
+          "changed files count", scanner.getResultCount(), Limits.MAX_CHANGE_FILE_COUNT);
       return result;
     }
   }
 
   /** Returns the first few paths at which a checkout would lose data, ignored files included. */
-  public static List<String> findLocalData(LockedWorkspace workspace, WorkspaceState state, Repository repository) {
+  public static List<String> findLocalData(
+      LockedWorkspace workspace, WorkspaceState state, Repository repository) {
     try (IndexReader index = workspace.openIndex(state, () -> repository)) {
-      return new WorkspaceScanner(workspace, index, null, MAX_REPORTED_FILE_COUNT).scanRoot(workspace, state).listPaths();
+      return new WorkspaceScanner(workspace, index, null, MAX_REPORTED_FILE_COUNT)
+          .scanRoot(workspace, state)
+          .listPaths();
     }
   }
 
@@ -63,15 +75,19 @@ public final class WorkspaceScanner {
   }
 
   private int getResultCount() {
-    return result.changes().size() + result.outsidePaths().size() + result.unsupportedPaths().size();
+    return result.changes().size()
+        + result.outsidePaths().size()
+        + result.unsupportedPaths().size();
   }
 
-  private void scanDirectory(Directory directory, RepositoryPath path, @Nullable PathSelection selection) {
+  private void scanDirectory(
+      Directory directory, RepositoryPath path, @Nullable PathSelection selection) {
     WorkspaceException.checkNotInterrupted();
     for (String name : directory.listNames()) {
       IndexEntry entry = peekEntryBelow(path);
       int order = 1;
-      while (entry != null && (order = Utf8.compare(entry.path().getComponentBelow(path), name)) < 0) {
+      while (entry != null
+          && (order = Utf8.compare(entry.path().getComponentBelow(path), name)) < 0) {
         reportDeletion(entry);
         entry = peekEntryBelow(path);
       }
@@ -88,10 +104,13 @@ public final class WorkspaceScanner {
     reportDeletionsBelow(path);
   }
 
-  
-
   /** {@code entry} is at or below the child {@code name}. */
-  private void scanTracked(Directory directory, RepositoryPath parent, String name, IndexEntry entry, @Nullable PathSelection selection) {
+  private void scanTracked(
+      Directory directory,
+      RepositoryPath parent,
+      String name,
+      IndexEntry entry,
+      @Nullable PathSelection selection) {
     RepositoryPath path = parent.resolve(name);
     if (!entry.path().equals(path)) {
       try (Directory child = directory.findDirectory(name)) {
@@ -117,15 +136,21 @@ public final class WorkspaceScanner {
       scanUntracked(directory, parent, name, selection);
     } else {
       if (!fingerprints.verifyFile(position, entry, directory, status)) {
-        result.changes().add(new LocalChange(path, entry.version(), mode, status.sizeBytes(), status.changedNanos()));
+        result
+            .changes()
+            .add(
+                new LocalChange(
+                    path, entry.version(), mode, status.sizeBytes(), status.changedNanos()));
       }
       skipEntry();
     }
   }
 
-  private void scanUntracked(Directory directory, RepositoryPath parent, String name, @Nullable PathSelection selection) {
+  private void scanUntracked(
+      Directory directory, RepositoryPath parent, String name, @Nullable PathSelection selection) {
     FileStatus status = directory.findStatus(name);
-    if (status == null || (ignoreRules != null && ignoreRules.isIgnored(parent, name, status.isDirectory()))) {
+    if (status == null
+        || (ignoreRules != null && ignoreRules.isIgnored(parent, name, status.isDirectory()))) {
       return;
     }
     RepositoryPath path = resolveIfLegal(parent, name);
@@ -140,7 +165,9 @@ public final class WorkspaceScanner {
         scanDirectory(child, path, selection);
       }
     } else if (selection != null && selection.isSelected()) {
-      result.changes().add(new LocalChange(path, null, mode, status.sizeBytes(), status.changedNanos()));
+      result
+          .changes()
+          .add(new LocalChange(path, null, mode, status.sizeBytes(), status.changedNanos()));
     } else {
       result.outsidePaths().add(path);
     }

@@ -2,6 +2,7 @@ package dev.piton.workspace.state;
 
 import dev.piton.model.ChangesetId;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The changeset whose files a workspace holds.
  *

@@ -1,9 +1,10 @@
 package dev.piton.workspace.state;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
 /** Identifies the running kernel. Files that were not synced may be damaged once it changes. */
 public record BootId(String text) {
   private static final BootId CURRENT = readCurrent();

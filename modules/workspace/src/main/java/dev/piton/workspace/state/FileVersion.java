@@ -1,18 +1,19 @@
 package dev.piton.workspace.state;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.piton.model.BlobId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
-import dev.piton.workspace.files.Directory;
 import dev.piton.model.Encoder;
 import dev.piton.model.FileMode;
-import dev.piton.workspace.files.FileStatus;
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.OpenFile;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
 
 /** A file's mode and content, comparable between a tree and the disk. */
 public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
@@ -60,21 +61,26 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
   }
 
   void writeTo(Encoder encoder) {
-    encoder.writeByte(switch (mode) {
-      case FILE -> 'f';
-      case EXECUTABLE -> 'x';
-      case SYMLINK -> 'l';
-      case SUBMODULE, DIRECTORY -> 's';
-    }).writeDigest(blob.digest()).writeVarint(sizeBytes);
+    encoder
+        .writeByte(
+            switch (mode) {
+              case FILE -> 'f';
+              case EXECUTABLE -> 'x';
+              case SYMLINK -> 'l';
+              case SUBMODULE, DIRECTORY -> 's';
+            })
+        .writeDigest(blob.digest())
+        .writeVarint(sizeBytes);
   }
 
   static FileVersion readFrom(Decoder decoder) {
-    FileMode mode = switch (decoder.readByte()) {
-      case 'f' -> FileMode.FILE;
-      case 'x' -> FileMode.EXECUTABLE;
-      case 'l' -> FileMode.SYMLINK;
-      default -> FileMode.SUBMODULE;
-    };
+    FileMode mode =
+        switch (decoder.readByte()) {
+          case 'f' -> FileMode.FILE;
+          case 'x' -> FileMode.EXECUTABLE;
+          case 'l' -> FileMode.SYMLINK;
+          default -> FileMode.SUBMODULE;
+        };
     return new FileVersion(mode, new BlobId(decoder.readDigest()), decoder.readVarint());
   }
 }

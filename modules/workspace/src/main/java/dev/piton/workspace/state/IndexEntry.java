@@ -1,8 +1,9 @@
 package dev.piton.workspace.state;
 
+import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FileStatus;
-import dev.piton.model.RepositoryPath;
+
 /**
  * One tracked file.
  *

@@ -1,14 +1,15 @@
 package dev.piton.workspace.state;
 
-import java.nio.ByteBuffer;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
-import dev.piton.workspace.files.Directory;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.OpenFile;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Streams what {@link IndexWriter} wrote, holding one block. Not thread-safe. */
 public final class IndexReader implements AutoCloseable {
   private final OpenFile file;
@@ -45,7 +46,9 @@ public final class IndexReader implements AutoCloseable {
     }
     if (next == null && !isAtEnd) {
       parent = block.readBoolean() ? block.readPath() : parent;
-      next = new IndexEntry(parent.resolve(block.readString()), FileVersion.readFrom(block), block.readVarint());
+      next =
+          new IndexEntry(
+              parent.resolve(block.readString()), FileVersion.readFrom(block), block.readVarint());
     }
     return next;
   }
@@ -59,12 +62,17 @@ public final class IndexReader implements AutoCloseable {
 
   private void readBlock() {
     ByteBuffer header = ByteBuffer.wrap(file.readUpTo(IndexWriter.HEADER_BYTES));
-    Decoder.check(header.remaining() == IndexWriter.HEADER_BYTES, "the workspace index is truncated");
+    Decoder.check(
+        header.remaining() == IndexWriter.HEADER_BYTES, "the workspace index is truncated");
     int length = header.getInt();
-    Decoder.check(length >= 0 && length <= 2 * IndexWriter.BLOCK_BYTES, "an index block's length is out of range");
+    Decoder.check(
+        length >= 0 && length <= 2 * IndexWriter.BLOCK_BYTES,
+        "an index block's length is out of range");
     byte[] payload = file.readUpTo(length);
     Decoder.check(
-        payload.length == length && header.getInt() == IndexWriter.computeChecksum(payload) && header.getLong() == generation,
+        payload.length == length
+            && header.getInt() == IndexWriter.computeChecksum(payload)
+            && header.getLong() == generation,
         "an index block has the wrong checksum or generation");
     block = new Decoder(payload);
     isAtEnd = length == 0;
@@ -73,14 +81,16 @@ public final class IndexReader implements AutoCloseable {
   /** Passes the remaining entries to {@code writer}, with {@code differences} applied in order. */
   public void copyEntries(List<TreeDiff.Difference> differences, IndexWriter writer) {
     for (TreeDiff.Difference difference : differences) {
-      for (IndexEntry entry; (entry = peekEntry()) != null && entry.path().compareTo(difference.path()) <= 0; ) {
+      for (IndexEntry entry;
+          (entry = peekEntry()) != null && entry.path().compareTo(difference.path()) <= 0; ) {
         readEntry();
         if (!entry.path().equals(difference.path())) {
           writer.appendEntry(entry);
         }
       }
       if (difference.newValue() != null) {
-        writer.appendEntry(new IndexEntry(difference.path(), FileVersion.of(difference.newValue())));
+        writer.appendEntry(
+            new IndexEntry(difference.path(), FileVersion.of(difference.newValue())));
       }
     }
     for (IndexEntry entry; (entry = readEntry()) != null; ) {

@@ -1,10 +1,10 @@
 package dev.piton.workspace.state;
 
-import java.nio.ByteBuffer;
-import dev.piton.workspace.files.Directory;
 import dev.piton.model.Encoder;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.OpenFile;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,7 +29,8 @@ public final class IndexWriter implements AutoCloseable {
 
   public void appendEntry(IndexEntry entry) {
     RepositoryPath entryParent = entry.path().getParent();
-    block.writeOptional(entryParent.equals(parent) ? null : entryParent, (path, output) -> output.writePath(path));
+    block.writeOptional(
+        entryParent.equals(parent) ? null : entryParent, (path, output) -> output.writePath(path));
     parent = entryParent;
     entry.version().writeTo(block.writeString(entry.path().getName()));
     block.writeVarint(entry.fingerprint());
@@ -51,7 +52,8 @@ public final class IndexWriter implements AutoCloseable {
   private void writeBlock(boolean isLast) {
     byte[] payload = block.toByteArray();
     boolean needsTerminator = isLast && payload.length > 0;
-    ByteBuffer buffer = ByteBuffer.allocate(payload.length + HEADER_BYTES * (needsTerminator ? 2 : 1));
+    ByteBuffer buffer =
+        ByteBuffer.allocate(payload.length + HEADER_BYTES * (needsTerminator ? 2 : 1));
     buffer.putInt(payload.length).putInt(computeChecksum(payload)).putLong(generation).put(payload);
     if (needsTerminator) {
       buffer.putInt(0).putInt(computeChecksum(new byte[0])).putLong(generation);

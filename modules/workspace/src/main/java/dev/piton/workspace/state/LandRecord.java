@@ -1,14 +1,16 @@
 package dev.piton.workspace.state;
 
 import static java.util.Objects.requireNonNull;
-import dev.piton.model.BlobId;
+
 import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
+import dev.piton.model.BlobId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
-import dev.piton.api.FileEdit;
 import dev.piton.model.FileMode;
-import dev.piton.api.LandRequest;
 import dev.piton.model.RepositoryPath;
+
 /**
  * A land that a workspace sent. It is durable before it is sent, so that a later command can send
  * exactly the same request again.
@@ -17,12 +19,17 @@ public record LandRecord(LandRequest request, String message) {
   void writeTo(Encoder encoder) {
     encoder.writeString(message).writeString(request.idempotencyKey());
     switch (request) {
-      case LandRequest.OfDraft draft -> encoder.writeBoolean(false).writeDigest(draft.draft().digest());
+      case LandRequest.OfDraft draft ->
+          encoder.writeBoolean(false).writeDigest(draft.draft().digest());
       case LandRequest.OfChange(String _, Change change) ->
-          encoder.writeBoolean(true).writeDigest(change.base().digest()).writeString(change.author())
+          encoder
+              .writeBoolean(true)
+              .writeDigest(change.base().digest())
+              .writeString(change.author())
               .writeList(change.files(), LandRecord::writeEdit)
               .writeList(change.requireUnchanged(), (path, output) -> output.writePath(path));
-      case LandRequest.OfImport _ -> throw new IllegalArgumentException("a workspace does not import");
+      case LandRequest.OfImport _ ->
+          throw new IllegalArgumentException("a workspace does not import");
     }
   }
 
@@ -31,8 +38,14 @@ public record LandRecord(LandRequest request, String message) {
     String key = decoder.readString();
     return new LandRecord(
         decoder.readBoolean()
-            ? new LandRequest.OfChange(key, new Change(decoder.readChangesetId(), decoder.readString(), message,
-                    decoder.readList(LandRecord::readEdit), decoder.readList(Decoder::readPath)))
+            ? new LandRequest.OfChange(
+                key,
+                new Change(
+                    decoder.readChangesetId(),
+                    decoder.readString(),
+                    message,
+                    decoder.readList(LandRecord::readEdit),
+                    decoder.readList(Decoder::readPath)))
             : new LandRequest.OfDraft(key, decoder.readChangesetId()),
         message);
   }
@@ -42,10 +55,13 @@ public record LandRecord(LandRequest request, String message) {
     if (edit instanceof FileEdit.Write write) {
       switch (write.content()) {
         case FileEdit.Inline inline -> encoder.writeBoolean(true).writeBytes(inline.bytes());
-        case FileEdit.Uploaded uploaded -> encoder.writeBoolean(false).writeDigest(uploaded.id().digest());
-        case FileEdit.Submodule _ -> throw new IllegalArgumentException("a workspace does not write submodules");
+        case FileEdit.Uploaded uploaded ->
+            encoder.writeBoolean(false).writeDigest(uploaded.id().digest());
+        case FileEdit.Submodule _ ->
+            throw new IllegalArgumentException("a workspace does not write submodules");
       }
-      encoder.writeString(requireNonNull(write.mode()).getWireName())
+      encoder
+          .writeString(requireNonNull(write.mode()).getWireName())
           .writeOptional(write.copyFrom(), (path, output) -> output.writePath(path));
     }
   }
@@ -53,9 +69,13 @@ public record LandRecord(LandRequest request, String message) {
   private static FileEdit readEdit(Decoder decoder) {
     RepositoryPath path = decoder.readPath();
     return decoder.readBoolean()
-        ? new FileEdit.Write(path,
-            decoder.readBoolean() ? new FileEdit.Inline(decoder.readBytes()) : new FileEdit.Uploaded(new BlobId(decoder.readDigest())),
-            FileMode.parse(decoder.readString()), decoder.readOptional(Decoder::readPath))
+        ? new FileEdit.Write(
+            path,
+            decoder.readBoolean()
+                ? new FileEdit.Inline(decoder.readBytes())
+                : new FileEdit.Uploaded(new BlobId(decoder.readDigest())),
+            FileMode.parse(decoder.readString()),
+            decoder.readOptional(Decoder::readPath))
         : new FileEdit.Delete(path);
   }
 }

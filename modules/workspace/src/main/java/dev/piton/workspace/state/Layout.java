@@ -1,6 +1,6 @@
 package dev.piton.workspace.state;
-import dev.piton.workspace.files.Directory;
 
+import dev.piton.workspace.files.Directory;
 
 /** The names in a workspace's metadata directory. */
 public final class Layout {
@@ -16,7 +16,9 @@ public final class Layout {
 
   private Layout() {}
 
-  /** Returns whether the child {@code name} of a workspace's root is neither tracked nor local data. */
+  /**
+   * Returns whether the child {@code name} of a workspace's root is neither tracked nor local data.
+   */
   public static boolean isReserved(Directory root, String name) {
     return name.equals(METADATA) || (name.equals(LOST_AND_FOUND) && root.getStatus().isMountRoot());
   }

@@ -1,22 +1,27 @@
 package dev.piton.workspace.state;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.Consumer;
+
+import dev.piton.api.Repository;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
+import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.PathSelection;
-import dev.piton.api.Repository;
-import dev.piton.model.RepositoryPath;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import dev.piton.model.TreeValue;
-import dev.piton.api.Walker;
-import dev.piton.api.Want;
-import dev.piton.workspace.WorkspaceException;
-/** A directory that is, or will become, a workspace, locked against other commands. Not thread-safe. */
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A directory that is, or will become, a workspace, locked against other commands. Not thread-safe.
+ */
 public final class LockedWorkspace implements AutoCloseable {
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(5);
@@ -51,7 +56,12 @@ public final class LockedWorkspace implements AutoCloseable {
         return new LockedWorkspace(directory);
       }
       if (System.nanoTime() - deadlineNanos > 0) {
-        throw new WorkspaceException("another command has held the lock on " + parent.describeChild(name) + " for " + LOCK_TIMEOUT.toSeconds() + " s");
+        throw new WorkspaceException(
+            "another command has held the lock on "
+                + parent.describeChild(name)
+                + " for "
+                + LOCK_TIMEOUT.toSeconds()
+                + " s");
       }
       LockSupport.parkNanos(LOCK_POLL_INTERVAL.toNanos());
       WorkspaceException.checkNotInterrupted();
@@ -67,6 +77,18 @@ public final class LockedWorkspace implements AutoCloseable {
       metadata = root.findDirectory(Layout.METADATA);
     }
     return metadata != null;
+  }
+
+  /** Returns whether the metadata directory is a workspace's, and not merely named like one. */
+  public boolean isWorkspace() {
+    return hasMetadata()
+        && Stream.of(
+                Layout.STATE,
+                Layout.INDEX,
+                Transaction.STAGING,
+                Transaction.REMOVING,
+                Transaction.INSTALLING)
+            .anyMatch(name -> getMetadata().findStatus(name) != null);
   }
 
   /** Creates the metadata directory if it is absent. */
@@ -87,7 +109,10 @@ public final class LockedWorkspace implements AutoCloseable {
     try {
       return bytes == null ? null : WorkspaceState.decode(bytes);
     } catch (CorruptDataException e) {
-      throw new WorkspaceException(getMetadata().describeChild(Layout.STATE) + " is damaged (" + e.getMessage()
+      throw new WorkspaceException(
+          getMetadata().describeChild(Layout.STATE)
+              + " is damaged ("
+              + e.getMessage()
               + "); copy any edits elsewhere and run piton checkout --clean");
     }
   }
@@ -105,15 +130,23 @@ public final class LockedWorkspace implements AutoCloseable {
   /** Opens the index. It is only a cache, so a lost or damaged one is listed again. */
   public IndexReader openIndex(WorkspaceState state, Supplier<Repository> repository) {
     if (!IndexReader.isIntact(getMetadata(), Layout.INDEX, state.generation())) {
-      Want.Walk walk = new Want.Walk(state.base().changeset(), PathSelection.of(state.paths()), Want.Depth.TREES);
-      replaceIndex(state, writer -> Walker.visitWalk(repository.get(), walk, new Walker.Visitor() {
-        @Override
-        public void visitEntry(RepositoryPath path, TreeValue value) {
-          if (!(value instanceof TreeValue.Directory)) {
-            writer.appendEntry(new IndexEntry(path, FileVersion.of(value)));
-          }
-        }
-      }));
+      Want.Walk walk =
+          new Want.Walk(
+              state.base().changeset(), PathSelection.of(state.paths()), Want.Depth.TREES);
+      replaceIndex(
+          state,
+          writer ->
+              Walker.visitWalk(
+                  repository.get(),
+                  walk,
+                  new Walker.Visitor() {
+                    @Override
+                    public void visitEntry(RepositoryPath path, TreeValue value) {
+                      if (!(value instanceof TreeValue.Directory)) {
+                        writer.appendEntry(new IndexEntry(path, FileVersion.of(value)));
+                      }
+                    }
+                  }));
     }
     return new IndexReader(getMetadata(), Layout.INDEX, state.generation());
   }
@@ -125,7 +158,8 @@ public final class LockedWorkspace implements AutoCloseable {
       entries.accept(writer);
       writer.finishIndex();
     }
-    getMetadata().renameChild(temporaryName, getMetadata(), Layout.INDEX, Directory.RenameMode.REPLACE);
+    getMetadata()
+        .renameChild(temporaryName, getMetadata(), Layout.INDEX, Directory.RenameMode.REPLACE);
   }
 
   /** Returns a time of the file system's clock that no later modification precedes. */

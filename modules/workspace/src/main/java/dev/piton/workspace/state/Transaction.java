@@ -1,15 +1,15 @@
 package dev.piton.workspace.state;
 
-import java.util.function.Consumer;
-import dev.piton.workspace.files.Directories;
-import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.DirectoryCursor;
-import dev.piton.workspace.files.FileStatus;
-import java.util.List;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.Directories;
+import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Directory.RenameMode;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.OpenFile;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Changes a workspace in place. Everything is staged in one directory under {@code .piton}, whose
@@ -25,9 +25,9 @@ import dev.piton.workspace.files.Directory.RenameMode;
  * outgoing one is. A file that is not as the intent expects is moved to {@link Layout#SAVED}.
  */
 public final class Transaction implements AutoCloseable {
-  private static final String STAGING = "staging";
-  private static final String REMOVING = "removing";
-  private static final String INSTALLING = "installing";
+  static final String STAGING = "staging";
+  static final String REMOVING = "removing";
+  static final String INSTALLING = "installing";
   private static final String SUPERSEDED = "superseded";
   private static final String OUTGOING = "outgoing";
   private static final String DISCARD_ALL = "discard-all";
@@ -60,7 +60,9 @@ public final class Transaction implements AutoCloseable {
     }
     staging.sync();
     WorkspaceException.checkNotInterrupted();
-    workspace.getMetadata().renameChild(STAGING, workspace.getMetadata(), REMOVING, RenameMode.REPLACE);
+    workspace
+        .getMetadata()
+        .renameChild(STAGING, workspace.getMetadata(), REMOVING, RenameMode.REPLACE);
     workspace.getMetadata().sync();
     finishInterrupted(workspace);
   }
@@ -74,7 +76,9 @@ public final class Transaction implements AutoCloseable {
     for (String phase : List.of(REMOVING, INSTALLING)) {
       if (workspace.getMetadata().findStatus(phase) != null) {
         Directories.removeTree(workspace.getMetadata(), SUPERSEDED);
-        workspace.getMetadata().renameChild(phase, workspace.getMetadata(), SUPERSEDED, RenameMode.REPLACE);
+        workspace
+            .getMetadata()
+            .renameChild(phase, workspace.getMetadata(), SUPERSEDED, RenameMode.REPLACE);
       }
     }
     Directories.removeTree(workspace.getMetadata(), SUPERSEDED);
@@ -149,7 +153,8 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  private static void installChildren(LockedWorkspace workspace, Directory source, Directory destination, RepositoryPath path) {
+  private static void installChildren(
+      LockedWorkspace workspace, Directory source, Directory destination, RepositoryPath path) {
     for (String name : source.listNames()) {
       if (name.equals(Layout.METADATA)) {
         continue;
@@ -177,7 +182,8 @@ public final class Transaction implements AutoCloseable {
       }
       try (Directory slot = saved.openDirectory(Integer.toString(number));
           DirectoryCursor cursor = new DirectoryCursor(slot)) {
-        parent.renameChild(path.getName(), cursor.ensureParent(path), path.getName(), RenameMode.REPLACE);
+        parent.renameChild(
+            path.getName(), cursor.ensureParent(path), path.getName(), RenameMode.REPLACE);
       }
     }
   }

@@ -1,12 +1,13 @@
 package dev.piton.workspace.state;
 
-import java.util.Collection;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.RepositoryPath;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The content of {@code .piton/state}, whose presence marks a workspace as complete.
  *
@@ -35,48 +36,69 @@ public record WorkspaceState(
   }
 
   public WorkspaceState withPendingLand(@Nullable LandRecord land) {
-    return new WorkspaceState(base, paths, generation, bootId, unresolvedPaths, land, landedMessage);
+    return new WorkspaceState(
+        base, paths, generation, bootId, unresolvedPaths, land, landedMessage);
   }
 
   public WorkspaceState withLandedMessage(@Nullable String message) {
-    return new WorkspaceState(base, paths, generation, bootId, unresolvedPaths, pendingLand, message);
+    return new WorkspaceState(
+        base, paths, generation, bootId, unresolvedPaths, pendingLand, message);
   }
 
   /** Also records that the files were verified in this boot. */
   public WorkspaceState withUnresolvedPaths(Collection<RepositoryPath> unresolved) {
-    return new WorkspaceState(base, paths, generation, BootId.getCurrent(), List.copyOf(unresolved), pendingLand, landedMessage);
+    return new WorkspaceState(
+        base,
+        paths,
+        generation,
+        BootId.getCurrent(),
+        List.copyOf(unresolved),
+        pendingLand,
+        landedMessage);
   }
 
   public byte[] encode() {
-    byte[] payload = new Encoder().writeByte(VERSION)
-        .writeDigest(base.changeset().digest())
-        .writeOptional(base.sequence(), (sequence, output) -> output.writeVarint(sequence))
-        .writeList(paths, (path, output) -> output.writePath(path))
-        .writeVarint(generation)
-        .writeString(bootId.text())
-        .writeList(unresolvedPaths, (path, output) -> output.writePath(path))
-        .writeOptional(pendingLand, LandRecord::writeTo)
-        .writeOptional(landedMessage, (message, output) -> output.writeString(message))
+    byte[] payload =
+        new Encoder()
+            .writeByte(VERSION)
+            .writeDigest(base.changeset().digest())
+            .writeOptional(base.sequence(), (sequence, output) -> output.writeVarint(sequence))
+            .writeList(paths, (path, output) -> output.writePath(path))
+            .writeVarint(generation)
+            .writeString(bootId.text())
+            .writeList(unresolvedPaths, (path, output) -> output.writePath(path))
+            .writeOptional(pendingLand, LandRecord::writeTo)
+            .writeOptional(landedMessage, (message, output) -> output.writeString(message))
+            .toByteArray();
+    return new Encoder()
+        .writeBytes(payload)
+        .writeSignedVarint(IndexWriter.computeChecksum(payload))
         .toByteArray();
-    return new Encoder().writeBytes(payload).writeSignedVarint(IndexWriter.computeChecksum(payload)).toByteArray();
   }
 
   public static WorkspaceState decode(byte[] bytes) {
-    byte[] payload = Decoder.decodeAll(bytes, decoder -> {
-      byte[] checked = decoder.readBytes();
-      Decoder.check(decoder.readSignedVarint() == IndexWriter.computeChecksum(checked), "the checksum is wrong");
-      return checked;
-    });
-    return Decoder.decodeAll(payload, decoder -> {
-      decoder.readVersion("workspace state", VERSION);
-      return new WorkspaceState(
-          new Base(decoder.readChangesetId(), decoder.readOptional(Decoder::readVarint)),
-          decoder.readList(Decoder::readPath),
-          decoder.readVarint(),
-          new BootId(decoder.readString()),
-          decoder.readList(Decoder::readPath),
-          decoder.readOptional(LandRecord::readFrom),
-          decoder.readOptional(Decoder::readString));
-    });
+    byte[] payload =
+        Decoder.decodeAll(
+            bytes,
+            decoder -> {
+              byte[] checked = decoder.readBytes();
+              Decoder.check(
+                  decoder.readSignedVarint() == IndexWriter.computeChecksum(checked),
+                  "the checksum is wrong");
+              return checked;
+            });
+    return Decoder.decodeAll(
+        payload,
+        decoder -> {
+          decoder.readVersion("workspace state", VERSION);
+          return new WorkspaceState(
+              new Base(decoder.readChangesetId(), decoder.readOptional(Decoder::readVarint)),
+              decoder.readList(Decoder::readPath),
+              decoder.readVarint(),
+              new BootId(decoder.readString()),
+              decoder.readList(Decoder::readPath),
+              decoder.readOptional(LandRecord::readFrom),
+              decoder.readOptional(Decoder::readString));
+        });
   }
 }

@@ -1,0 +1,68 @@
+package dev.piton.cli.workspace;
+
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.ProgressReporter;
+import dev.piton.cli.framework.RevisionOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.checkout.Checkout;
+import dev.piton.workspace.checkout.CheckoutRequest;
+import dev.piton.workspace.files.SystemCalls;
+import dev.piton.workspace.state.Base;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "checkout",
+    description =
+        "Make a directory hold exactly the given paths of one changeset, and print its id.")
+public final class CheckoutCommand implements Subcommand {
+  @Parameters(
+      index = "0",
+      paramLabel = "DIR",
+      description = "An absent or empty directory, or a workspace.")
+  private Path directory;
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "PATH",
+      description = "Files or directories from the repository root (default: all).")
+  private List<RepositoryPath> paths = new ArrayList<>();
+
+  @Option(
+      names = "--clean",
+      description = "Discard the workspace's local edits and untracked files.")
+  private boolean isClean;
+
+  @Mixin private RevisionOption revision;
+  @Mixin private JsonOption json;
+
+  @Override
+  public void run(Invocation invocation) {
+    CheckoutRequest request =
+        new CheckoutRequest(
+            directory, paths, revision.getRevision(), isClean, invocation.workingDirectory());
+    Base base;
+    try (ProgressReporter progress = invocation.startProgress()) {
+      base =
+          Checkout.checkOut(
+              invocation.getRepository(),
+              request,
+              (fileCount, totalFileCount, sizeBytes) ->
+                  progress.updateStatus(() ->
+                      fileCount + "/" + totalFileCount + " files, " + (sizeBytes >> 20) + " MiB"),
+              SystemCalls.getNative());
+    }
+    if (json.isEnabled()) {
+      invocation.out().printJson(base);
+    } else {
+      invocation.out().printLine(base.changeset().toString());
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.piton.workspace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.FileEdit;
+import dev.piton.api.Revision;
+import dev.piton.api.Tip;
+import dev.piton.api.Want;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeValue;
+import dev.piton.testing.InMemoryRepository;
+import dev.piton.workspace.checkout.Download;
+import dev.piton.workspace.checkout.VerifyingSink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A repository whose main is described as in {@link TestFiles}, and whose recent tip can lag. */
+class TestRepository extends InMemoryRepository {
+  private Map<String, String> files = Map.of();
+  private volatile @Nullable Tip recentTip;
+  private volatile CountDownLatch speculationStarted = new CountDownLatch(0);
+
+  /** Makes main hold exactly {@code newFiles}. */
+  Tip replaceFiles(Map<String, String> newFiles) {
+    List<FileEdit> edits = new ArrayList<>();
+    files.keySet().stream()
+        .filter(path -> !newFiles.containsKey(path))
+        .forEach(path -> edits.add(FileEdit.deleteFile(path)));
+    newFiles.forEach((path, value) -> {
+      if (!value.equals(files.get(path))) {
+        edits.add(createEdit(path, value));
+      }
+    });
+    files = newFiles;
+    return edits.isEmpty() ? super.readMain() : landFiles(edits);
+  }
+
+  private static FileEdit createEdit(String path, String value) {
+    FileMode mode = FileMode.parse(value.substring(0, value.indexOf(':')));
+    FileEdit.Content content =
+        mode == FileMode.SUBMODULE
+            ? new FileEdit.Submodule(new GitCommitId("1".repeat(40)))
+            : new FileEdit.Inline(value.substring(value.indexOf(':') + 1).getBytes(UTF_8));
+    return new FileEdit.Write(RepositoryPath.of(path), content, mode, null);
+  }
+
+  /** Reports {@code tip} as recent, and delays the next read of main until a fetch has begun. */
+  void forceSpeculationAt(Tip tip) {
+    recentTip = tip;
+    speculationStarted = new CountDownLatch(1);
+  }
+
+  @Override
+  public Tip readRecentTip() {
+    return Objects.requireNonNullElseGet(recentTip, super::readMain);
+  }
+
+  @Override
+  public Tip readMain() {
+    try {
+      speculationStarted.await();
+    } catch (InterruptedException e) {
+      throw PitonException.unavailable("interrupted", e);
+    }
+    return super.readMain();
+  }
+
+  @Override
+  public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+    speculationStarted.countDown();
+    super.fetch(wants, sink);
+  }
+
+  Map<String, String> readFiles(ChangesetId changeset) {
+    VerifyingSink sink = new VerifyingSink();
+    Download.downloadFiles(this, new Revision.Id(changeset), List.of(), sink);
+    return describeFiles(sink);
+  }
+
+  Map<String, String> describeFiles(VerifyingSink sink) {
+    Map<String, String> described = new TreeMap<>();
+    sink.getFiles()
+        .forEach((path, value) ->
+            described.put(
+                path.toString(),
+                value.mode().getWireName()
+                    + ":"
+                    + (value instanceof TreeValue.File file
+                        ? new String(Blobs.readBytes(this, file.blob()), UTF_8)
+                        : "")));
+    return described;
+  }
+}
