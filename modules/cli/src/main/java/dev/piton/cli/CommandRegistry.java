@@ -1,5 +1,7 @@
 package dev.piton.cli;
 
+import dev.piton.cli.git.ExportCommand;
+import dev.piton.cli.git.ImportCommand;
 import dev.piton.cli.operations.ClusterCommand;
 import dev.piton.cli.operations.DeployCommand;
 import dev.piton.cli.operations.TokenCommand;
@@ -40,6 +42,8 @@ final class CommandRegistry {
     FACTORIES.put("checkout", () -> new CheckoutCommand());
 
     // Git
+    FACTORIES.put("import", () -> new ImportCommand());
+    FACTORIES.put("export", () -> new ExportCommand());
 
     // Operations
     FACTORIES.put("cluster", () -> new ClusterCommand());

@@ -54,7 +54,7 @@ final class NodeProcesses {
     List<LocalNode> runningNodes =
         nodes.stream().filter(node -> node.readProcessState() == ProcessState.RUNNING).toList();
     runningNodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
-    boolean unused = waitUntilStopped(runningNodes, DRAIN_TIMEOUT);
+    waitUntilStopped(runningNodes, DRAIN_TIMEOUT);
     killNodes(nodes);
   }
 

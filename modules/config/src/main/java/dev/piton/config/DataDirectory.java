@@ -42,7 +42,7 @@ public final class DataDirectory implements AutoCloseable {
    */
   public static DataDirectory open(Path directory, Role role, String epoch) throws IOException {
     // Validated before the lock file is created, so that a refused directory stays untouched.
-    boolean unused = validateMarker(directory, role, epoch);
+    validateMarker(directory, role, epoch);
     Files.createDirectories(directory);
     FileChannel lockChannel = acquireLock(directory);
     try {

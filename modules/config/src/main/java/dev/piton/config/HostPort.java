@@ -39,7 +39,7 @@ public record HostPort(String host, int port) {
 
   public static boolean isIpLiteral(String host) {
     try {
-      InetAddress unused = InetAddress.ofLiteral(host);
+      var _ = InetAddress.ofLiteral(host);
       return true;
     } catch (IllegalArgumentException e) {
       return false;

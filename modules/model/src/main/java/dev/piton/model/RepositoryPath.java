@@ -47,15 +47,18 @@ public final class RepositoryPath implements Comparable<RepositoryPath> {
     checkName(name, name);
   }
 
+  /** Returns whether {@code name} is empty, ".", "..", ".git" or ".piton". */
+  public static boolean isReservedName(String name) {
+    return name.isEmpty()
+        || (name.charAt(0) == '.'
+            && (name.equals(".")
+                || name.equals("..")
+                || name.equals(".git")
+                || name.equals(".piton")));
+  }
+
   private static void checkName(String name, String path) {
-    boolean isReserved =
-        name.isEmpty()
-            || (name.charAt(0) == '.'
-                && (name.equals(".")
-                    || name.equals("..")
-                    || name.equals(".git")
-                    || name.equals(".piton")));
-    if (isReserved || name.indexOf('/') >= 0 || name.indexOf('\0') >= 0) {
+    if (isReservedName(name) || name.indexOf('/') >= 0 || name.indexOf('\0') >= 0) {
       throw PitonException.invalidRequest(
           "path="
               + PitonException.quoteValue(path)

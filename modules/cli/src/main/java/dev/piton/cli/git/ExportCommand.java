@@ -1,0 +1,32 @@
+package dev.piton.cli.git;
+
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.ProgressReporter;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.git.GitExporter;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+/** {@code piton export}. */
+@Command(
+    name = "export",
+    description = "Write main as a `git fast-import` stream for refs/heads/main.")
+public final class ExportCommand implements Subcommand {
+  @Override
+  public void run(Invocation invocation) throws IOException {
+    if (invocation.out().isTerminal()) {
+      throw new CommandException(
+          ExitCode.USAGE, "the stream is binary; use `piton export | git -C DIR fast-import`");
+    }
+    try (ProgressReporter reporter = invocation.startProgress()) {
+      GitExporter.exportMain(
+          invocation.getRepository(),
+          invocation.out().getStream(),
+          (sequence, tipSequence) ->
+              reporter.updateStatus(
+                  () -> "Exported " + sequence + " of " + tipSequence + " changesets"));
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.piton.cli.git;
+
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.ProgressReporter;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.git.GitImporter;
+import dev.piton.git.ImportProgress;
+import dev.piton.model.ChangesetId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code piton import}. */
+@Command(
+    name = "import",
+    description = {
+      "Append a Git branch's first-parent history to main. Needs an admin token.",
+      "Run it again to resume after an interruption, or to import new commits."
+    })
+public final class ImportCommand implements Subcommand {
+  @Parameters(paramLabel = "GIT_DIR", description = "A bare repository or a work tree.")
+  private Path gitDirectory;
+
+  @Option(names = "--branch", defaultValue = "main", description = "The branch (default: main).")
+  private String branch;
+
+  @Mixin private JsonOption json;
+
+  private record Summary(
+      long importedCommits,
+      long contentBytes,
+      double seconds,
+      ChangesetId changeset,
+      long sequence) {}
+
+  @Override
+  public void run(Invocation invocation) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    ImportProgress result;
+    try (ProgressReporter reporter = invocation.startProgress()) {
+      result =
+          GitImporter.importBranch(
+              gitDirectory,
+              branch,
+              invocation.getRepository(),
+              invocation.getCaller(),
+              progress -> reporter.updateStatus(() -> formatProgress(progress)));
+    }
+    double seconds = Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1000.0;
+    if (json.isEnabled()) {
+      invocation
+          .out()
+          .printJson(
+              new Summary(
+                  result.importedCount(),
+                  result.contentBytes(),
+                  seconds,
+                  result.tip(),
+                  result.sequence()));
+    } else {
+      invocation
+          .out()
+          .printLine(
+              String.format(
+                  Locale.ROOT,
+                  "%s in %.1f s; main is %s, sequence %d",
+                  formatProgress(result),
+                  seconds,
+                  result.tip(),
+                  result.sequence()));
+    }
+  }
+
+  private static String formatProgress(ImportProgress progress) {
+    return String.format(
+        Locale.ROOT,
+        "Imported %d of %d new commits, %.1f MB",
+        progress.importedCount(),
+        progress.commitCount(),
+        progress.contentBytes() / 1e6);
+  }
+}

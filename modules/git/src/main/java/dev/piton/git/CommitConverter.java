@@ -1,0 +1,147 @@
+package dev.piton.git;
+
+import dev.piton.api.ImportedCommit;
+import dev.piton.git.GitTreeDiff.Difference;
+import dev.piton.model.Description;
+import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
+import dev.piton.model.FileListWriter;
+import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Text;
+import dev.piton.model.TreeValue;
+import dev.piton.model.Utf8;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one Git commit into an {@link ImportedCommit} and queues its objects for upload. Commits
+ * are independent of each other, so they convert in parallel. Thread-safe.
+ *
+ * @param fileExecutor converts the files of a large commit; its tasks never wait for other tasks
+ */
+record CommitConverter(
+    GitSource git,
+    BlobImporter blobs,
+    ObjectUploader uploader,
+    ResumePoint resumePoint,
+    ExecutorService fileExecutor) {
+  /** A small commit stays on one thread, whose delta base cache has its files' recent versions. */
+  private static final int SERIAL_FILE_COUNT = 64;
+
+  private static final int MAX_PENDING_FILE_COUNT = 512;
+
+  ImportedCommit convertCommit(ObjectId id) throws IOException {
+    try {
+      GitCommit commit = git.readCommit(id);
+      ObjectId parentTree =
+          commit.firstParent() == null ? null : git.readTreeId(commit.firstParent());
+      FileListBuilder files = new FileListBuilder(new GitTreeDiff(git, parentTree, commit.tree()));
+      return new ImportedCommit(describeCommit(commit), files.buildList());
+    } catch (PitonException e) {
+      throw new PitonException(e.getCode(), "commit " + id.name() + ": " + e.getMessage(), e);
+    } catch (MissingObjectException e) {
+      throw new IOException(
+          "commit %s: the Git repository lacks object %s; import from a complete clone"
+              .formatted(id.name(), e.getObjectId().name()),
+          e);
+    }
+  }
+
+  private Description describeCommit(GitCommit commit) {
+    Limits.checkLimit(
+        "message length_bytes",
+        Utf8.countBytes("message", commit.message()),
+        Limits.MAX_MESSAGE_BYTES);
+    Map<String, String> extensions = new HashMap<>(resumePoint.getExtensions());
+    if (!commit.committer().equals(commit.author())) {
+      String committer = commit.committer().formatHeader();
+      Limits.checkLimit(
+          "committer length_bytes",
+          Utf8.countBytes("committer", committer),
+          Limits.MAX_AUTHOR_BYTES);
+      extensions.put(GitIdentity.COMMITTER_EXTENSION, committer);
+    }
+    return new Description(
+        commit.author().person(),
+        /* subject= */ "",
+        commit.author().time(),
+        Text.create(commit.message(), uploader::addObject),
+        new GitCommitId(commit.id().name()),
+        /* draft= */ null,
+        Text.empty(),
+        extensions);
+  }
+
+  private FileChange convertFile(Difference difference, @Nullable RenameSources renames)
+      throws IOException {
+    RepositoryPath path = difference.path();
+    GitFile file = difference.newFile();
+    if (file == null) {
+      return new FileChange(path, null, null);
+    }
+    if (file.mode() == FileMode.SUBMODULE) {
+      return new FileChange(path, new TreeValue.Submodule(new GitCommitId(file.id().name())), null);
+    }
+    RepositoryPath source = renames == null ? null : renames.findSource(path, file);
+    return new FileChange(
+        path,
+        new TreeValue.File(file.mode(), blobs.importBlob(file.id())),
+        source == null ? null : new FileChange.CopySource(source, null));
+  }
+
+  /** Holds a bounded number of a commit's files at a time, however many it has. */
+  private final class FileListBuilder {
+    private final GitTreeDiff diff;
+    private final FileListWriter writer = new FileListWriter(uploader::addObject);
+    private final Deque<Future<FileChange>> pendingFiles = new ArrayDeque<>();
+    private @Nullable RenameSources renameSources;
+    private long fileCount;
+
+    FileListBuilder(GitTreeDiff diff) {
+      this.diff = diff;
+    }
+
+    FileList buildList() throws IOException {
+      diff.visitDifferences(this::addDifference);
+      writePendingFiles(0);
+      return writer.finishList();
+    }
+
+    private void addDifference(Difference difference) throws IOException {
+      resumePoint.checkNotLanded(difference.path());
+      RenameSources renames = difference.oldFile() == null ? getRenameSources() : null;
+      if (++fileCount <= SERIAL_FILE_COUNT) {
+        writer.addFile(convertFile(difference, renames));
+      } else {
+        pendingFiles.add(fileExecutor.submit(() -> convertFile(difference, renames)));
+        writePendingFiles(MAX_PENDING_FILE_COUNT);
+      }
+    }
+
+    private void writePendingFiles(int remainingCount) throws IOException {
+      while (pendingFiles.size() > remainingCount) {
+        writer.addFile(Futures.awaitResult(pendingFiles.removeFirst()));
+      }
+    }
+
+    /** Costs a second diff, so only a commit that adds a file pays for it. */
+    private RenameSources getRenameSources() throws IOException {
+      if (renameSources == null) {
+        renameSources = RenameSources.collect(diff);
+      }
+      return renameSources;
+    }
+  }
+}

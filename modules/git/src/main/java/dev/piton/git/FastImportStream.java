@@ -1,0 +1,87 @@
+package dev.piton.git;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.Repository;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Text;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes text and blob content in order, fetching the small blobs of many commits in one round
+ * trip. Not thread-safe.
+ */
+final class FastImportStream {
+  private static final int MAX_PENDING_BLOB_COUNT = 4096;
+  private static final long MAX_PENDING_BYTES = 32 << 20;
+
+  private final Repository repository;
+  private final OutputStream output;
+  private final ByteArrayOutputStream trailingText = new ByteArrayOutputStream();
+  private final List<PendingBlob> pendingBlobs = new ArrayList<>();
+  private long pendingBytes;
+
+  private record PendingBlob(byte[] precedingText, BlobId id) {}
+
+  FastImportStream(Repository repository, OutputStream output) {
+    this.repository = repository;
+    this.output = output;
+  }
+
+  void writeText(String text) throws IOException {
+    byte[] bytes = text.getBytes(UTF_8);
+    trailingText.writeBytes(bytes);
+    addPendingBytes(bytes.length);
+  }
+
+  /** Writes a {@code data} command. */
+  void writeData(Text text) throws IOException {
+    switch (text) {
+      case Text.Inline(String value) ->
+          writeText("data " + value.getBytes(UTF_8).length + "\n" + value + "\n");
+      case Text.Stored(BlobRef blob) -> writeData(blob);
+    }
+  }
+
+  /** Writes a {@code data} command. */
+  void writeData(BlobRef blob) throws IOException {
+    writeText("data " + blob.sizeBytes() + "\n");
+    if (blob.manifest() == null) {
+      pendingBlobs.add(new PendingBlob(trailingText.toByteArray(), blob.id()));
+      trailingText.reset();
+      addPendingBytes(blob.sizeBytes());
+    } else {
+      flush();
+      Blobs.copyRange(repository, blob, 0, blob.sizeBytes(), output);
+    }
+    writeText("\n");
+  }
+
+  void flush() throws IOException {
+    List<BlobId> ids = pendingBlobs.stream().map(PendingBlob::id).toList();
+    // Read whole before the first write, so that a slow consumer does not stall the connection.
+    List<StoredObject> objects = Retries.sendRequest(() -> repository.readObjects(ids));
+    for (int index = 0; index < ids.size(); index++) {
+      output.write(pendingBlobs.get(index).precedingText());
+      output.write(objects.get(index).decode());
+    }
+    trailingText.writeTo(output);
+    trailingText.reset();
+    pendingBlobs.clear();
+    pendingBytes = 0;
+  }
+
+  private void addPendingBytes(long sizeBytes) throws IOException {
+    pendingBytes += sizeBytes;
+    if (pendingBytes >= MAX_PENDING_BYTES || pendingBlobs.size() >= MAX_PENDING_BLOB_COUNT) {
+      flush();
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package dev.piton.git;
+
+import dev.piton.api.Caller;
+import dev.piton.api.ImportedCommit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Repository;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Encoder;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends a Git branch's first-parent history to main, starting after the last imported commit.
+ *
+ * <p>Three stages overlap: threads convert commits in any order, their objects upload in batches,
+ * and the calling thread lands batches of commits in order, each after its objects are durable.
+ */
+public final class GitImporter {
+  private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
+  private static final int MAX_PENDING_COMMIT_COUNT = 2048;
+  private static final int MAX_BATCH_COMMIT_COUNT = 512;
+
+  /** Bounds the store's work for one request, which must not delay lands for long. */
+  private static final int MAX_BATCH_FILE_COUNT = 10_000;
+
+  private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 10;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+
+  private final GitSource git;
+  private final Repository repository;
+  private final Caller caller;
+  private final Consumer<ImportProgress> listener;
+  private final LongAdder contentBytes = new LongAdder();
+  private long importedCount;
+  private long commitCount;
+  private ChangesetId tip = Changeset.GENESIS_ID;
+  private long sequence;
+
+  private GitImporter(
+      GitSource git, Repository repository, Caller caller, Consumer<ImportProgress> listener) {
+    this.git = git;
+    this.repository = repository;
+    this.caller = caller;
+    this.listener = listener;
+  }
+
+  /**
+   * Imports until main holds the branch's tip. After a failure main holds a prefix of the history,
+   * and another call continues from there.
+   *
+   * @param caller needs the admin scope
+   * @param listener called on the calling thread
+   */
+  public static ImportProgress importBranch(
+      Path gitDirectory,
+      String branch,
+      Repository repository,
+      Caller caller,
+      Consumer<ImportProgress> listener)
+      throws IOException, InterruptedException {
+    try (GitSource git = GitSource.open(gitDirectory, 2 * THREAD_COUNT)) {
+      return new GitImporter(git, repository, caller, listener)
+          .importThrough(git.resolveBranch(branch));
+    }
+  }
+
+  private ImportProgress importThrough(ObjectId branchTip)
+      throws IOException, InterruptedException {
+    int failedAttemptCount = 0;
+    while (failedAttemptCount < MAX_ATTEMPTS_WITHOUT_PROGRESS) {
+      ResumePoint resumePoint = ResumePoint.read(repository);
+      List<ObjectId> commits = listNewCommits(resumePoint.lastCommit(), branchTip);
+      long previousCount = importedCount;
+      commitCount = importedCount + commits.size();
+      tip = resumePoint.tip().changeset();
+      sequence = resumePoint.tip().sequence();
+      if (importCommits(commits, resumePoint)) {
+        return getProgress();
+      }
+      failedAttemptCount = importedCount > previousCount ? 0 : failedAttemptCount + 1;
+    }
+    throw PitonException.overloaded(
+        "main moved during each of " + failedAttemptCount + " attempts; pause other writers");
+  }
+
+  private List<ObjectId> listNewCommits(@Nullable GitCommitId lastCommit, ObjectId branchTip)
+      throws IOException, InterruptedException {
+    return git.listCommits(
+            lastCommit == null ? null : ObjectId.fromString(lastCommit.hex()), branchTip)
+        .orElseThrow(() ->
+            PitonException.invalidRequest(
+                "the last imported commit, %s, is not a first-parent ancestor of %s: the branch is older, rewritten or unrelated"
+                    .formatted(lastCommit, branchTip.name())));
+  }
+
+  /** Returns false if another writer moved main. */
+  private boolean importCommits(List<ObjectId> commits, ResumePoint resumePoint)
+      throws IOException, InterruptedException {
+    try (ObjectUploader uploader = new ObjectUploader(repository, caller);
+        ExecutorService fileExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
+        ExecutorService commitExecutor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      BlobImporter blobs = new BlobImporter(git, repository, caller, uploader, contentBytes);
+      CommitConverter converter =
+          new CommitConverter(git, blobs, uploader, resumePoint, fileExecutor);
+      Iterator<ObjectId> remainingCommits = commits.iterator();
+      Deque<Future<ImportedCommit>> conversions = new ArrayDeque<>();
+      try {
+        while (remainingCommits.hasNext() || !conversions.isEmpty()) {
+          while (remainingCommits.hasNext() && conversions.size() < MAX_PENDING_COMMIT_COUNT) {
+            ObjectId id = remainingCommits.next();
+            conversions.add(commitExecutor.submit(() -> converter.convertCommit(id)));
+          }
+          List<ImportedCommit> batch = takeBatch(conversions);
+          uploader.flush();
+          if (!landBatch(batch)) {
+            return false;
+          }
+        }
+        return true;
+      } finally {
+        commitExecutor.shutdownNow();
+        // A commit thread may be waiting for a queued task.
+        fileExecutor.shutdownNow().forEach(task -> ((Future<?>) task).cancel(false));
+      }
+    } finally {
+      git.closeReaders();
+    }
+  }
+
+  /** Waits for the next commit, and takes those behind it that are ready and fit. */
+  private List<ImportedCommit> takeBatch(Deque<Future<ImportedCommit>> conversions)
+      throws IOException, InterruptedException {
+    while (!Futures.awaitCompletion(conversions.getFirst(), PROGRESS_INTERVAL)) {
+      listener.accept(getProgress());
+    }
+    List<ImportedCommit> batch = new ArrayList<>();
+    Encoder encodedBatch = new Encoder();
+    long fileCount = 0;
+    do {
+      ImportedCommit commit = Futures.awaitResult(conversions.getFirst());
+      commit.writeTo(encodedBatch);
+      fileCount += commit.files().getFileCount();
+      if (!batch.isEmpty()
+          && (fileCount > MAX_BATCH_FILE_COUNT
+              || encodedBatch.getSizeBytes() > LandRequest.OfImport.MAX_BATCH_BYTES / 2)) {
+        break;
+      }
+      batch.add(commit);
+      conversions.removeFirst();
+    } while (batch.size() < MAX_BATCH_COMMIT_COUNT
+        && !conversions.isEmpty()
+        && conversions.getFirst().state() == Future.State.SUCCESS);
+    return batch;
+  }
+
+  private boolean landBatch(List<ImportedCommit> batch) throws IOException {
+    // The expected tip makes any repetition harmless, so the key only has to be unique.
+    LandRequest request = new LandRequest.OfImport("import-" + UUID.randomUUID(), tip, batch);
+    LandResult result =
+        Retries.sendRequest(() -> {
+          LandResult attempt = repository.land(caller, request);
+          if (attempt instanceof LandResult.Unknown unknown) {
+            throw PitonException.unavailable(unknown.reason());
+          }
+          return attempt;
+        });
+    if (!(result instanceof LandResult.Landed landed)) {
+      return false;
+    }
+    tip = landed.changeset();
+    sequence = landed.sequence();
+    importedCount += batch.size();
+    listener.accept(getProgress());
+    return true;
+  }
+
+  private ImportProgress getProgress() {
+    return new ImportProgress(importedCount, commitCount, contentBytes.sum(), tip, sequence);
+  }
+}

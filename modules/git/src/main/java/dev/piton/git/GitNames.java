@@ -1,0 +1,77 @@
+package dev.piton.git;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.model.Limits;
+import dev.piton.model.RepositoryPath;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/**
+ * The one-to-one mapping between the names in Git trees, which are bytes, and Piton's names.
+ *
+ * <p>A name is escaped if it is reserved, is not UTF-8, or is itself the escaped form of another
+ * name. The escaped form is {@code %%} and then the name, with '%' and every non-ASCII byte
+ * percent-encoded. Every other name maps to itself.
+ */
+final class GitNames {
+  private static final String PREFIX = "%%";
+  private static final HexFormat HEX = HexFormat.of().withUpperCase();
+
+  private GitNames() {}
+
+  /** The result may still be illegal: too long, or empty or with a slash in a corrupt tree. */
+  static String escapeName(byte[] gitName) {
+    return needsEscaping(gitName) ? encodeName(gitName) : new String(gitName, UTF_8);
+  }
+
+  static byte[] unescapeName(String name) {
+    return decodeName(name).orElseGet(() -> name.getBytes(UTF_8));
+  }
+
+  private static boolean needsEscaping(byte[] gitName) {
+    String text = new String(gitName, UTF_8);
+    if (text.isEmpty() || text.contains("/") || text.contains("\0")) {
+      return false;
+    }
+    return !Arrays.equals(text.getBytes(UTF_8), gitName)
+        || RepositoryPath.isReservedName(text)
+        || decodeName(text).isPresent();
+  }
+
+  private static String encodeName(byte[] gitName) {
+    StringBuilder name = new StringBuilder(PREFIX);
+    for (byte value : gitName) {
+      if (value < 0 || value == '%') {
+        name.append('%').append(HEX.toHexDigits(value));
+      } else {
+        name.append((char) value);
+      }
+    }
+    return name.toString();
+  }
+
+  /** Returns the Git name that escapes to exactly {@code name}, if there is one. */
+  private static Optional<byte[]> decodeName(String name) {
+    if (!name.startsWith(PREFIX) || name.length() > Limits.MAX_NAME_BYTES) {
+      return Optional.empty();
+    }
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    int index = PREFIX.length();
+    while (index < name.length()) {
+      if (name.charAt(index) == '%'
+          && index + 2 < name.length()
+          && HexFormat.isHexDigit(name.charAt(index + 1))
+          && HexFormat.isHexDigit(name.charAt(index + 2))) {
+        bytes.write(HexFormat.fromHexDigits(name, index + 1, index + 3));
+        index += 3;
+      } else {
+        bytes.write(name.charAt(index++));
+      }
+    }
+    return Optional.of(bytes.toByteArray())
+        .filter(gitName -> encodeName(gitName).equals(name) && needsEscaping(gitName));
+  }
+}

@@ -1,0 +1,135 @@
+package dev.piton.git;
+
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.eclipse.jgit.errors.RepositoryNotFoundException;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectLoader;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.lib.Ref;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.lib.RepositoryCache;
+import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
+import org.eclipse.jgit.util.FS;
+import org.jspecify.annotations.Nullable;
+
+/** Read-only access to a Git repository. Thread-safe: each thread has its own reader. */
+final class GitSource implements AutoCloseable {
+  private static final int MAX_COMMIT_BYTES = 64 << 20;
+  private static final int MAX_LISTED_BRANCH_COUNT = 10;
+
+  private final Repository repository;
+  private final Set<ObjectId> shallowCommits;
+  private final Map<Thread, ObjectReader> readers = new ConcurrentHashMap<>();
+
+  private GitSource(Repository repository) throws IOException {
+    this.repository = repository;
+    this.shallowCommits = repository.getObjectDatabase().getShallowCommits();
+  }
+
+  /** Opens a bare repository, a {@code .git} directory or a work tree. */
+  static GitSource open(Path directory, int readerCount) throws IOException {
+    JgitEnvironment.install(readerCount);
+    FileRepositoryBuilder builder = new FileRepositoryBuilder().setMustExist(true);
+    if (RepositoryCache.FileKey.isGitRepository(directory.toFile(), FS.DETECTED)) {
+      builder.setGitDir(directory.toFile());
+    } else {
+      builder.setWorkTree(directory.toFile());
+    }
+    Repository repository;
+    try {
+      repository = builder.build();
+    } catch (RepositoryNotFoundException e) {
+      throw new IOException(directory + " is not a Git repository", e);
+    }
+    String format = repository.getConfig().getString("extensions", null, "objectformat");
+    if (format != null && !format.equalsIgnoreCase("sha1")) {
+      repository.close();
+      throw new IOException(directory + " has objectformat=" + format + "; only sha1 is supported");
+    }
+    return new GitSource(repository);
+  }
+
+  /** Resolves a branch, or failing that a tag or any other ref, to a commit. */
+  ObjectId resolveBranch(String branch) throws IOException {
+    Ref ref = repository.exactRef(Constants.R_HEADS + branch);
+    ref = ref != null ? ref : repository.findRef(branch);
+    ObjectId commit = ref == null ? null : repository.resolve(ref.getName() + "^{commit}");
+    if (commit == null) {
+      List<String> branches =
+          repository.getRefDatabase().getRefsByPrefix(Constants.R_HEADS).stream()
+              .limit(MAX_LISTED_BRANCH_COUNT)
+              .map(head -> Repository.shortenRefName(head.getName()))
+              .toList();
+      throw PitonException.invalidRequest(
+          "branch=%s does not exist in %s; its branches include %s"
+              .formatted(PitonException.quoteValue(branch), repository.getDirectory(), branches));
+    }
+    return commit;
+  }
+
+  /**
+   * Returns the first-parent commits after {@code base} through {@code tip}, oldest first, or empty
+   * if {@code base} is not among the first-parent ancestors.
+   *
+   * @param base null for the whole history
+   */
+  Optional<List<ObjectId>> listCommits(@Nullable ObjectId base, ObjectId tip)
+      throws IOException, InterruptedException {
+    List<ObjectId> commits = new ArrayList<>();
+    ObjectId id = tip;
+    while (id != null && !id.equals(base)) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      commits.add(id);
+      id = shallowCommits.contains(id) ? null : GitCommit.parseFirstParent(readRawCommit(id));
+    }
+    return Objects.equals(id, base) ? Optional.of(commits.reversed()) : Optional.empty();
+  }
+
+  GitCommit readCommit(ObjectId id) throws IOException {
+    return GitCommit.parse(id, readRawCommit(id), shallowCommits.contains(id));
+  }
+
+  ObjectId readTreeId(ObjectId commit) throws IOException {
+    return GitCommit.parseTree(readRawCommit(commit));
+  }
+
+  ObjectLoader openBlob(ObjectId id) throws IOException {
+    return getReader().open(id, Constants.OBJ_BLOB);
+  }
+
+  long readBlobSize(ObjectId id) throws IOException {
+    return getReader().getObjectSize(id, Constants.OBJ_BLOB);
+  }
+
+  ObjectReader getReader() {
+    return readers.computeIfAbsent(Thread.currentThread(), _ -> repository.newObjectReader());
+  }
+
+  /** Releases the readers, and their caches, of all threads. None may be reading. */
+  void closeReaders() {
+    readers.values().forEach(ObjectReader::close);
+    readers.clear();
+  }
+
+  @Override
+  public void close() {
+    closeReaders();
+    repository.close();
+  }
+
+  private byte[] readRawCommit(ObjectId id) throws IOException {
+    return getReader().open(id, Constants.OBJ_COMMIT).getCachedBytes(MAX_COMMIT_BYTES);
+  }
+}

@@ -1,0 +1,13 @@
+package dev.piton.git;
+
+import dev.piton.model.ChangesetId;
+
+/**
+ * How far an import is.
+ *
+ * @param commitCount the commits that main lacked at the start
+ * @param contentBytes the uncompressed file content read so far
+ * @param tip the newest changeset that the import has seen or created
+ */
+public record ImportProgress(
+    long importedCount, long commitCount, long contentBytes, ChangesetId tip, long sequence) {}

@@ -1,0 +1,91 @@
+package dev.piton.git;
+
+import dev.piton.api.HistoryQuery;
+import dev.piton.api.Repository;
+import dev.piton.api.Tip;
+import dev.piton.model.Changeset;
+import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What main says about earlier imports. An import keeps no state of its own, so it resumes from any
+ * machine. Immutable.
+ *
+ * @param lastCommit the newest imported commit; null if there is none
+ * @param firstLandedSequence the oldest changeset that did not come from Git; null if there is none
+ * @param landedPaths the files that such changesets touched, which an import must not overwrite
+ */
+record ResumePoint(
+    Tip tip,
+    @Nullable GitCommitId lastCommit,
+    @Nullable Long firstLandedSequence,
+    NavigableSet<RepositoryPath> landedPaths) {
+  /** Carries firstLandedSequence forward, so a main that only imports is never scanned. */
+  private static final String FIRST_LANDED_EXTENSION = "git.first_landed";
+
+  private static final int MAX_PAGE_SIZE = 1000;
+
+  static ResumePoint read(Repository repository) {
+    Tip tip = repository.readMain();
+    GitCommitId lastCommit = null;
+    Long firstLandedSequence = null;
+    NavigableSet<RepositoryPath> landedPaths = new TreeSet<>();
+    long oldestSequence = 1;
+    long sequence = tip.sequence();
+    for (int pageSize = 1; sequence >= oldestSequence; pageSize = MAX_PAGE_SIZE) {
+      HistoryQuery query =
+          new HistoryQuery(
+              List.of(RepositoryPath.ROOT), oldestSequence - 1, sequence, true, pageSize);
+      for (Changeset changeset : Changesets.readHistory(repository, query)) {
+        sequence = changeset.getLandedSequence() - 1;
+        Description description = changeset.description();
+        if (description.gitCommit() == null) {
+          firstLandedSequence = changeset.getLandedSequence();
+          changeset
+              .files()
+              .iterateFiles(repository::readObject)
+              .forEachRemaining(file -> landedPaths.add(file.path()));
+        } else if (lastCommit == null) {
+          lastCommit = description.gitCommit();
+          String firstLanded = description.extensions().get(FIRST_LANDED_EXTENSION);
+          oldestSequence = firstLanded == null ? sequence + 1 : Long.parseLong(firstLanded);
+        }
+      }
+    }
+    return new ResumePoint(tip, lastCommit, firstLandedSequence, landedPaths);
+  }
+
+  /** Returns the extensions of the changesets that are imported from here on. */
+  Map<String, String> getExtensions() {
+    return firstLandedSequence == null
+        ? Map.of()
+        : Map.of(FIRST_LANDED_EXTENSION, firstLandedSequence.toString());
+  }
+
+  /** Throws CONFLICT if a land touched {@code path}, a file above it or anything under it. */
+  void checkNotLanded(RepositoryPath path) {
+    if (landedPaths.isEmpty()) {
+      return;
+    }
+    // Descendants directly follow a path in this order.
+    RepositoryPath next = landedPaths.ceiling(path);
+    boolean isLanded = next != null && next.isWithin(path);
+    for (RepositoryPath parent = path.getParent(); !parent.isRoot(); parent = parent.getParent()) {
+      isLanded |= landedPaths.contains(parent);
+    }
+    if (isLanded) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "path=%s was also changed by a land on main, which the import would overwrite"
+              .formatted(PitonException.quoteValue(path.toString())));
+    }
+  }
+}
