@@ -1,5 +1,8 @@
 package dev.piton.consensus;
 
+import dev.piton.consensus.replica.Replica;
+import dev.piton.consensus.storage.ReplicaStorage;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +19,29 @@ public interface ReplicatedLog extends AutoCloseable {
   int MAX_ENTRY_BYTES = 8 << 20;
 
   /**
+   * Starts a replica. It returns without waiting for peers, while the recovery gate is closed.
+   *
+   * @throws CorruptLogException if the data directory is damaged
+   */
+  static ReplicatedLog open(ReplicatedLogOptions options, ReplicatedStateMachine machine)
+      throws IOException {
+    return Replica.open(options, machine);
+  }
+
+  /**
+   * Starts a new cluster's log from existing state, such as a restored backup, whose applied index
+   * is positive. Call it before {@link #open}, on an empty data directory. Every other voter starts
+   * either from the same state, or empty, and then receives it as a snapshot.
+   */
+  static void bootstrap(ReplicatedLogOptions options, ReplicatedStateMachine machine)
+      throws IOException {
+    ReplicaStorage.bootstrap(options, machine);
+  }
+
+  /**
    * Appends {@code data} if this replica is the leader of {@code expectedTerm}. Proposals are
-   * pipelined, and are appended in the order of the calls. The caller bounds the bytes in flight.
+   * pipelined, and are appended in the order of the calls. Beyond 64 MiB in flight, they are
+   * refused.
    *
    * <p>The future completes with the entry's index after a quorum has synced the entry and {@link
    * ReplicatedStateMachine#applyEntries} has returned for it on this replica. It has no timeout: a

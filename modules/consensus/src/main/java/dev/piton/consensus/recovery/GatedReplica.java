@@ -1,0 +1,14 @@
+package dev.piton.consensus.recovery;
+
+import java.io.IOException;
+
+/** What the {@link RecoveryGate} needs from the Raft node. Thread-safe. */
+public interface GatedReplica {
+  PeerState readState(boolean recovered);
+
+  /** Durably raises the term to at least {@code term}, and spends that term's vote. */
+  void forfeitVote(long term) throws IOException;
+
+  /** Lets the node start elections, which it cannot do at first. */
+  void allowCandidacy();
+}

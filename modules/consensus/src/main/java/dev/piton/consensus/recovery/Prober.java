@@ -1,0 +1,84 @@
+package dev.piton.consensus.recovery;
+
+import dev.piton.consensus.storage.Binary;
+import dev.piton.consensus.transport.MessageType;
+import dev.piton.consensus.transport.TransportClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends probes. Thread-safe. */
+final class Prober {
+  private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final TransportClient client;
+  private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
+
+  Prober(TransportClient client) {
+    this.client = client;
+  }
+
+  /**
+   * @param responderIds if not empty, the peer fences all other nodes before it answers
+   */
+  CompletableFuture<PeerState> probePeer(String peerId, Set<String> responderIds) {
+    byte[] request =
+        Binary.encode(output -> Binary.writeList(output, responderIds, output::writeUTF));
+    return client
+        .callPeer(peerId, MessageType.PROBE, request, TIMEOUT)
+        .whenComplete((_, error) -> {
+          if (error == null && unreachablePeerIds.remove(peerId)) {
+            LOG.info("Raft peerId={} is reachable", peerId);
+          } else if (error != null && unreachablePeerIds.add(peerId)) {
+            LOG.info("Raft peerId={} is unreachable: {}", peerId, error.getMessage());
+          }
+        })
+        .thenApply(Prober::decodeResponse);
+  }
+
+  static Set<String> decodeRequest(byte[] request) throws IOException {
+    var input = Binary.openInput(request);
+    return Set.copyOf(Binary.readList(input, input::readUTF));
+  }
+
+  private static PeerState decodeResponse(byte[] response) {
+    try {
+      return PeerState.decode(response);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Probes {@code peerIds} concurrently. Completes with the answers once every probe has ended, or
+   * as soon as they satisfy {@code isComplete}.
+   */
+  CompletableFuture<Map<String, PeerState>> probePeers(
+      Set<String> peerIds, Set<String> responderIds, Predicate<Map<String, PeerState>> isComplete) {
+    Map<String, PeerState> states = new ConcurrentHashMap<>();
+    var result = new CompletableFuture<Map<String, PeerState>>();
+    CompletableFuture<?>[] probes =
+        peerIds.stream()
+            .map(peerId ->
+                probePeer(peerId, responderIds)
+                    .thenAccept(state -> {
+                      states.put(peerId, state);
+                      Map<String, PeerState> answers = Map.copyOf(states);
+                      if (isComplete.test(answers)) {
+                        result.complete(answers);
+                      }
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(probes).whenComplete((_, _) -> result.complete(Map.copyOf(states)));
+    return result;
+  }
+}

@@ -1,0 +1,198 @@
+package dev.piton.consensus.recovery;
+
+import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.Voter;
+import dev.piton.consensus.storage.LogPosition;
+import dev.piton.consensus.transport.TransportClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps Raft safe when a replica returns with an old or empty disk. A replica cannot detect its own
+ * rollback, so every start passes three phases, which {@code spec/recovery_gate.pml} models:
+ *
+ * <ol>
+ *   <li>Probing: the replica only answers probes, and learns a bound on what it may have promised.
+ *   <li>Catching up: it accepts entries, and votes only for logs that reach the bound.
+ *   <li>Open: its own log has reached the bound, and it may run for leader and serve reads.
+ * </ol>
+ *
+ * <p>Thread-safe.
+ */
+public final class RecoveryGate {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryGate.class);
+  private static final Duration CLOSED_INTERVAL = Duration.ofMillis(50);
+  private static final Duration OPEN_INTERVAL = Duration.ofMillis(250);
+
+  /** Probes keep connections between followers warm, so that an election needs no handshake. */
+  private static final int KEEPALIVE_INTERVAL_COUNT = 8;
+
+  private final ReplicatedLogOptions options;
+  private final List<String> configuredVoterIds;
+  private final GatedReplica replica;
+  private final Prober prober;
+  private final VoteFence fence = new VoteFence();
+  private final Set<String> knownPeerIds = new TreeSet<>();
+  private final Set<String> peerIdsInProbe = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch stopSignal = new CountDownLatch(1);
+
+  private volatile @Nullable LogPosition bound;
+  private volatile boolean open;
+  private volatile List<String> awaitedPeerIds = List.of();
+
+  public RecoveryGate(ReplicatedLogOptions options, GatedReplica replica, TransportClient client) {
+    this.options = options;
+    this.configuredVoterIds = options.voters().stream().map(Voter::nodeId).toList();
+    this.replica = replica;
+    this.prober = new Prober(client);
+    knownPeerIds.addAll(configuredVoterIds);
+  }
+
+  /** Returns whether the replica may process Raft messages: the probing phase is over. */
+  public boolean acceptsMessages() {
+    return bound != null;
+  }
+
+  public boolean isOpen() {
+    return open;
+  }
+
+  public List<String> getAwaitedPeerIds() {
+    return awaitedPeerIds;
+  }
+
+  /** Returns whether Raft may consider this vote or pre-vote request. */
+  public boolean allowsVote(String candidateId, long term, LogPosition candidatePosition) {
+    LogPosition currentBound = bound;
+    return currentBound != null
+        && (open || candidatePosition.isAtLeast(currentBound))
+        && fence.allowsVote(candidateId, term);
+  }
+
+  /** Answers a peer's probe. The caller serializes it with the processing of votes. */
+  public byte[] answerProbe(byte[] request) throws IOException {
+    Set<String> responderIds = Prober.decodeRequest(request);
+    if (!responderIds.isEmpty()) {
+      fence.fenceAllExcept(responderIds);
+    }
+    return replica.readState(open).encode();
+  }
+
+  /** Opens the gate, then maintains the vote fence until {@link #stop}. */
+  public void run() throws IOException, InterruptedException {
+    if (!options.lostPeerIds().isEmpty()) {
+      LOG.warn("the recovery gate does not wait for lostPeerIds={}", options.lostPeerIds());
+    }
+    long intervalCount = 0;
+    do {
+      if (!open) {
+        advanceRecovery();
+      }
+      if (bound != null) {
+        probeVoters(intervalCount++ % KEEPALIVE_INTERVAL_COUNT == 0);
+      }
+    } while (!stopSignal.await(
+        (open ? OPEN_INTERVAL : CLOSED_INTERVAL).toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  public void stop() {
+    stopSignal.countDown();
+  }
+
+  private void advanceRecovery() throws IOException {
+    // The bound may name an entry that was never committed and that nobody has any more, so it is
+    // renewed until it is reached. A renewal is as safe as a restart.
+    if (!hasReachedBound()) {
+      renewBound();
+    }
+    if (hasReachedBound()) {
+      open = true;
+      awaitedPeerIds = List.of();
+      replica.allowCandidacy();
+      LOG.info("the recovery gate of nodeId={} is open at {}", options.nodeId(), bound);
+    }
+  }
+
+  private boolean hasReachedBound() {
+    LogPosition currentBound = bound;
+    return currentBound != null && replica.readState(false).lastPosition().isAtLeast(currentBound);
+  }
+
+  /**
+   * Runs two rounds. An entry can commit with a forgotten acknowledgement during the first round,
+   * and then disappear from its leader in a crash. The second round finds it on another replica.
+   */
+  private void renewBound() throws IOException {
+    knownPeerIds.addAll(replica.readState(false).membership().getAllVoterIds());
+    knownPeerIds.remove(options.nodeId());
+    ProbeRound first =
+        createRound(
+            prober
+                .probePeers(knownPeerIds, Set.of(), states -> createRound(states).isSufficient())
+                .join());
+    knownPeerIds.addAll(first.getMembership().getAllVoterIds());
+    if (!checkSufficient(first)) {
+      return;
+    }
+    Set<String> responderIds = first.states().keySet();
+    Set<String> peerIds = new TreeSet<>(responderIds);
+    peerIds.remove(options.nodeId());
+    // A renewal keeps the term and the fences of the first bound: no vote was forgotten since.
+    boolean firstBound = bound == null;
+    ProbeRound second =
+        createRound(
+            prober.probePeers(peerIds, firstBound ? responderIds : Set.of(), _ -> false).join());
+    if (!checkSufficient(second) || !second.states().keySet().equals(responderIds)) {
+      return;
+    }
+    if (firstBound) {
+      fence.fenceAllExcept(responderIds);
+      replica.forfeitVote(second.getHighestTerm());
+    }
+    bound = second.getHighestPosition();
+  }
+
+  private ProbeRound createRound(Map<String, PeerState> peerStates) {
+    Map<String, PeerState> states = new HashMap<>(peerStates);
+    states.put(options.nodeId(), replica.readState(false));
+    return new ProbeRound(states, configuredVoterIds, options.lostPeerIds());
+  }
+
+  private boolean checkSufficient(ProbeRound round) {
+    List<String> missingPeerIds = round.isSufficient() ? List.of() : round.getMissingPeerIds();
+    if (!missingPeerIds.isEmpty() && !missingPeerIds.equals(awaitedPeerIds)) {
+      LOG.info("the recovery gate of nodeId={} awaits {}", options.nodeId(), missingPeerIds);
+    }
+    awaitedPeerIds = missingPeerIds;
+    return missingPeerIds.isEmpty();
+  }
+
+  private void probeVoters(boolean includeUnfenced) {
+    Set<String> peerIds = replica.readState(open).membership().getAllVoterIds();
+    if (peerIds.isEmpty()) {
+      peerIds.addAll(configuredVoterIds);
+    }
+    peerIds.remove(options.nodeId());
+    for (String peerId : peerIds) {
+      if ((includeUnfenced || fence.isFenced(peerId)) && peerIdsInProbe.add(peerId)) {
+        long generation = fence.getGeneration();
+        var _ =
+            prober
+                .probePeer(peerId, Set.of())
+                .thenAccept(state -> fence.recordTerm(peerId, state.term(), generation))
+                .whenComplete((_, _) -> peerIdsInProbe.remove(peerId));
+      }
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.piton.consensus.replica;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.core.ElectionPriority;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import dev.piton.consensus.recovery.GatedReplica;
+import dev.piton.consensus.recovery.PeerState;
+import dev.piton.consensus.storage.LogPosition;
+import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.ReplicaStorage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** SOFAJRaft's node, with the queries and controls that its interface lacks. Thread-safe. */
+final class RaftNode implements GatedReplica {
+  /** SOFAJRaft registers nodes process-wide by group and peer id. Peers ignore the group id. */
+  private static final AtomicLong GROUP_COUNT = new AtomicLong();
+
+  final String nodeId;
+  final NodeImpl node;
+  private final ReplicaStorage storage;
+
+  RaftNode(String nodeId, ReplicaStorage storage) {
+    this.nodeId = nodeId;
+    this.storage = storage;
+    node = new NodeImpl("piton-" + GROUP_COUNT.incrementAndGet(), Membership.toPeerId(nodeId));
+  }
+
+  boolean start(NodeOptions options) {
+    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+    return node.init(options);
+  }
+
+  Optional<String> getLeaderId() {
+    return Optional.ofNullable(node.getLeaderId()).map(PeerId::getIp);
+  }
+
+  List<String> listVoterIds() {
+    return Membership.toNodeIds(node.getCurrentConf().listPeers());
+  }
+
+  /** Includes a leader that is transferring leadership, because it still commits entries. */
+  boolean isLeader() {
+    State state = node.getNodeState();
+    return state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
+  }
+
+  /**
+   * Returns whether this node was elected during its own removal. It finishes the removal, but must
+   * serve nothing: SOFAJRaft's read index would count it towards a quorum of the new voters.
+   */
+  boolean isOutgoingLeader() {
+    return isLeader() && !listVoterIds().contains(nodeId);
+  }
+
+  @Override
+  public PeerState readState(boolean recovered) {
+    while (true) {
+      long term = storage.term.getTerm();
+      boolean leader = isLeader();
+      // A leader sends entries before it syncs them.
+      LogPosition sent = leader ? new LogPosition(term, node.getLastLogIndex()) : LogPosition.EMPTY;
+      LogPosition position = LogPosition.max(sent, storage.getLastPosition());
+      if (leader == isLeader() && term == storage.term.getTerm()) {
+        return new PeerState(term, position, storage.getMembership(), recovered, leader);
+      }
+    }
+  }
+
+  /** Votes for itself without being a candidate, which SOFAJRaft persists with the term. */
+  @Override
+  public void forfeitVote(long term) throws IOException {
+    if (isLeader()) {
+      return; // The only voter elects itself at start.
+    }
+    String peerId = Membership.toPeerId(nodeId).toString();
+    node.handleRequestVoteRequest(
+        RequestVoteRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(peerId)
+            .setPeerId(peerId)
+            .setPreVote(false)
+            .setTerm(term)
+            .setLastLogTerm(Long.MAX_VALUE)
+            .setLastLogIndex(Long.MAX_VALUE)
+            .build());
+    if (storage.term.getTerm() < term || storage.term.getVotedFor().isEmpty()) {
+      throw new IOException("nodeId=" + nodeId + " could not persist its vote in term=" + term);
+    }
+  }
+
+  @Override
+  public void allowCandidacy() {
+    node.getServerId().setPriority(ElectionPriority.Disabled);
+  }
+}

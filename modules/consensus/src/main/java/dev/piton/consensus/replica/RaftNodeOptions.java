@@ -1,0 +1,94 @@
+package dev.piton.consensus.replica;
+
+import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.ElectionPriority;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.ReplicaStorage;
+import dev.piton.consensus.storage.SegmentedLog;
+import dev.piton.consensus.transport.TransportClient;
+import java.util.Map;
+
+/** SOFAJRaft's settings. They also carry the transport to its process-wide RPC factory. */
+final class RaftNodeOptions extends NodeOptions {
+  private static final long MIN_MEMORY_LOG_BYTES = 2L * Proposals.MAX_PENDING_BYTES;
+
+  final TransportClient client;
+  final CommitNotifier commitNotifier;
+
+  RaftNodeOptions(
+      ReplicatedLogOptions options,
+      ReplicaStorage storage,
+      TransportClient client,
+      CommitNotifier commitNotifier) {
+    this.client = client;
+    this.commitNotifier = commitNotifier;
+    setInitialConf(
+        new Configuration(
+            options.voters().stream().map(voter -> Membership.toPeerId(voter.nodeId())).toList()));
+    setServiceFactory(new StorageFactory(storage, client));
+    setSnapshotUri(options.dataDirectory().toString());
+    setSnapshotIntervalSecs(0); // RaftStateMachine triggers snapshots by log bytes.
+    setRpcInstallSnapshotTimeout(Integer.MAX_VALUE); // Heartbeats on its connection detect failure.
+    setElectionPriority(ElectionPriority.NotElected); // Until the recovery gate opens.
+    setElectionTimeoutMs(Math.toIntExact(options.electionTimeout().toMillis()));
+    setLeaderLeaseTimeRatio(100); // Only decides when a leader steps down; no read uses a lease.
+    setCatchupMargin(64);
+    setDisableCli(true);
+    setTimerPoolSize(2);
+    setRpcProcessorThreadPoolSize(3);
+
+    RaftOptions raft = getRaftOptions();
+    raft.setMaxElectionDelayMs(getElectionTimeoutMs());
+    raft.setApplyBatch(256);
+    raft.setMaxAppendBufferSize(4 << 20);
+    raft.setMaxReplicatorInflightMsgs(16);
+    raft.setMaxLogsInMemoryBytes(
+        Math.max(MIN_MEMORY_LOG_BYTES, Runtime.getRuntime().maxMemory() / 4));
+  }
+
+  /** Sets the properties that SOFAJRaft reads once, when its classes load. */
+  static void setLibraryDefaults() {
+    Map.of(
+            // Sizes the pools' cores. One Raft group needs few threads.
+            "jraft.available_processors", "2",
+            "jraft.append.entries.threads.send", "2",
+            // These pools reject tasks when full, which would stall replication.
+            "jraft.closure.threadpool.size.max", "1024",
+            "jraft.internal.closure.threadpool.size.max", "1024",
+            "jraft.rpc.closure.threadpool.size.max", "1024",
+            // Each thread would retain up to 256 buffers of 4 MiB.
+            "jraft.max_collector_size_per_thread", "0")
+        .forEach(System.getProperties()::putIfAbsent);
+  }
+
+  private record StorageFactory(ReplicaStorage storage, TransportClient client)
+      implements JRaftServiceFactory {
+    @Override
+    public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+      return storage.log;
+    }
+
+    @Override
+    public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
+      return new RaftSnapshotStorage(storage.snapshots, client);
+    }
+
+    @Override
+    public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
+      return storage.term;
+    }
+
+    @Override
+    public LogEntryCodecFactory createLogEntryCodecFactory() {
+      return SegmentedLog.CODEC;
+    }
+  }
+}

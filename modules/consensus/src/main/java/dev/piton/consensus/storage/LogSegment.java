@@ -1,0 +1,172 @@
+package dev.piton.consensus.storage;
+
+import dev.piton.consensus.CorruptLogException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A file of consecutive records, named after its first index.
+ *
+ * <p>A record is a header and a payload. The header holds the payload's size (4 bytes), the index
+ * (8), the first index of the same write (8), the payload's CRC-32C (4) and its own CRC-32C (4).
+ *
+ * <p>One thread writes; any may read, without waiting for a sync. It uses {@link RandomAccessFile}
+ * because an interrupt would close a channel for every thread.
+ */
+final class LogSegment implements AutoCloseable {
+  private static final int INDEX_OFFSET = 4;
+  private static final int WRITE_INDEX_OFFSET = 12;
+  private static final int PAYLOAD_CHECKSUM_OFFSET = 20;
+  private static final int HEADER_CHECKSUM_OFFSET = 24;
+  private static final int HEADER_BYTES = 28;
+
+  final long firstIndex;
+  private final Path file;
+  private final RandomAccessFile writer;
+  private final RandomAccessFile reader;
+
+  /** Record {@code i} spans {@code offsets[i]} to {@code offsets[i + 1]}. */
+  private int[] offsets = new int[1024];
+
+  private int recordCount;
+
+  LogSegment(Path file) throws IOException {
+    this.file = file;
+    firstIndex = FileOperations.parseIndex(file);
+    writer = new RandomAccessFile(file.toFile(), "rw");
+    reader = new RandomAccessFile(file.toFile(), "r");
+  }
+
+  /**
+   * Verifies and indexes every record. A damaged record in the last write of the last segment is a
+   * torn write, which was never acknowledged, and is dropped. Any other damage is corruption.
+   */
+  void recoverRecords(boolean lastSegment, Consumer<byte[]> payloadConsumer) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    int offset = 0;
+    while (isValidRecord(bytes, offset, getLastIndex() + 1)) {
+      int endOffset = offset + HEADER_BYTES + bytes.getInt(offset);
+      payloadConsumer.accept(Arrays.copyOfRange(bytes.array(), offset + HEADER_BYTES, endOffset));
+      addRecord(endOffset - offset);
+      offset = endOffset;
+    }
+    if (offset < bytes.limit() && (!lastSegment || hasLaterWrite(bytes, offset))) {
+      throw createCorruptionError(getLastIndex() + 1);
+    }
+    if (lastSegment) {
+      // Also syncs records that a killed process left in the page cache.
+      truncateAfter(getLastIndex());
+    }
+  }
+
+  private boolean hasLaterWrite(ByteBuffer bytes, int damagedOffset) {
+    long damagedIndex = getLastIndex() + 1;
+    for (int offset = damagedOffset; offset + HEADER_BYTES <= bytes.limit(); offset++) {
+      long distance = bytes.getLong(offset + WRITE_INDEX_OFFSET) - damagedIndex;
+      if (distance > 0 && distance < bytes.limit() && isValidHeader(bytes, offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isValidHeader(ByteBuffer bytes, int offset) {
+    return bytes.limit() - offset >= HEADER_BYTES
+        && bytes.getInt(offset + HEADER_CHECKSUM_OFFSET)
+            == Binary.computeChecksum(bytes.array(), offset, HEADER_CHECKSUM_OFFSET);
+  }
+
+  private static boolean isValidRecord(ByteBuffer bytes, int offset, long expectedIndex) {
+    if (!isValidHeader(bytes, offset) || bytes.getLong(offset + INDEX_OFFSET) != expectedIndex) {
+      return false;
+    }
+    int sizeBytes = bytes.getInt(offset);
+    return sizeBytes <= bytes.limit() - offset - HEADER_BYTES
+        && bytes.getInt(offset + PAYLOAD_CHECKSUM_OFFSET)
+            == Binary.computeChecksum(bytes.array(), offset + HEADER_BYTES, sizeBytes);
+  }
+
+  /** Appends {@code payloads} with one write and one sync. */
+  void appendRecords(List<byte[]> payloads) throws IOException {
+    long writeIndex = getLastIndex() + 1;
+    ByteBuffer bytes =
+        ByteBuffer.allocate(payloads.stream().mapToInt(p -> HEADER_BYTES + p.length).sum());
+    long index = writeIndex;
+    for (byte[] payload : payloads) {
+      int offset = bytes.position();
+      bytes.putInt(payload.length).putLong(index++).putLong(writeIndex);
+      bytes.putInt(Binary.computeChecksum(payload, 0, payload.length));
+      bytes.putInt(Binary.computeChecksum(bytes.array(), offset, HEADER_CHECKSUM_OFFSET));
+      bytes.put(payload);
+    }
+    writer.seek(getSizeBytes());
+    writer.write(bytes.array());
+    writer.getFD().sync();
+    payloads.forEach(payload -> addRecord(HEADER_BYTES + payload.length));
+  }
+
+  private synchronized void addRecord(int sizeBytes) {
+    if (recordCount + 1 == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+    }
+    offsets[recordCount + 1] = offsets[recordCount] + sizeBytes;
+    recordCount++;
+  }
+
+  byte[] readPayload(long index) throws IOException {
+    byte[] bytes;
+    synchronized (this) {
+      int position = Math.toIntExact(index - firstIndex);
+      bytes = new byte[offsets[position + 1] - offsets[position]];
+      if (reader.length() < offsets[position + 1]) {
+        throw createCorruptionError(index);
+      }
+      reader.seek(offsets[position]);
+      reader.readFully(bytes);
+    }
+    if (!isValidRecord(ByteBuffer.wrap(bytes), 0, index)) {
+      throw createCorruptionError(index);
+    }
+    return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+  }
+
+  void truncateAfter(long lastIndexKept) throws IOException {
+    synchronized (this) {
+      recordCount = Math.clamp(lastIndexKept - firstIndex + 1, 0, recordCount);
+    }
+    writer.setLength(getSizeBytes());
+    writer.getFD().sync();
+  }
+
+  synchronized long getLastIndex() {
+    return firstIndex + recordCount - 1;
+  }
+
+  synchronized int getSizeBytes() {
+    return offsets[recordCount];
+  }
+
+  /** Deletes the file durably, so that a crash never leaves a gap between segments. */
+  void deleteFile() throws IOException {
+    close();
+    Files.delete(file);
+    FileOperations.syncParent(file);
+  }
+
+  private CorruptLogException createCorruptionError(long index) {
+    return new CorruptLogException("log entry index=" + index + " in file=" + file + " is damaged");
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (reader) {
+      writer.close();
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.piton.consensus.storage;
+
+import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.ReplicatedStateMachine;
+import dev.piton.consensus.Voter;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A replica's data directory: its identity, term, log and snapshots. Thread-safe. */
+public final class ReplicaStorage implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+  private static final long MAX_SEGMENT_BYTES = 32 << 20;
+
+  public final TermStorage term;
+  public final SegmentedLog log;
+  public final SnapshotStore snapshots;
+  private final FileChannel lockFile;
+
+  /**
+   * Locks and verifies the data directory, and creates it if it is missing.
+   *
+   * @param failureHandler receives later I/O errors, none of which can be retried
+   */
+  public ReplicaStorage(ReplicatedLogOptions options, Consumer<Throwable> failureHandler)
+      throws IOException {
+    Path directory = options.dataDirectory();
+    FileOperations.createDirectory(directory);
+    lockFile =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      lockDirectory(lockFile, directory);
+      checkIdentity(directory, options.nodeId());
+      term = new TermStorage(directory.resolve("term"), failureHandler);
+      snapshots = new SnapshotStore(directory.resolve("snapshots"));
+      long segmentBytes = Math.clamp(options.snapshotThresholdBytes() / 4, 1, MAX_SEGMENT_BYTES);
+      log = new SegmentedLog(directory.resolve("log"), segmentBytes, failureHandler);
+    } catch (IOException e) {
+      lockFile.close();
+      throw e;
+    }
+    long snapshotIndex = getSnapshotPosition().index();
+    long firstIndex = log.getFirstLogIndex();
+    if (firstIndex > snapshotIndex + 1) {
+      close();
+      throw new CorruptLogException(
+          "the log in dataDirectory=%s starts at index=%d, after snapshotIndex=%d"
+              .formatted(directory, firstIndex, snapshotIndex));
+    }
+  }
+
+  private static void lockDirectory(FileChannel lockFile, Path directory) throws IOException {
+    try {
+      if (lockFile.tryLock() == null) {
+        throw new IOException("dataDirectory=" + directory + " is in use by another process");
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException("dataDirectory=" + directory + " is in use by this process", e);
+    }
+  }
+
+  private static void checkIdentity(Path directory, String nodeId) throws IOException {
+    Path file = directory.resolve("identity");
+    if (!Files.exists(file) && !Files.exists(directory.resolve("log"))) {
+      TermStorage.createFile(directory.resolve("term"));
+      ChecksummedFile.write(
+          file,
+          Binary.encode(output -> {
+            output.writeInt(FORMAT_VERSION);
+            output.writeUTF(nodeId);
+          }));
+    }
+    var input = Binary.openInput(ChecksummedFile.read(file));
+    int version = input.readInt();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "dataDirectory=%s has formatVersion=%d; this release reads %d"
+              .formatted(directory, version, FORMAT_VERSION));
+    }
+    String ownerId = input.readUTF();
+    if (!ownerId.equals(nodeId)) {
+      throw new IOException(
+          "dataDirectory=%s belongs to nodeId=%s, not %s".formatted(directory, ownerId, nodeId));
+    }
+  }
+
+  /** Starts an empty log from the existing state of {@code machine}. */
+  public static void bootstrap(ReplicatedLogOptions options, ReplicatedStateMachine machine)
+      throws IOException {
+    long index = machine.getAppliedIndex();
+    if (index < 1) {
+      throw new IllegalArgumentException("appliedIndex=" + index + " is not positive");
+    }
+    try (var storage = new ReplicaStorage(options, machine::onFatalError)) {
+      if (storage.getLastPosition().index() > 0) {
+        throw new IOException("dataDirectory=" + options.dataDirectory() + " already has a log");
+      }
+      List<String> voterIds = options.voters().stream().map(Voter::nodeId).toList();
+      storage.term.writeVote(1, options.nodeId());
+      storage.snapshots.saveSnapshot(
+          machine, new LogPosition(1, index), index, new Membership(voterIds, List.of()));
+    }
+  }
+
+  public LogPosition getSnapshotPosition() {
+    StoredSnapshot snapshot = snapshots.peekLatest();
+    return snapshot == null ? LogPosition.EMPTY : snapshot.getPosition();
+  }
+
+  /** Returns the position of the last synced entry, in the log or in the snapshot. */
+  public LogPosition getLastPosition() {
+    return LogPosition.max(log.getLastPosition(), getSnapshotPosition());
+  }
+
+  /** Returns the last synced configuration, committed or not. */
+  public Membership getMembership() {
+    StoredSnapshot snapshot = snapshots.peekLatest();
+    Membership logged = log.findMembership(snapshot == null ? 0 : snapshot.getPosition().index());
+    if (logged != null) {
+      return logged;
+    }
+    return snapshot == null ? Membership.EMPTY : snapshot.getMembership();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lockFile;
+        snapshots) {
+      log.close();
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.piton.consensus.storage;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Copies a leader's snapshot into the local store.
+ *
+ * <p>Files are downloaded under a name that includes their size and checksum, so an interrupted
+ * download resumes at its last byte, after a restart or for a newer snapshot too. Files that the
+ * local snapshot already has are linked instead. Every file is verified before publication.
+ */
+public final class SnapshotDownload {
+  private static final int MAX_CHUNKS_IN_FLIGHT = 4;
+
+  private final SnapshotStore store;
+  private final long snapshotIndex;
+  private final Function<byte[], CompletableFuture<byte[]>> leader;
+  private final CompletableFuture<byte[]> cancellation = new CompletableFuture<>();
+  private volatile CompletableFuture<byte[]> awaitedResponse = cancellation;
+
+  /**
+   * @param leader sends an encoded {@link SnapshotRequest}, with a timeout
+   */
+  public SnapshotDownload(
+      SnapshotStore store, long snapshotIndex, Function<byte[], CompletableFuture<byte[]>> leader) {
+    this.store = store;
+    this.snapshotIndex = snapshotIndex;
+    this.leader = leader;
+  }
+
+  /** Makes {@link #run} fail soon. Thread-safe. */
+  public void cancel() {
+    var cause = new IOException("the download of snapshotIndex=" + snapshotIndex + " is cancelled");
+    cancellation.completeExceptionally(cause);
+    awaitedResponse.completeExceptionally(cause);
+  }
+
+  /** Downloads the snapshot, and publishes it as the store's latest. */
+  public void run() throws IOException {
+    var manifest = SnapshotManifest.decode(awaitResponse(sendRequest(SnapshotRequest.MANIFEST, 0)));
+    Files.createDirectories(store.downloadDirectory);
+    Set<Path> expectedPaths =
+        manifest.files().stream().map(this::resolveDownload).collect(Collectors.toSet());
+    for (Path path : FileOperations.listDirectory(store.downloadDirectory)) {
+      if (!expectedPaths.contains(path)) {
+        Files.delete(path);
+      }
+    }
+    // No other snapshot is published during a download, so the latest one stays.
+    StoredSnapshot local = store.peekLatest();
+    Set<SnapshotFile> localFiles = local == null ? Set.of() : new HashSet<>(local.manifest.files());
+    Path filesDirectory = Files.createDirectory(store.resetStaging());
+    for (int fileIndex = 0; fileIndex < manifest.files().size(); fileIndex++) {
+      checkCancellation();
+      SnapshotFile file = manifest.files().get(fileIndex);
+      Path source =
+          local != null && localFiles.contains(file) && file.matchesContent(local.resolveFile(file))
+              ? local.resolveFile(file)
+              : downloadFile(fileIndex, file);
+      Files.createLink(filesDirectory.resolve(file.name()), source);
+    }
+    store.publishStaging(manifest);
+  }
+
+  private Path resolveDownload(SnapshotFile file) {
+    return store.downloadDirectory.resolve(
+        file.name() + "." + file.sizeBytes() + "." + Integer.toHexString(file.checksum()));
+  }
+
+  private Path downloadFile(int fileIndex, SnapshotFile file) throws IOException {
+    Path path = resolveDownload(file);
+    try (var output = new FileOutputStream(path.toFile(), true)) {
+      Queue<CompletableFuture<byte[]>> chunks = new ArrayDeque<>();
+      long nextOffset = Files.size(path);
+      while (nextOffset < file.sizeBytes() || !chunks.isEmpty()) {
+        if (nextOffset < file.sizeBytes() && chunks.size() < MAX_CHUNKS_IN_FLIGHT) {
+          chunks.add(sendRequest(fileIndex, nextOffset));
+          nextOffset += SnapshotRequest.CHUNK_BYTES;
+        } else {
+          output.write(awaitResponse(chunks.remove()));
+        }
+      }
+      output.getFD().sync();
+    }
+    if (!file.matchesContent(path)) {
+      Files.delete(path);
+      awaitResponse(sendRequest(fileIndex, SnapshotRequest.VERIFY));
+      throw new IOException("downloaded file=" + path + " fails its checksum");
+    }
+    return path;
+  }
+
+  private CompletableFuture<byte[]> sendRequest(int fileIndex, long offset) {
+    return leader.apply(new SnapshotRequest(snapshotIndex, fileIndex, offset).encode());
+  }
+
+  private void checkCancellation() throws IOException {
+    if (cancellation.isDone()) {
+      awaitResponse(cancellation);
+    }
+  }
+
+  private byte[] awaitResponse(CompletableFuture<byte[]> response) throws IOException {
+    awaitedResponse = response;
+    try {
+      return (cancellation.isDone() ? cancellation : response).get();
+    } catch (ExecutionException e) {
+      throw new IOException(String.valueOf(e.getCause()), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the download of snapshotIndex=" + snapshotIndex + " stopped", e);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.piton.consensus.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** The name, size and CRC-32C of one file of a snapshot. */
+record SnapshotFile(String name, long sizeBytes, int checksum) {
+  SnapshotFile {
+    if (name.isEmpty() || name.contains("/") || name.equals(".") || name.equals("..")) {
+      throw new IllegalArgumentException("snapshot file name=" + name + " is not a file name");
+    }
+  }
+
+  /** Reads all of {@code file}. */
+  static SnapshotFile describeFile(Path file) throws IOException {
+    var checksum = new CRC32C();
+    long sizeBytes = 0;
+    byte[] buffer = new byte[256 << 10];
+    try (InputStream input = Files.newInputStream(file)) {
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        checksum.update(buffer, 0, count);
+        sizeBytes += count;
+      }
+    }
+    return new SnapshotFile(file.getFileName().toString(), sizeBytes, (int) checksum.getValue());
+  }
+
+  /** Returns whether {@code file} exists and has the expected content. */
+  boolean matchesContent(Path file) throws IOException {
+    return Files.isRegularFile(file)
+        && Files.size(file) == sizeBytes
+        && describeFile(file).checksum == checksum;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.piton.consensus.storage;
+
+import dev.piton.consensus.CorruptLogException;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** An immutable snapshot directory, which holds {@code manifest} and {@code files/}. */
+public final class StoredSnapshot {
+  static final String MANIFEST_NAME = "manifest";
+  static final String FILES_NAME = "files";
+
+  final Path directory;
+  final SnapshotManifest manifest;
+
+  /** Guarded by the {@link SnapshotStore}, which holds one reference to its latest snapshot. */
+  int referenceCount = 1;
+
+  private boolean verified;
+
+  StoredSnapshot(Path directory, SnapshotManifest manifest, boolean verified) {
+    this.directory = directory;
+    this.manifest = manifest;
+    this.verified = verified;
+  }
+
+  public LogPosition getPosition() {
+    return manifest.position();
+  }
+
+  public Membership getMembership() {
+    return manifest.membership();
+  }
+
+  /** A state machine that has applied this index needs nothing from the snapshot. */
+  public long getLastDataIndex() {
+    return manifest.lastDataIndex();
+  }
+
+  /** Returns the state machine's files, after checking them unless they were just written. */
+  public Path getVerifiedFiles() throws IOException {
+    if (!verified) {
+      for (SnapshotFile file : manifest.files()) {
+        verifyFile(file);
+      }
+      verified = true;
+    }
+    return directory.resolve(FILES_NAME);
+  }
+
+  void verifyFile(SnapshotFile file) throws IOException {
+    if (!file.matchesContent(resolveFile(file))) {
+      throw new CorruptLogException("snapshot file=" + resolveFile(file) + " fails its checksum");
+    }
+  }
+
+  Path resolveFile(SnapshotFile file) {
+    return directory.resolve(FILES_NAME).resolve(file.name());
+  }
+}

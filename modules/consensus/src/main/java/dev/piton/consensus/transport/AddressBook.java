@@ -1,0 +1,82 @@
+package dev.piton.consensus.transport;
+
+import dev.piton.consensus.Voter;
+import dev.piton.consensus.storage.Binary;
+import dev.piton.consensus.storage.ChecksummedFile;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Maps node ids to addresses. The log identifies a voter by its id alone, so a store can move.
+ * Configured addresses take precedence; the others are learned from handshakes and persisted.
+ * Thread-safe; lookups never wait for the disk.
+ */
+public final class AddressBook {
+  private final Path file;
+  private final List<Voter> configuredAddresses;
+  private volatile Map<String, Voter> addresses;
+
+  public AddressBook(Path file, List<Voter> configuredAddresses) throws IOException {
+    this.file = file;
+    this.configuredAddresses = configuredAddresses;
+    Map<String, Voter> loaded = new HashMap<>();
+    if (Files.exists(file)) {
+      readAddresses(Binary.openInput(ChecksummedFile.read(file)))
+          .forEach(voter -> loaded.put(voter.nodeId(), voter));
+    }
+    configuredAddresses.forEach(voter -> loaded.put(voter.nodeId(), voter));
+    addresses = Map.copyOf(loaded);
+  }
+
+  public Optional<Voter> findAddress(String nodeId) {
+    return Optional.ofNullable(addresses.get(nodeId));
+  }
+
+  /** Records {@code voter}, unless its address is configured. */
+  public void putAddress(Voter voter) throws IOException {
+    mergeAddresses(voter.nodeId(), List.of(voter));
+  }
+
+  List<Voter> listAddresses() {
+    return List.copyOf(addresses.values());
+  }
+
+  /** Adds unknown addresses. Only a node's own report replaces a learned address. */
+  synchronized void mergeAddresses(String senderId, List<Voter> reported) throws IOException {
+    Map<String, Voter> merged = new HashMap<>(addresses);
+    for (Voter voter : reported) {
+      if (voter.nodeId().equals(senderId) || !merged.containsKey(voter.nodeId())) {
+        merged.put(voter.nodeId(), voter);
+      }
+    }
+    configuredAddresses.forEach(voter -> merged.put(voter.nodeId(), voter));
+    if (!merged.equals(addresses)) {
+      ChecksummedFile.write(
+          file, Binary.encode(output -> writeAddresses(output, List.copyOf(merged.values()))));
+      addresses = Map.copyOf(merged);
+    }
+  }
+
+  static void writeAddresses(DataOutput output, List<Voter> voters) throws IOException {
+    Binary.writeList(
+        output,
+        voters,
+        voter -> {
+          output.writeUTF(voter.nodeId());
+          output.writeUTF(voter.host());
+          output.writeInt(voter.port());
+        });
+  }
+
+  static List<Voter> readAddresses(DataInput input) throws IOException {
+    return Binary.readList(
+        input, () -> new Voter(input.readUTF(), input.readUTF(), input.readInt()));
+  }
+}

@@ -1,0 +1,136 @@
+package dev.piton.consensus.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.consensus.Voter;
+import dev.piton.consensus.transport.FrameChannel.Frame;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Pipelined calls to one peer, which queue while the connection is established. Thread-safe. */
+final class ClientConnection {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final long RECONNECT_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A slow TLS handshake on a loaded machine must outlive the first call's timeout. */
+  private static final long HANDSHAKE_GRACE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Call(CompletableFuture<byte[]> response, long startNanos, Duration timeout) {}
+
+  private final Voter peer;
+  private final FrameChannel channel = new FrameChannel(new Socket());
+  private final long createdNanos = System.nanoTime();
+  private final Map<Long, Call> pendingCalls = new HashMap<>();
+  private volatile long lastReceivedNanos = createdNanos + HANDSHAKE_GRACE_NANOS;
+  private long lastCallId;
+  private @Nullable IOException failure;
+
+  ClientConnection(Voter peer) {
+    this.peer = peer;
+  }
+
+  /** Connects, then completes calls until the connection fails. Runs on its own thread. */
+  void run(String nodeId, MutualTls tls, AddressBook addressBook) {
+    try {
+      channel.socket.connect(
+          new InetSocketAddress(peer.host(), peer.port()), CONNECT_TIMEOUT_MILLIS);
+      DataInputStream input = channel.start(tls.secureSocket(channel.socket, true));
+      Handshake handshake = Handshake.decode(FrameChannel.readFrame(input), nodeId);
+      addressBook.mergeAddresses(handshake.senderId(), handshake.addresses());
+      channel.socket.setSoTimeout(0);
+      while (true) {
+        lastReceivedNanos = System.nanoTime();
+        completeCall(FrameChannel.readFrame(input));
+      }
+    } catch (IOException | RuntimeException e) {
+      close(new IOException("connection to " + peer + " failed: " + e, e));
+    }
+  }
+
+  void sendHandshake(Handshake handshake) {
+    channel.send(handshake.encode());
+  }
+
+  synchronized void startCall(
+      MessageType type, byte[] body, Duration timeout, CompletableFuture<byte[]> response)
+      throws IOException {
+    if (failure != null) {
+      throw failure;
+    }
+    long callId = ++lastCallId;
+    if (pendingCalls.size() >= FrameChannel.MAX_QUEUED_FRAMES
+        || !channel.send(new Frame(callId, type, body))) {
+      throw new IOException(peer + " has pendingCallCount=" + pendingCalls.size());
+    }
+    pendingCalls.put(callId, new Call(response, System.nanoTime(), timeout));
+  }
+
+  private void completeCall(Frame frame) {
+    Call call;
+    synchronized (this) {
+      call = pendingCalls.remove(frame.callId());
+    }
+    if (call == null) {
+      return;
+    }
+    if (frame.type() == MessageType.RESPONSE) {
+      call.response().complete(frame.body());
+    } else {
+      call.response().completeExceptionally(new IOException(new String(frame.body(), UTF_8)));
+    }
+  }
+
+  /**
+   * Fails overdue calls. If the peer sent nothing since one of them started, closes the connection:
+   * after a partition, a new one recovers sooner than TCP's retransmission backoff.
+   */
+  void expireCalls() {
+    long now = System.nanoTime();
+    List<Call> expired = new ArrayList<>();
+    synchronized (this) {
+      for (var iterator = pendingCalls.entrySet().iterator(); iterator.hasNext(); ) {
+        Map.Entry<Long, Call> entry = iterator.next();
+        Call call = entry.getValue();
+        if (now - call.startNanos() > call.timeout().toNanos()) {
+          channel.cancel(entry.getKey());
+          expired.add(call);
+          iterator.remove();
+        }
+      }
+    }
+    for (Call call : expired) {
+      var timeout = new SocketTimeoutException(peer + " exceeded timeout=" + call.timeout());
+      if (lastReceivedNanos - call.startNanos() < 0) {
+        close(timeout);
+      }
+      call.response().completeExceptionally(timeout);
+    }
+  }
+
+  synchronized boolean shouldReconnect() {
+    return failure != null && System.nanoTime() - createdNanos > RECONNECT_DELAY_NANOS;
+  }
+
+  void close(IOException cause) {
+    List<Call> abandoned;
+    synchronized (this) {
+      if (failure == null) {
+        failure = cause;
+      }
+      abandoned = List.copyOf(pendingCalls.values());
+      pendingCalls.clear();
+    }
+    channel.close();
+    abandoned.forEach(call -> call.response().completeExceptionally(cause));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.piton.consensus.transport;
+
+import dev.piton.consensus.ReplicatedLog;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.SSLSocket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Length-prefixed frames over TLS. One thread reads; any thread may send or close, without
+ * blocking, because Raft sends while it holds its locks.
+ */
+final class FrameChannel implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FrameChannel.class);
+  private static final int MAX_BODY_BYTES = 2 * ReplicatedLog.MAX_ENTRY_BYTES;
+  private static final int BUFFER_BYTES = 16 << 10;
+  static final int MAX_QUEUED_FRAMES = 4096;
+
+  record Frame(long callId, MessageType type, byte[] body) {}
+
+  private static final Frame END_OF_STREAM = new Frame(0, MessageType.ERROR, new byte[0]);
+
+  final Socket socket;
+  private final BlockingQueue<Frame> sendQueue = new LinkedBlockingQueue<>(MAX_QUEUED_FRAMES);
+
+  FrameChannel(Socket socket) {
+    this.socket = socket;
+  }
+
+  /** Starts writing queued frames to {@code tlsSocket}, and returns the stream to read from. */
+  DataInputStream start(SSLSocket tlsSocket) throws IOException {
+    var output =
+        new DataOutputStream(new BufferedOutputStream(tlsSocket.getOutputStream(), BUFFER_BYTES));
+    Thread.ofPlatform().daemon().name("raft-writer").start(() -> writeQueuedFrames(output));
+    return new DataInputStream(new BufferedInputStream(tlsSocket.getInputStream(), BUFFER_BYTES));
+  }
+
+  /** Returns false if the queue is full. */
+  boolean send(Frame frame) {
+    return sendQueue.offer(frame);
+  }
+
+  /** Drops the frame of {@code callId} if it is still queued. */
+  void cancel(long callId) {
+    sendQueue.removeIf(frame -> frame.callId() == callId);
+  }
+
+  static Frame readFrame(DataInputStream input) throws IOException {
+    int sizeBytes = input.readInt();
+    if (sizeBytes < 0 || sizeBytes > MAX_BODY_BYTES) {
+      throw new IOException("frame sizeBytes=" + sizeBytes + " exceeds " + MAX_BODY_BYTES);
+    }
+    long callId = input.readLong();
+    MessageType type = MessageType.fromCode(input.readUnsignedByte());
+    byte[] body = new byte[sizeBytes];
+    input.readFully(body);
+    return new Frame(callId, type, body);
+  }
+
+  private void writeQueuedFrames(DataOutputStream output) {
+    try {
+      while (!socket.isClosed()) {
+        Frame frame = sendQueue.take();
+        output.writeInt(frame.body().length);
+        output.writeLong(frame.callId());
+        output.writeByte(frame.type().code);
+        output.write(frame.body());
+        if (sendQueue.isEmpty()) {
+          output.flush();
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      // The reader observes the closed socket and reports the failure.
+      close();
+    }
+  }
+
+  /** Closes the TCP socket rather than the TLS one, whose close waits for a blocked writer. */
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LOG.debug("closing socket={} failed", socket, e);
+    }
+    sendQueue.clear();
+    send(END_OF_STREAM);
+  }
+}

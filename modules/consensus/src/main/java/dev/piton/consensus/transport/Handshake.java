@@ -1,0 +1,44 @@
+package dev.piton.consensus.transport;
+
+import dev.piton.consensus.Voter;
+import dev.piton.consensus.storage.Binary;
+import dev.piton.consensus.transport.FrameChannel.Frame;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The first frame in each direction of a connection.
+ *
+ * @param addresses every voter address that the sender knows
+ */
+record Handshake(String senderId, String receiverId, List<Voter> addresses) {
+  private static final int PROTOCOL_VERSION = 1;
+
+  Frame encode() {
+    byte[] body =
+        Binary.encode(output -> {
+          output.writeInt(PROTOCOL_VERSION);
+          output.writeUTF(senderId);
+          output.writeUTF(receiverId);
+          AddressBook.writeAddresses(output, addresses);
+        });
+    return new Frame(0, MessageType.HANDSHAKE, body);
+  }
+
+  /** Decodes {@code frame}, and checks that it is addressed to {@code nodeId}. */
+  static Handshake decode(Frame frame, String nodeId) throws IOException {
+    var input = Binary.openInput(frame.body());
+    int version = input.readInt();
+    if (frame.type() != MessageType.HANDSHAKE || version != PROTOCOL_VERSION) {
+      throw new IOException("protocolVersion=" + version + ", expected " + PROTOCOL_VERSION);
+    }
+    var handshake =
+        new Handshake(input.readUTF(), input.readUTF(), AddressBook.readAddresses(input));
+    if (!handshake.receiverId.equals(nodeId)) {
+      throw new IOException(
+          "peerId=%s expects nodeId=%s at the address of nodeId=%s"
+              .formatted(handshake.senderId, handshake.receiverId, nodeId));
+    }
+    return handshake;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.piton.consensus.transport;
+
+import dev.piton.consensus.TlsOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * TLS 1.3 with client certificates. Host names are not checked: the CA signs stores only, and the
+ * handshake frame checks the node id. Thread-safe.
+ */
+public final class MutualTls {
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  private final SSLContext context;
+
+  public MutualTls(TlsOptions options) throws IOException {
+    char[] password = options.password().toCharArray();
+    try {
+      var keyManagers = KeyManagerFactory.getInstance("PKIX");
+      keyManagers.init(loadStore(options.keyStore(), password), password);
+      var trustManagers = TrustManagerFactory.getInstance("PKIX");
+      trustManagers.init(loadStore(options.trustStore(), password));
+      context = SSLContext.getInstance("TLSv1.3");
+      context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot use " + options + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static KeyStore loadStore(Path file, char[] password)
+      throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    try (InputStream input = Files.newInputStream(file)) {
+      store.load(input, password);
+    } catch (IOException e) {
+      throw new IOException("cannot read PKCS12 file=" + file + ": " + e, e);
+    }
+    return store;
+  }
+
+  /** Runs the TLS handshake on a connected socket. */
+  SSLSocket secureSocket(Socket socket, boolean clientMode) throws IOException {
+    socket.setTcpNoDelay(true);
+    socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
+    String address = socket.getInetAddress().getHostAddress();
+    var tlsSocket =
+        (SSLSocket)
+            context.getSocketFactory().createSocket(socket, address, socket.getPort(), true);
+    tlsSocket.setUseClientMode(clientMode);
+    tlsSocket.setNeedClientAuth(true);
+    tlsSocket.setEnabledProtocols(new String[] {"TLSv1.3"});
+    tlsSocket.startHandshake();
+    return tlsSocket;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.piton.consensus.transport;
+
+import dev.piton.consensus.Voter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Calls peers by node id, connecting on demand. Thread-safe, and never blocks.
+ *
+ * <p>The transport uses platform threads, so that busy virtual threads cannot delay heartbeats.
+ */
+public final class TransportClient implements AutoCloseable {
+  private record Route(String peerId, MessageType.Lane lane) {}
+
+  private final String nodeId;
+  private final MutualTls tls;
+  private final AddressBook addressBook;
+  private final Map<Route, ClientConnection> connections = new HashMap<>();
+  private boolean closed;
+
+  public TransportClient(String nodeId, MutualTls tls, AddressBook addressBook) {
+    this.nodeId = nodeId;
+    this.tls = tls;
+    this.addressBook = addressBook;
+  }
+
+  /**
+   * Sends a request. Either throws, or completes {@code response} later on another thread: never on
+   * the caller's, which may hold a lock that the response's callback needs.
+   */
+  public void startCall(
+      String peerId,
+      MessageType type,
+      byte[] body,
+      Duration timeout,
+      CompletableFuture<byte[]> response)
+      throws IOException {
+    getConnection(new Route(peerId, type.lane)).startCall(type, body, timeout, response);
+  }
+
+  /** Sends a request, and returns its response. */
+  public CompletableFuture<byte[]> callPeer(
+      String peerId, MessageType type, byte[] body, Duration timeout) {
+    var response = new CompletableFuture<byte[]>();
+    try {
+      startCall(peerId, type, body, timeout, response);
+    } catch (IOException e) {
+      response.completeExceptionally(e);
+    }
+    return response;
+  }
+
+  private synchronized ClientConnection getConnection(Route route) throws IOException {
+    if (closed) {
+      throw new IOException("the transport is closed");
+    }
+    ClientConnection existing = connections.get(route);
+    if (existing != null && !existing.shouldReconnect()) {
+      return existing;
+    }
+    Voter peer =
+        addressBook
+            .findAddress(route.peerId())
+            .orElseThrow(() -> new IOException("no address for peerId=" + route.peerId()));
+    var connection = new ClientConnection(peer);
+    connection.sendHandshake(new Handshake(nodeId, peer.nodeId(), addressBook.listAddresses()));
+    connections.put(route, connection);
+    Thread.ofPlatform()
+        .daemon()
+        .name("raft-client-" + peer.nodeId() + "-" + route.lane())
+        .start(() -> connection.run(nodeId, tls, addressBook));
+    return connection;
+  }
+
+  /** Enforces timeouts. The owner calls it periodically. */
+  public void expireCalls() {
+    listConnections().forEach(ClientConnection::expireCalls);
+  }
+
+  private synchronized List<ClientConnection> listConnections() {
+    return List.copyOf(connections.values());
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    var cause = new IOException("the transport is closed");
+    listConnections().forEach(connection -> connection.close(cause));
+  }
+}

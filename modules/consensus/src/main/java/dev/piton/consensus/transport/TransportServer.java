@@ -1,0 +1,115 @@
+package dev.piton.consensus.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.consensus.transport.FrameChannel.Frame;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts peers' connections on one address, with a reader thread for each. Thread-safe. */
+public final class TransportServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TransportServer.class);
+  private static final int MAX_CONNECTIONS = 256;
+  private static final int IDLE_TIMEOUT_MILLIS = 120_000;
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+
+  private final String nodeId;
+  private final MutualTls tls;
+  private final AddressBook addressBook;
+  private final ServerSocket listener;
+  private final Set<FrameChannel> channels = ConcurrentHashMap.newKeySet();
+
+  /** Binds {@code bindAddress}. Connections wait in the backlog until {@link #start}. */
+  public TransportServer(
+      String nodeId, InetSocketAddress bindAddress, MutualTls tls, AddressBook addressBook)
+      throws IOException {
+    this.nodeId = nodeId;
+    this.tls = tls;
+    this.addressBook = addressBook;
+    listener = new ServerSocket();
+    try {
+      listener.setReuseAddress(true);
+      listener.bind(bindAddress);
+    } catch (IOException e) {
+      listener.close();
+      throw new IOException("cannot listen on bindAddress=" + bindAddress + ": " + e, e);
+    }
+  }
+
+  public void start(RequestHandler handler) {
+    Thread.ofPlatform().daemon().name("raft-acceptor").start(() -> acceptConnections(handler));
+  }
+
+  private void acceptConnections(RequestHandler handler) {
+    while (!listener.isClosed()) {
+      try {
+        var channel = new FrameChannel(listener.accept());
+        channels.add(channel);
+        if (channels.size() > MAX_CONNECTIONS || listener.isClosed()) {
+          channels.remove(channel);
+          channel.close();
+        } else {
+          Thread.ofPlatform().daemon().name("raft-server").start(() -> serve(channel, handler));
+        }
+      } catch (IOException e) {
+        if (!listener.isClosed()) {
+          LOG.warn("accepting a Raft connection failed: {}", e.toString());
+          LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
+        }
+      }
+    }
+  }
+
+  private void serve(FrameChannel channel, RequestHandler handler) {
+    try (channel) {
+      DataInputStream input = channel.start(tls.secureSocket(channel.socket, false));
+      Handshake handshake = Handshake.decode(FrameChannel.readFrame(input), nodeId);
+      addressBook.mergeAddresses(handshake.senderId(), handshake.addresses());
+      channel.send(
+          new Handshake(nodeId, handshake.senderId(), addressBook.listAddresses()).encode());
+      channel.socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
+      while (true) {
+        dispatchRequest(channel, FrameChannel.readFrame(input), handler);
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Raft connection from {} ended", channel.socket.getRemoteSocketAddress(), e);
+    } finally {
+      channels.remove(channel);
+    }
+  }
+
+  private static void dispatchRequest(FrameChannel channel, Frame request, RequestHandler handler) {
+    CompletableFuture<byte[]> response;
+    try {
+      response = handler.handleRequest(request.type(), request.body());
+    } catch (IOException | RuntimeException e) {
+      response = CompletableFuture.failedFuture(e);
+    }
+    long callId = request.callId();
+    var _ =
+        response.whenComplete((body, error) -> {
+          Frame frame =
+              error == null
+                  ? new Frame(callId, MessageType.RESPONSE, body)
+                  : new Frame(callId, MessageType.ERROR, error.toString().getBytes(UTF_8));
+          if (!channel.send(frame)) {
+            channel.close();
+          }
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    channels.forEach(FrameChannel::close);
+  }
+}
