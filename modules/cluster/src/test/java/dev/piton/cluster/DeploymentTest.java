@@ -1,0 +1,141 @@
+package dev.piton.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.cluster.Deployment.Action;
+import dev.piton.cluster.Deployment.NodeUpdate;
+import dev.piton.config.AtomicFiles;
+import dev.piton.config.NodeConfig;
+import dev.piton.config.NodeConfigFile;
+import dev.piton.security.KeyStores;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SignatureException;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeploymentTest {
+  private static final String NODES =
+      """
+      {name = "store-0", role = "store", address = "10.0.0.1", heap = "2 GiB"},
+      {name = "central-0", role = "central", address = "10.0.0.1"},
+      {name = "region-0", role = "region", address = "a.example.com"},
+      {name = "region-1", role = "region", region = 1, address = "b.example.com"},
+      {name = "host-0", role = "host", region = 1, address = "10.1.0.1"},
+      """;
+
+  @TempDir private Path directory;
+
+  @Test
+  void connectsEachNodeToTheTierAbove() throws IOException {
+    deployNodes(NODES, false);
+    assertThat(readConfig("host-0").upstreams())
+        .containsExactly(URI.create("https://b.example.com:7441"));
+    assertThat(readConfig("region-1").upstreams())
+        .containsExactly(URI.create("https://10.0.0.1:7442"));
+    assertThat(readConfig("central-0").upstreams())
+        .containsExactly(URI.create("https://10.0.0.1:7443"));
+    assertThat(getNodePath("store-0").resolve("piton-store-0.service"))
+        .content()
+        .contains("serve --config \"/etc/piton/store-0/node.toml\"", "-Xmx2048m");
+  }
+
+  @Test
+  void onlyStoresGetKeysOfTheRaftAuthority() throws Exception {
+    deployNodes(NODES, false);
+    assertThat(getNodePath("central-0").toFile().list())
+        .containsExactlyInAnyOrder(
+            "node.toml", "node.p12", "ca.pem", "token-keys.json", "piton-central-0.service");
+    NodeConfig store = readConfig("store-0");
+    try (InputStream pem = Files.newInputStream(store.keys().caCertificate())) {
+      var nodeAuthorityKey =
+          CertificateFactory.getInstance("X.509").generateCertificate(pem).getPublicKey();
+      KeyStores.readCertificate(store.keys().keyStore()).verify(nodeAuthorityKey);
+      assertThatThrownBy(
+              () -> KeyStores.readCertificate(store.getRaft().keyStore()).verify(nodeAuthorityKey))
+          .isInstanceOf(SignatureException.class);
+    }
+    assertThat(Files.getPosixFilePermissions(store.getRaft().keyStore()))
+        .isEqualTo(AtomicFiles.PRIVATE);
+  }
+
+  @Test
+  void addingCachesTouchesNoStore() throws IOException {
+    deployNodes(NODES, false);
+    String addedNodes =
+        """
+        {name = "central-1", role = "central", address = "10.0.0.2"},
+        {name = "host-1", role = "host", address = "10.1.0.2"},
+        """;
+    assertThat(deployNodes(NODES + addedNodes, false).nodes())
+        .extracting(NodeUpdate::action)
+        .containsExactly(
+            Action.NONE,
+            Action.NONE,
+            Action.RESTART,
+            Action.RESTART,
+            Action.NONE,
+            Action.INSTALL,
+            Action.INSTALL);
+    assertThat(deployNodes(NODES, false).removedNodes()).containsExactly("central-1", "host-1");
+  }
+
+  @Test
+  void reissuesCertificatesOnRequestOrForNewAddress() throws IOException {
+    deployNodes(NODES, false);
+    assertThat(deployNodes(NODES, true).nodes().getLast())
+        .isEqualTo(new NodeUpdate("host-0", "10.1.0.1", Action.COPY, List.of("node.p12")));
+    assertThat(deployNodes(NODES.replace("10.1.0.1", "10.1.0.9"), false).nodes().getLast().files())
+        .containsExactly("node.p12", "node.toml");
+  }
+
+  @Test
+  void refusesToReplaceMissingAuthority() throws IOException {
+    deployNodes(NODES, false);
+    Files.move(directory.resolve("output/authority"), directory.resolve("moved"));
+    assertThatThrownBy(() -> deployNodes(NODES, false))
+        .hasMessageContaining("authority: is missing");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          "region-1" | "Region-0" | nodes[3].name = "Region-0": another node
+          "host-0" | "../host" | nodes[4].name = "../host"
+          b.example.com | a.example.com | port 7441 on a.example.com is already used by region-0
+          "host", region = 1 | "host", region = 2 | host-0 needs a node with role "region" in region 2
+          "store", | "host", | expected 1 to 9 stores, found 0
+          heap = "2 GiB" | heap = 2 | nodes[0].heap = 2: expected at least 64 MiB
+          heap = "2 GiB" | data_directory = "/a\\nUser=root" | nodes[0].data_directory
+          """)
+  void refusesBadTopologyBeforeWriting(String target, String replacement, String expected) {
+    assertThatThrownBy(() -> deployNodes(NODES.replace(target, replacement), false))
+        .hasMessageContainingAll("topology.toml", expected);
+    assertThat(directory.resolve("output")).doesNotExist();
+  }
+
+  private Deployment deployNodes(String nodes, boolean renewCertificates) throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("topology.toml"), "nodes = [\n" + nodes + "]\n");
+    return Deployment.write(file, directory.resolve("output"), renewCertificates);
+  }
+
+  private Path getNodePath(String name) {
+    return directory.resolve("output/nodes").resolve(name);
+  }
+
+  private NodeConfig readConfig(String name) {
+    return NodeConfigFile.read(getNodePath(name).resolve("node.toml"));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.piton.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DataDirectoryTest {
+  private static final String EPOCH = "a".repeat(32);
+  private static final String OTHER_EPOCH = "b".repeat(32);
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @EnumSource(Role.class)
+  void keepsStateInTheSameEpoch(Role role) throws IOException {
+    Path stateFile = createState(role);
+    DataDirectory.open(directory, role, EPOCH).close();
+    assertThat(stateFile).exists();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Role.class)
+  void refusesNewerFormat(Role role) throws IOException {
+    createState(role);
+    Files.writeString(directory.resolve("format.toml"), "format_version = 2\n");
+    assertRefusedAndUntouched(role, EPOCH, "format_version=2");
+  }
+
+  @Test
+  void storeRefusesAnotherEpochAndMissingMarker() throws IOException {
+    createState(Role.STORE);
+    assertRefusedAndUntouched(Role.STORE, OTHER_EPOCH, "epoch=" + EPOCH);
+    Files.delete(directory.resolve("format.toml"));
+    assertRefusedAndUntouched(Role.STORE, EPOCH, "format.toml");
+  }
+
+  @Test
+  void cacheRefusesDirectoryOfStore() throws IOException {
+    createState(Role.STORE);
+    assertRefusedAndUntouched(Role.HOST, OTHER_EPOCH, "holds a store's data");
+  }
+
+  @Test
+  void cacheDropsOnlyItsStateOnAnotherEpoch() throws IOException {
+    Path stateFile = createState(Role.REGION);
+    Path foreignFile = Files.createFile(directory.resolve("notes"));
+    DataDirectory.open(directory, Role.REGION, OTHER_EPOCH).close();
+    assertThat(stateFile).doesNotExist();
+    assertThat(foreignFile).exists();
+  }
+
+  @Test
+  void cacheDropsItsStateOnDamagedMarker() throws IOException {
+    Path stateFile = createState(Role.HOST);
+    Files.write(directory.resolve("format.toml"), new byte[] {-1, 0, 7});
+    DataDirectory.open(directory, Role.HOST, EPOCH).close();
+    assertThat(stateFile).doesNotExist();
+  }
+
+  @Test
+  void refusesSecondUser() throws IOException {
+    try (DataDirectory _ = DataDirectory.open(directory, Role.STORE, EPOCH)) {
+      assertThatThrownBy(() -> DataDirectory.open(directory, Role.STORE, EPOCH))
+          .hasMessageContaining("uses");
+    }
+  }
+
+  private Path createState(Role role) throws IOException {
+    try (DataDirectory data = DataDirectory.open(directory, role, EPOCH)) {
+      return Files.createFile(data.getStateDirectory().resolve("state"));
+    }
+  }
+
+  private void assertRefusedAndUntouched(Role role, String epoch, String expected)
+      throws IOException {
+    Map<Path, Object> before = readModificationTimes();
+    assertThatThrownBy(() -> DataDirectory.open(directory, role, epoch))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expected);
+    assertThat(readModificationTimes()).isEqualTo(before);
+  }
+
+  private Map<Path, Object> readModificationTimes() throws IOException {
+    Map<Path, Object> times = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        times.put(path, Files.getLastModifiedTime(path));
+      }
+    }
+    return times;
+  }
+}

@@ -1,0 +1,132 @@
+package dev.piton.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import dev.piton.api.Caller;
+import dev.piton.api.Scope;
+import dev.piton.config.AtomicFiles;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TokenVerifierTest {
+  private static final Instant EXPIRY = Instant.parse("2030-01-01T00:00:00Z");
+
+  @TempDir private Path directory;
+  private final TokenIssuer issuer = TokenIssuer.create();
+  private Instant now = EXPIRY.minusSeconds(1);
+  private TokenVerifier verifier;
+
+  @BeforeEach
+  void createVerifier() throws IOException {
+    verifier = new TokenVerifier(publishKeys(issuer.formatPublicKeys()), () -> now);
+  }
+
+  @Test
+  void returnsSubjectAndScope() {
+    Scope landScope = new Scope(List.of(RepositoryPath.of("libs/caf\u00e9 \"x\"")), false);
+    Scope rootScope = new Scope(List.of(RepositoryPath.ROOT), false);
+    for (Scope scope : List.of(Scope.READ, Scope.ADMIN, landScope, rootScope)) {
+      String token = issuer.issueToken("ci", scope, EXPIRY);
+      assertThat(verifier.verify(token)).isEqualTo(new Caller("ci", scope, token));
+    }
+  }
+
+  @Test
+  void refusesCachedTokenOnceExpired() {
+    String token = issuer.issueToken("ci", Scope.READ, EXPIRY);
+    verifier.verify(token);
+    now = EXPIRY;
+    assertRefused(token);
+  }
+
+  @Test
+  void refusesEveryAlterationOfOneCharacter() {
+    String token = issuer.issueToken("ci", Scope.READ, EXPIRY);
+    for (int index = 0; index < token.length(); index++) {
+      String prefix = token.substring(0, index);
+      assertRefused(prefix + (char) (token.charAt(index) + 1) + token.substring(index + 1));
+      assertRefused(prefix + "!" + token.substring(index));
+      assertRefused(prefix);
+    }
+  }
+
+  @Test
+  void refusesOtherClustersAndOtherAlgorithms() throws Exception {
+    String token = issuer.issueToken("ci", Scope.ADMIN, EXPIRY);
+    JWTClaimsSet claims = SignedJWT.parse(token).getJWTClaimsSet();
+    SignedJWT symmetric =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.HS256).keyID(issuer.getKeyIds().getLast()).build(),
+            claims);
+    symmetric.sign(new MACSigner(issuer.formatPublicKeys()));
+
+    assertRefused(symmetric.serialize());
+    assertRefused(new PlainJWT(claims).serialize());
+    assertRefused(TokenIssuer.create().issueToken("ci", Scope.ADMIN, EXPIRY));
+  }
+
+  @Test
+  void rotationKeepsOldTokensUntilTheirKeyIsRemoved() throws IOException {
+    String oldToken = issuer.issueToken("old", Scope.READ, EXPIRY);
+    TokenIssuer rotated = issuer.addKey();
+    publishKeys(rotated.formatPublicKeys());
+    assertThat(verifier.verify(rotated.issueToken("new", Scope.READ, EXPIRY)).subject())
+        .isEqualTo("new");
+    assertThat(verifier.verify(oldToken).subject()).isEqualTo("old");
+
+    publishKeys(rotated.removeOldKeys().formatPublicKeys());
+
+    assertThatThrownBy(
+            () -> {
+              while (verifier.verify(oldToken) != null) {
+                Thread.sleep(20);
+              }
+            })
+        .hasMessageContaining("revoked");
+  }
+
+  @Test
+  void keepsKeysWhenTheFileBecomesUnusable() throws IOException {
+    publishKeys("{\"keys\": [");
+    assertRefused(TokenIssuer.create().issueToken("forces a reload", Scope.READ, EXPIRY));
+    assertThat(verifier.verify(issuer.issueToken("ci", Scope.READ, EXPIRY)).subject())
+        .isEqualTo("ci");
+  }
+
+  @Test
+  void publishesNoPrivateKey() {
+    assertThat(issuer.addKey().formatPublicKeys()).contains("\"x\"").doesNotContain("\"d\"");
+  }
+
+  private Path publishKeys(String keys) throws IOException {
+    Path file = directory.resolve("token-keys.json");
+    AtomicFiles.writeText(file, keys, AtomicFiles.PUBLIC);
+    return file;
+  }
+
+  private void assertRefused(String token) {
+    assertThatThrownBy(() -> verifier.verify(token))
+        .hasNoCause()
+        .hasMessageNotContaining("eyJ")
+        .isInstanceOfSatisfying(
+            PitonException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
+  }
+}
