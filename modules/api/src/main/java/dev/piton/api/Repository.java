@@ -38,6 +38,14 @@ public interface Repository extends TreeSource {
   Tip readMain();
 
   /**
+   * As {@link #readMain()}. While it waits, a cache loads what {@code hint} names at a recent tip;
+   * most will still apply.
+   */
+  default Tip readMain(ReadHint hint) {
+    return readMain();
+  }
+
+  /**
    * Returns a recent tip without waiting for the stores. It may be stale, so it is only a hint for
    * prefetching.
    */

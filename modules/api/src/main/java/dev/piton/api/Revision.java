@@ -50,6 +50,11 @@ public sealed interface Revision {
             + " is not main, a changeset id or a sequence number");
   }
 
+  /** As {@link #resolveId(Repository)}, letting a cache prefetch during a read of main. */
+  default ChangesetId resolveId(Repository repository, ReadHint hint) {
+    return this instanceof Main ? repository.readMain(hint).changeset() : resolveId(repository);
+  }
+
   /** Returns the id, without checking that a given id exists. */
   default ChangesetId resolveId(Repository repository) {
     return switch (this) {

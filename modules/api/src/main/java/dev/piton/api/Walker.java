@@ -8,7 +8,9 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeValue;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,6 +80,11 @@ public final class Walker implements Consumer<StoredObject> {
       }
     }
     return steps.peekFirst() instanceof WalkStep.Read read ? read.id() : null;
+  }
+
+  /** Returns the steps that remain, unexpanded and in order, so that a cache can look ahead. */
+  public Iterator<WalkStep> iteratePendingSteps() {
+    return Collections.unmodifiableCollection(steps).iterator();
   }
 
   /** Consumes the next object of the answer; any other object is corrupt data. */

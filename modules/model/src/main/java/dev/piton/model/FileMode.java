@@ -18,11 +18,11 @@ public enum FileMode {
     this.code = code;
   }
 
-  int getCode() {
+  public int getCode() {
     return code;
   }
 
-  static FileMode fromCode(int code) {
+  public static FileMode fromCode(int code) {
     Decoder.check(code >= 1 && code <= MODES.size(), "a mode code is unknown");
     return MODES.get(code - 1);
   }

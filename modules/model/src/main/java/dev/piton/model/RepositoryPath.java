@@ -83,6 +83,11 @@ public final class RepositoryPath implements Comparable<RepositoryPath> {
     return new RepositoryPath(child);
   }
 
+  /** Returns {@code relative} below this path. */
+  public RepositoryPath resolve(RepositoryPath relative) {
+    return isRoot() ? relative : relative.isRoot() ? this : of(text + '/' + relative.text);
+  }
+
   /** Returns the containing directory; the root is its own parent. */
   public RepositoryPath getParent() {
     int separatorIndex = text.lastIndexOf('/');

@@ -1,0 +1,223 @@
+package dev.piton.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.client.ClientOptions.RetryPolicy;
+import dev.piton.client.wire.ErrorBody;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one call: failover, hedging and retries, until one node answers or the timeout
+ * passes. Runs on the calling thread.
+ */
+final class Dispatch {
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(320).toNanos();
+  private static final int MAX_PENDING_COUNT = 6;
+
+  /** Consumes a successful answer. An IOException counts as a failed attempt. */
+  private interface AnswerReader<T> {
+    T readAnswer(Attempt attempt) throws IOException;
+  }
+
+  private final Router router;
+  private final Call call;
+  private final RetryPolicy policy;
+  private final Duration timeout;
+  private final List<Endpoint> endpoints;
+  private final BlockingQueue<Attempt> completions = new LinkedBlockingQueue<>();
+  private final List<Attempt> pending = new ArrayList<>();
+  private final List<Endpoint> refusingEndpoints = new ArrayList<>();
+  private long originNanos = System.nanoTime();
+  private long nextAttemptNanos;
+  private int attemptCount;
+  private boolean hasUnansweredAttempt;
+  private @Nullable PitonException lastError;
+
+  Dispatch(Router router, Call call) {
+    this.router = router;
+    this.call = call;
+    this.policy = router.getOptions().retryPolicy();
+    this.timeout = router.getOptions().timeout().plus(call.extraTimeout());
+    this.endpoints = router.rankEndpoints();
+  }
+
+  byte[] readAnswer() {
+    return runAttempts(this::readBody);
+  }
+
+  Attempt openAnswer() {
+    return runAttempts(attempt -> attempt);
+  }
+
+  /**
+   * After a failure: returns whether a node may have received the call without giving a definite
+   * answer.
+   */
+  boolean hasUnansweredAttempt() {
+    return hasUnansweredAttempt;
+  }
+
+  private <T> T runAttempts(AnswerReader<T> reader) {
+    try {
+      while (getElapsedNanos() < timeout.toNanos()) {
+        if (getElapsedNanos() >= nextAttemptNanos) {
+          startAttempt();
+        }
+        Attempt attempt =
+            completions.poll(
+                Math.min(timeout.toNanos(), nextAttemptNanos) - getElapsedNanos(),
+                TimeUnit.NANOSECONDS);
+        T answer = attempt == null ? null : completeAttempt(attempt, reader);
+        if (answer != null) {
+          return answer;
+        }
+        if (pending.isEmpty() && nextAttemptNanos == NEVER) {
+          throw requireNonNull(lastError);
+        }
+      }
+      pending.forEach(attempt -> attempt.getEndpoint().markSuspect());
+      throw lastError != null
+          ? lastError
+          : PitonException.unavailable(
+              "no answer from " + endpoints + " within " + timeout.toMillis() + " ms");
+    } catch (InterruptedException e) {
+      hasUnansweredAttempt = true;
+      Thread.currentThread().interrupt();
+      throw PitonException.unavailable("interrupted while waiting for " + endpoints, e);
+    } finally {
+      hasUnansweredAttempt |= !pending.isEmpty();
+      pending.forEach(Attempt::close);
+    }
+  }
+
+  private void startAttempt() throws InterruptedException {
+    nextAttemptNanos = NEVER;
+    boolean isHedge = !pending.isEmpty();
+    if (isHedge && (pending.size() >= MAX_PENDING_COUNT || !router.tryAcquireExtraAttempt())) {
+      return;
+    }
+    pending.add(Attempt.start(endpoints.get(attemptCount++ % endpoints.size()), call, completions));
+    if (call.bodyStream() != null) {
+      // The timeout counts from the end of an upload.
+      originNanos = System.nanoTime();
+    }
+    if (call.kind().isHedged
+        && endpoints.size() > 1
+        && (hasUntriedEndpoint() || policy == RetryPolicy.UNAVAILABLE)) {
+      nextAttemptNanos =
+          getElapsedNanos() + router.getHedgeDelayNanos(call.kind()) * pending.size();
+    }
+  }
+
+  /**
+   * Returns the answer, or null after scheduling what follows a failure. Throws a definite refusal.
+   */
+  private <T> @Nullable T completeAttempt(Attempt attempt, AnswerReader<T> reader) {
+    pending.remove(attempt);
+    try {
+      int status = attempt.getStatus();
+      if (status / 100 != 2) {
+        PitonException refusal = ErrorBody.parseRefusal(readBody(attempt));
+        if (refusal == null) {
+          throw new IOException("unexpected answer with status=" + status);
+        }
+        handleRefusal(attempt, refusal);
+        return null;
+      }
+      router.recordLatency(call.kind(), System.nanoTime() - attempt.getStartNanos());
+      T answer = reader.readAnswer(attempt);
+      markSlowerEndpoints(attempt);
+      return answer;
+    } catch (IOException e) {
+      attempt.close();
+      hasUnansweredAttempt |= attempt.hasBegun();
+      attempt.getEndpoint().markSuspect();
+      // A node's own refusal says more than a later failure to reach another node.
+      if (refusingEndpoints.isEmpty()) {
+        lastError =
+            PitonException.unavailable(
+                "no answer from "
+                    + attempt.getEndpoint()
+                    + ": "
+                    + Objects.requireNonNullElse(e.getMessage(), e.toString()),
+                e);
+      }
+      // The one spare attempt covers a pooled connection that the node had already closed.
+      scheduleAttempt(attempt, policy != RetryPolicy.NONE || attemptCount <= endpoints.size());
+      return null;
+    }
+  }
+
+  private void handleRefusal(Attempt attempt, PitonException refusal) {
+    if (!refusal.getCode().isTransient()) {
+      throw refusal;
+    }
+    lastError = refusal;
+    refusingEndpoints.add(attempt.getEndpoint());
+    boolean isRetried =
+        policy == RetryPolicy.UNAVAILABLE && refusal.getCode() == ErrorCode.UNAVAILABLE;
+    scheduleAttempt(
+        attempt,
+        isRetried
+            || (hasUntriedEndpoint()
+                && refusingEndpoints.size() == 1
+                && router.tryAcquireExtraAttempt()));
+  }
+
+  private void scheduleAttempt(Attempt failed, boolean isPermitted) {
+    if (!isPermitted || (call.bodyStream() != null && failed.hasBegun())) {
+      nextAttemptNanos = NEVER;
+      return;
+    }
+    int retryCount = attemptCount - endpoints.size();
+    long backoffNanos =
+        retryCount <= 0
+            ? 0
+            : Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(retryCount - 1, 8));
+    nextAttemptNanos =
+        getElapsedNanos()
+            + ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos + 1);
+  }
+
+  /**
+   * A node that was asked earlier than {@code winner} and did worse is at fault; the tier above it
+   * is not.
+   */
+  private void markSlowerEndpoints(Attempt winner) {
+    pending.stream()
+        .filter(attempt -> attempt.getStartNanos() - winner.getStartNanos() < 0)
+        .map(Attempt::getEndpoint)
+        .forEach(refusingEndpoints::add);
+    refusingEndpoints.stream()
+        .filter(endpoint -> !endpoint.equals(winner.getEndpoint()))
+        .forEach(Endpoint::markSuspect);
+  }
+
+  private byte[] readBody(Attempt attempt) throws IOException {
+    try (attempt) {
+      attempt.setReadTimeout(timeout.minusNanos(getElapsedNanos()));
+      return attempt.readAllBytes();
+    }
+  }
+
+  private boolean hasUntriedEndpoint() {
+    return attemptCount < endpoints.size();
+  }
+
+  private long getElapsedNanos() {
+    return System.nanoTime() - originNanos;
+  }
+}

@@ -1,0 +1,246 @@
+package dev.piton.client;
+
+import dev.piton.api.Blame;
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.api.FeedEvent;
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryQuery;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Repository;
+import dev.piton.api.Tip;
+import dev.piton.api.Want;
+import dev.piton.client.wire.Bodies;
+import dev.piton.client.wire.FeedProtocol;
+import dev.piton.client.wire.FetchProtocol;
+import dev.piton.client.wire.Headers;
+import dev.piton.client.wire.Json;
+import dev.piton.client.wire.Rpc;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.Manifest;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Repository} primitives over HTTP. Thread-safe. */
+public class HttpRepository implements Repository {
+  private static final Duration FETCH_STALL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FEED_STALL_TIMEOUT = Duration.ofMillis(2500);
+
+  final Router router;
+
+  HttpRepository(Router router) {
+    this.router = router;
+  }
+
+  @Override
+  public Tip readMain() {
+    return callRpc(Rpc.READ_MAIN, null, true);
+  }
+
+  @Override
+  public Tip readRecentTip() {
+    return callRpc(Rpc.READ_RECENT_TIP, null, true);
+  }
+
+  @Override
+  public Tip awaitTip(long afterSequence, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Tip tip;
+    do {
+      Rpc.AwaitRequest request =
+          new Rpc.AwaitRequest(afterSequence, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      tip =
+          Rpc.AWAIT_TIP
+              .answerCodec()
+              .decode(
+                  router.exchange(
+                      createCall(Rpc.AWAIT_TIP, null, request)
+                          .withExtraTimeout(request.timeout())));
+    } while (tip.sequence() <= afterSequence && deadlineNanos - System.nanoTime() > 1_000_000);
+    return tip;
+  }
+
+  @Override
+  public ChangesetId resolveSequence(long sequence) {
+    return callRpc(Rpc.RESOLVE_SEQUENCE, null, sequence);
+  }
+
+  @Override
+  public BlobRef findBlob(BlobId id) {
+    return callRpc(Rpc.FIND_BLOB, null, id);
+  }
+
+  @Override
+  public List<HistoryEntry> readHistory(HistoryQuery query) {
+    return callRpc(Rpc.READ_HISTORY, null, query);
+  }
+
+  @Override
+  public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
+    return callRpc(Rpc.READ_BLAME, null, new Rpc.BlameRequest(changeset, path));
+  }
+
+  @Override
+  public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+    ResumableStream.readStream(
+        router,
+        FETCH_STALL_TIMEOUT,
+        new ResumableStream.Reader() {
+          private long objectCount;
+
+          @Override
+          public Call createCall() {
+            return Call.ofBody(
+                "POST",
+                FetchProtocol.PATH,
+                Call.Kind.FETCH,
+                Headers.BINARY_TYPE,
+                FetchProtocol.Request.CODEC.encode(new FetchProtocol.Request(wants, objectCount)),
+                null);
+          }
+
+          @Override
+          public void readAnswer(InputStream input) throws IOException {
+            for (StoredObject object = FetchProtocol.readObject(input);
+                object != null;
+                object = FetchProtocol.readObject(input)) {
+              sink.accept(object);
+              objectCount++;
+            }
+            // Reading the end of the body returns the connection to its pool.
+            Decoder.check(input.read() < 0, "a fetch has data after its end");
+          }
+
+          @Override
+          public long getProgress() {
+            return objectCount;
+          }
+        });
+  }
+
+  /** Does not resume, because only the reader knows which sequence it has applied. */
+  @Override
+  public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    Attempt attempt =
+        router.openStream(
+            Call.ofBody(
+                "POST",
+                FeedProtocol.PATH,
+                Call.Kind.FEED,
+                Headers.BINARY_TYPE,
+                Rpc.SEQUENCE.encode(afterSequence),
+                null));
+    try (attempt) {
+      attempt.setReadTimeout(FEED_STALL_TIMEOUT);
+      // Calls have moved to another node by now, and its tips would be ahead of this node's feed.
+      while (!router.hasBetterEndpoint(attempt.getEndpoint())) {
+        sink.accept(FeedProtocol.readEvent(attempt));
+      }
+      throw PitonException.unavailable(
+          "the feed's source " + attempt.getEndpoint() + " is suspect");
+    } catch (IOException e) {
+      attempt.getEndpoint().markSuspect();
+      throw PitonException.unavailable(
+          "the feed from " + attempt.getEndpoint() + " failed: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
+    byte[] head;
+    try {
+      head = content.readNBytes(Manifest.CHUNK_BYTES + 1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    // A small blob is buffered, so that it can fail over.
+    String target = "/v1/blobs/" + id;
+    Call call =
+        head.length <= Manifest.CHUNK_BYTES
+            ? Call.ofBody("PUT", target, Call.Kind.BULK, Headers.BINARY_TYPE, head, caller.token())
+            : new Call(
+                "PUT",
+                target,
+                Call.Kind.BULK,
+                Headers.BINARY_TYPE,
+                null,
+                new SequenceInputStream(new ByteArrayInputStream(head), content),
+                caller.token(),
+                Duration.ZERO);
+    return Json.MAPPER.readValue(router.exchange(call), Bodies.Uploaded.class).toBlobRef();
+  }
+
+  @Override
+  public void putObjects(Caller caller, List<StoredObject> objects) {
+    callRpc(Rpc.PUT_OBJECTS, caller, objects);
+  }
+
+  @Override
+  public ChangesetId createDraft(Caller caller, Change change) {
+    return callRpc(Rpc.CREATE_DRAFT, caller, ContentUploader.uploadContent(this, caller, change));
+  }
+
+  @Override
+  public LandResult land(Caller caller, LandRequest request) {
+    LandRequest compact =
+        request instanceof LandRequest.OfChange land
+            ? new LandRequest.OfChange(
+                land.idempotencyKey(), ContentUploader.uploadContent(this, caller, land.change()))
+            : request;
+    Dispatch dispatch = new Dispatch(router, createCall(Rpc.LAND, caller, compact));
+    byte[] answer;
+    try {
+      answer = dispatch.readAnswer();
+    } catch (PitonException e) {
+      // Of the refusals, only INVALID_REQUEST holds for every attempt with this key.
+      if (dispatch.hasUnansweredAttempt() && e.getCode() != ErrorCode.INVALID_REQUEST) {
+        return new LandResult.Unknown(String.valueOf(e.getMessage()));
+      }
+      throw e;
+    }
+    try {
+      return Rpc.LAND.answerCodec().decode(answer);
+    } catch (CorruptDataException e) {
+      return new LandResult.Unknown("malformed answer: " + e.getMessage());
+    }
+  }
+
+  /** Calls {@code rpc} with the token of {@code caller}, or if that is null, the client's own. */
+  public <Q, A> A callRpc(Rpc<Q, A> rpc, @Nullable Caller caller, Q request) {
+    return rpc.answerCodec().decode(router.exchange(createCall(rpc, caller, request)));
+  }
+
+  private static <Q> Call createCall(Rpc<Q, ?> rpc, @Nullable Caller caller, Q request) {
+    Call.Kind kind =
+        switch (rpc.kind()) {
+          case MAIN -> Call.Kind.MAIN;
+          case LOOKUP -> Call.Kind.LOOKUP;
+          case QUERY -> Call.Kind.QUERY;
+          case LONG_POLL -> Call.Kind.LONG_POLL;
+          case WRITE -> rpc.equals(Rpc.LAND) ? Call.Kind.LAND : Call.Kind.BULK;
+        };
+    return Call.ofBody(
+        "POST",
+        rpc.path(),
+        kind,
+        Headers.BINARY_TYPE,
+        rpc.requestCodec().encode(request),
+        caller == null ? null : caller.token());
+  }
+}

@@ -1,0 +1,105 @@
+package dev.piton.client;
+
+import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.client.HttpClient;
+import org.eclipse.jetty.client.HttpClientTransport;
+import org.eclipse.jetty.client.transport.HttpClientTransportOverHTTP;
+import org.eclipse.jetty.http.HttpCookieStore;
+import org.eclipse.jetty.http2.client.HTTP2Client;
+import org.eclipse.jetty.http2.client.transport.HttpClientTransportOverHTTP2;
+import org.eclipse.jetty.io.ClientConnector;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.Invocable;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.eclipse.jetty.util.thread.ScheduledExecutorScheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads and TLS settings behind one or more {@link PitonClient}s, each of which has its own
+ * connections. It speaks HTTP/1.1 in the clear, and HTTP/2 over TLS, where a new connection costs
+ * several round trips. Thread-safe.
+ */
+public final class HttpTransport implements AutoCloseable {
+  private static final int MAX_PLAIN_CONNECTIONS = 2048;
+  private static final int MAX_QUEUED_REQUESTS = 65_536;
+  private static final int BUFFER_BYTES = 64 << 10;
+  // A stream sustains 50 MB/s across 80 ms, and a few stalled readers cannot stop the connection.
+  private static final int STREAM_WINDOW_BYTES = 4 << 20;
+  private static final int SESSION_WINDOW_BYTES = 64 << 20;
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  private final @Nullable SSLContext sslContext;
+  private @Nullable HttpClient plainClient;
+  private @Nullable HttpClient tlsClient;
+
+  /** {@code sslContext} may be null for the JDK's default trust and no client certificate. */
+  public HttpTransport(@Nullable SSLContext sslContext) {
+    this.sslContext = sslContext;
+  }
+
+  synchronized HttpClient getClient(boolean isSecure) {
+    if (isSecure) {
+      tlsClient = tlsClient != null ? tlsClient : startTlsClient();
+      return tlsClient;
+    }
+    plainClient =
+        plainClient != null
+            ? plainClient
+            : startClient(
+                new HttpClientTransportOverHTTP(createConnector(1)), MAX_PLAIN_CONNECTIONS);
+    return plainClient;
+  }
+
+  private HttpClient startTlsClient() {
+    SslContextFactory.Client tls = new SslContextFactory.Client();
+    tls.setSslContext(sslContext);
+    // A selector thread decrypts its connections' data.
+    ClientConnector connector =
+        createConnector(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+    connector.setSslContextFactory(tls);
+    HTTP2Client http2 = new HTTP2Client(connector);
+    http2.setInitialStreamRecvWindow(STREAM_WINDOW_BYTES);
+    http2.setInitialSessionRecvWindow(SESSION_WINDOW_BYTES);
+    return startClient(new HttpClientTransportOverHTTP2(http2), 1);
+  }
+
+  private static ClientConnector createConnector(int selectorCount) {
+    QueuedThreadPool threads = new QueuedThreadPool(32, 2);
+    threads.setName("piton-client");
+    threads.setDaemon(true);
+    threads.setReservedThreads(0);
+    ClientConnector connector = new ClientConnector();
+    connector.setExecutor(threads);
+    connector.setScheduler(new ScheduledExecutorScheduler("piton-client-timer", true));
+    connector.setSelectors(selectorCount);
+    return connector;
+  }
+
+  private static HttpClient startClient(HttpClientTransport transport, int maxConnections) {
+    // Listeners only wake the calling thread, so they can run on the selector.
+    transport.setInvocationType(Invocable.InvocationType.NON_BLOCKING);
+    HttpClient client = new HttpClient(transport);
+    client.setMaxConnectionsPerDestination(maxConnections);
+    client.setMaxRequestsQueuedPerDestination(MAX_QUEUED_REQUESTS);
+    client.setResponseBufferSize(BUFFER_BYTES);
+    client.setMaxRequestHeadersSize(1 << 20);
+    client.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+    client.setConnectTimeout(CONNECT_TIMEOUT.toMillis());
+    client.setHttpCookieStore(new HttpCookieStore.Empty());
+    client.setFollowRedirects(false);
+    client.setUserAgentField(null);
+    LifeCycle.start(client);
+    client.getProtocolHandlers().clear();
+    client.getContentDecoderFactories().clear();
+    return client;
+  }
+
+  @Override
+  public synchronized void close() {
+    LifeCycle.stop(plainClient);
+    LifeCycle.stop(tlsClient);
+  }
+}

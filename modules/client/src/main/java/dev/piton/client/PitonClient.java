@@ -1,0 +1,205 @@
+package dev.piton.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Revision;
+import dev.piton.api.query.BlameResult;
+import dev.piton.api.query.DiffPage;
+import dev.piton.api.query.GrepPage;
+import dev.piton.api.query.ListPage;
+import dev.piton.api.query.LogPage;
+import dev.piton.api.query.PageRequest;
+import dev.piton.api.query.Queries;
+import dev.piton.api.query.ShowPage;
+import dev.piton.api.query.WatchListener;
+import dev.piton.client.wire.Bodies;
+import dev.piton.client.wire.Headers;
+import dev.piton.client.wire.Json;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Java SDK: a repository's primitives and history queries, over HTTP with failover and hedging.
+ * Thread-safe, and meant to be shared, since it keeps its connections.
+ *
+ * {@snippet :
+ * try (PitonClient client = PitonClient.connect(System.getenv("PITON_URL"), System.getenv("PITON_TOKEN"))) {
+ *   Change change = Change.of(client.readMain().changeset(), "CI <ci@example.com>", "Add a note", List.of(FileEdit.writeText("docs/note.txt", "text\n")));
+ *   LandResult result = client.land(client.getCaller(), new LandRequest.OfChange("job-17", change));
+ * }
+ * }
+ */
+public final class PitonClient extends HttpRepository implements Queries, AutoCloseable {
+  private static final Duration WATCH_STALL_TIMEOUT = Duration.ofSeconds(12);
+
+  /** For work whose duration follows its input, such as a rebase. */
+  private static final Duration EXPENSIVE_CALL_TIMEOUT = Duration.ofMinutes(2);
+
+  private final @Nullable HttpTransport ownTransport;
+
+  /**
+   * Uses {@code transport}, which the caller closes after this client. No connection is made yet.
+   */
+  public PitonClient(ClientOptions options, HttpTransport transport) {
+    this(options, transport, null);
+  }
+
+  private PitonClient(
+      ClientOptions options, HttpTransport transport, @Nullable HttpTransport ownTransport) {
+    super(new Router(options, transport));
+    this.ownTransport = ownTransport;
+  }
+
+  /**
+   * Returns a client of {@code urls}, which are separated by commas. HTTPS uses the JDK's default
+   * trust.
+   */
+  public static PitonClient connect(String urls, String token) {
+    HttpTransport transport = new HttpTransport(null);
+    return new PitonClient(ClientOptions.of(urls, token), transport, transport);
+  }
+
+  /** Returns the caller for writes with this client's own token. */
+  public Caller getCaller() {
+    return Caller.ofToken(requireNonNull(router.getOptions().token(), "the client has no token"));
+  }
+
+  @Override
+  public ListPage listFiles(
+      Revision revision, RepositoryPath path, boolean isRecursive, PageRequest page) {
+    return runQuery(
+        createTarget("/v1/list", revision, List.of(path))
+            .addParameter("recursive", isRecursive)
+            .addPage(page),
+        ListPage.class);
+  }
+
+  @Override
+  public ShowPage showChangeset(Revision revision, PageRequest page) {
+    return runQuery(createTarget("/v1/show", revision, List.of()).addPage(page), ShowPage.class);
+  }
+
+  @Override
+  public LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page) {
+    return runQuery(createTarget("/v1/log", revision, paths).addPage(page), LogPage.class);
+  }
+
+  @Override
+  public BlameResult blameFile(Revision revision, RepositoryPath path) {
+    return runQuery(createTarget("/v1/blame", revision, List.of(path)), BlameResult.class);
+  }
+
+  @Override
+  public DiffPage diffFiles(
+      Revision from, Revision to, List<RepositoryPath> paths, PageRequest page) {
+    return runQuery(createDiffTarget(from, to, paths).addPage(page), DiffPage.class);
+  }
+
+  @Override
+  public void writePatch(
+      Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
+      throws IOException {
+    try (InputStream patch =
+        openStream(createDiffTarget(from, to, paths).addParameter("format", "patch").toString())) {
+      patch.transferTo(output);
+    }
+  }
+
+  @Override
+  public GrepPage grepFiles(
+      Revision revision, List<RepositoryPath> paths, String pattern, PageRequest page) {
+    return getJson(
+        createTarget("/v1/grep", revision, paths)
+            .addParameter("pattern", pattern)
+            .addPage(page)
+            .toString(),
+        GrepPage.class);
+  }
+
+  @Override
+  public void watchChangesets(
+      long afterSequence, List<RepositoryPath> paths, WatchListener listener) {
+    ResumableStream.readStream(
+        router, WATCH_STALL_TIMEOUT, new WatchReader(afterSequence, paths, listener));
+  }
+
+  @Override
+  public ChangesetId rebaseDraft(Caller caller, ChangesetId draft, Revision onto) {
+    return postJson(
+            caller, "/v1/rebase", new Bodies.Rebase(draft, onto.toString()), Bodies.Created.class)
+        .changeset();
+  }
+
+  @Override
+  public ChangesetId revertChangeset(
+      Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
+    return postJson(
+            caller,
+            "/v1/revert",
+            new Bodies.Revert(changeset, onto.toString(), author),
+            Bodies.Created.class)
+        .changeset();
+  }
+
+  /**
+   * Sends a GET that has no method of its own here, such as "/v1/status". {@code target} is already
+   * encoded.
+   */
+  public <T> T getJson(String target, Class<T> type) {
+    return Json.MAPPER.readValue(router.exchange(Call.ofGet(target, Call.Kind.BULK)), type);
+  }
+
+  /** Sends a POST that has no method of its own here. It must be safe to repeat. */
+  public <T> T postJson(Caller caller, String target, Object body, Class<T> type) {
+    Call call =
+        Call.ofBody(
+            "POST",
+            target,
+            Call.Kind.BULK,
+            Headers.JSON_TYPE,
+            Json.MAPPER.writeValueAsBytes(body),
+            caller.token());
+    return Json.MAPPER.readValue(
+        router.exchange(call.withExtraTimeout(EXPENSIVE_CALL_TIMEOUT)), type);
+  }
+
+  /** Streams the answer of a GET, such as an archive. A failure in mid-stream is an IOException. */
+  public InputStream openStream(String target) {
+    Attempt attempt = router.openStream(Call.ofGet(target, Call.Kind.BULK));
+    attempt.setReadTimeout(EXPENSIVE_CALL_TIMEOUT);
+    return attempt;
+  }
+
+  private <T> T runQuery(RequestTarget target, Class<T> type) {
+    return Json.MAPPER.readValue(
+        router.exchange(Call.ofGet(target.toString(), Call.Kind.QUERY)), type);
+  }
+
+  private static RequestTarget createTarget(
+      String endpoint, Revision revision, List<RepositoryPath> paths) {
+    return new RequestTarget(endpoint).addParameter("rev", revision).addPaths(paths);
+  }
+
+  private static RequestTarget createDiffTarget(
+      Revision from, Revision to, List<RepositoryPath> paths) {
+    return new RequestTarget("/v1/diff")
+        .addParameter("from", from)
+        .addParameter("to", to)
+        .addPaths(paths);
+  }
+
+  @Override
+  public void close() {
+    router.close();
+    if (ownTransport != null) {
+      ownTransport.close();
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.piton.client;
+
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+
+/** Reads a streamed answer, and resumes it on any node when its connection fails or goes silent. */
+final class ResumableStream {
+  /**
+   * Reads from the position that it has reached; an IOException means that the connection failed.
+   */
+  interface Reader {
+    Call createCall();
+
+    void readAnswer(InputStream input) throws IOException;
+
+    /** Returns a number that grows with every unit read. */
+    long getProgress();
+  }
+
+  private ResumableStream() {}
+
+  /**
+   * {@code stallTimeout} applies while there is another node to resume on; otherwise the client's
+   * timeout does.
+   */
+  static void readStream(Router router, Duration stallTimeout, Reader reader) {
+    ClientOptions options = router.getOptions();
+    int failureCount = 0;
+    while (true) {
+      long progress = reader.getProgress();
+      Attempt attempt = router.openStream(reader.createCall());
+      try (attempt) {
+        attempt.setReadTimeout(
+            options.urls().size() > 1 && failureCount == 0 ? stallTimeout : options.timeout());
+        reader.readAnswer(attempt);
+        return;
+      } catch (IOException e) {
+        attempt.getEndpoint().markSuspect();
+        failureCount = reader.getProgress() == progress ? failureCount + 1 : 0;
+        boolean hasTimedOut = e instanceof SocketTimeoutException && options.urls().size() == 1;
+        if (failureCount > 1 || hasTimedOut || Thread.currentThread().isInterrupted()) {
+          throw PitonException.unavailable(
+              "the answer from "
+                  + attempt.getEndpoint()
+                  + " failed in mid-stream: "
+                  + e.getMessage(),
+              e);
+        }
+      }
+    }
+  }
+}

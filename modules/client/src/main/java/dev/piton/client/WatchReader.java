@@ -1,0 +1,68 @@
+package dev.piton.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.query.LogEntry;
+import dev.piton.api.query.WatchListener;
+import dev.piton.client.wire.Bodies;
+import dev.piton.client.wire.Json;
+import dev.piton.model.RepositoryPath;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.util.List;
+
+/**
+ * Reads the server-sent events of a watch, and resumes after the last sequence that it has seen.
+ */
+final class WatchReader implements ResumableStream.Reader {
+  private static final String DATA_PREFIX = "data:";
+
+  private final List<RepositoryPath> paths;
+  private final WatchListener listener;
+  private long sequence;
+  private long messageCount;
+
+  WatchReader(long afterSequence, List<RepositoryPath> paths, WatchListener listener) {
+    this.sequence = afterSequence;
+    this.paths = paths;
+    this.listener = listener;
+  }
+
+  @Override
+  public Call createCall() {
+    return Call.ofGet(
+        new RequestTarget("/v1/watch").addParameter("after", sequence).addPaths(paths).toString(),
+        Call.Kind.FEED);
+  }
+
+  /** A failed stream throws instead of ending, so a partial line is never parsed. */
+  @Override
+  public void readAnswer(InputStream input) throws IOException {
+    BufferedReader lines = new BufferedReader(new InputStreamReader(input, UTF_8));
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      if (line.startsWith(DATA_PREFIX)) {
+        LogEntry entry =
+            Json.MAPPER.readValue(line.substring(DATA_PREFIX.length()), LogEntry.class);
+        listener.acceptChangeset(entry);
+        sequence = requireNonNull(entry.sequence());
+        messageCount++;
+      } else if (line.startsWith(Bodies.WATCH_HEARTBEAT_PREFIX)) {
+        sequence =
+            Math.max(
+                sequence, Long.parseLong(line.substring(Bodies.WATCH_HEARTBEAT_PREFIX.length())));
+        listener.acceptHeartbeat(sequence);
+        messageCount++;
+      }
+    }
+    throw new EOFException("the watch ended");
+  }
+
+  @Override
+  public long getProgress() {
+    return messageCount;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.piton.client.wire;
+
+/** The HTTP headers and media types that Piton defines. */
+public final class Headers {
+  public static final String CHANGESET = "Piton-Changeset";
+  public static final String SEQUENCE = "Piton-Sequence";
+  public static final String EPOCH = "Piton-Epoch";
+  public static final String REQUEST_ID = "Piton-Request-Id";
+  public static final String BINARY_TYPE = "application/octet-stream";
+  public static final String JSON_TYPE = "application/json";
+
+  /**
+   * While bound, the client sends this value as {@link #REQUEST_ID}, so that the id follows a job
+   * through the tiers.
+   */
+  public static final ScopedValue<String> CURRENT_REQUEST_ID = ScopedValue.newInstance();
+
+  private Headers() {}
+}
