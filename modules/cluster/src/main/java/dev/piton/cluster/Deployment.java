@@ -36,7 +36,8 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
   }
 
   /** The files of one node that a run wrote, by name. */
-  public record NodeUpdate(String name, String address, Action action, List<String> files) {}
+  public record NodeUpdate(
+      String name, String role, int region, String address, Action action, List<String> files) {}
 
   /**
    * Writes {@code outputDirectory}, or updates it under the same epoch and authorities.
@@ -96,6 +97,8 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
     }
     return new NodeUpdate(
         node.name(),
+        node.role().getWireName(),
+        node.region(),
         node.address(),
         action,
         writtenFiles.stream().map(path -> path.getFileName().toString()).toList());

@@ -92,7 +92,8 @@ class DeploymentTest {
   void reissuesCertificatesOnRequestOrForNewAddress() throws IOException {
     deployNodes(NODES, false);
     assertThat(deployNodes(NODES, true).nodes().getLast())
-        .isEqualTo(new NodeUpdate("host-0", "10.1.0.1", Action.COPY, List.of("node.p12")));
+        .isEqualTo(
+            new NodeUpdate("host-0", "host", 1, "10.1.0.1", Action.COPY, List.of("node.p12")));
     assertThat(deployNodes(NODES.replace("10.1.0.1", "10.1.0.9"), false).nodes().getLast().files())
         .containsExactly("node.p12", "node.toml");
   }

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TlsContextsTest {
   private static final NodeIdentity REGION = new NodeIdentity("region-0", Role.REGION);
   private static final NodeIdentity HOST = new NodeIdentity("host-0", Role.HOST);
-  private static final Instant EXPIRY = Instant.now().plusSeconds(3600);
+  private static final Instant EXPIRY = Instant.parse("2999-01-01T00:00:00Z");
 
   @TempDir private Path directory;
   private CertificateAuthority authority;
