@@ -16,8 +16,17 @@
       <artifactId>piton-api</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.eclipse.jgit</groupId>
-      <artifactId>org.eclipse.jgit</artifactId>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-testing</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>
