@@ -25,8 +25,9 @@ final class CommandParser {
       footer = {
         "",
         "Environment:",
-        "  PITON_URL     http://, https:// or unix:///path; several separated by commas",
-        "  PITON_TOKEN   The bearer token",
+        "  PITON_URL      http://, https:// or unix:///path; several separated by commas",
+        "  PITON_TOKEN    The bearer token",
+        "  PITON_CA_FILE  The PEM certificate of the cluster's authority, for https://",
         "",
         "Exit codes: 0 success, 1 error, 2 usage, 3 conflict, 4 unavailable or",
         "overloaded (safe to retry), 5 land outcome unknown."

@@ -21,19 +21,25 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class CommandRunner {
   private static final int MAX_IDLE_PARSERS_PER_COMMAND = 32;
 
+  /** The JVM ignores SIGPIPE, of which the launcher dies when its reader is gone. */
+  private static final int SIGPIPE_EXIT_CODE = 128 + 13;
+
   /** Building a parser costs far more than using one, so the daemon reuses them. */
   private final Map<String, Queue<CommandParser>> idleParsers = new ConcurrentHashMap<>();
 
-  /** Returns the exit code, with both outputs flushed. */
+  /** Returns the exit code, with both outputs flushed and {@code invocation} closed. */
   public int runCommand(List<String> arguments, Invocation invocation) {
     ExitCode exitCode = ExitCode.SUCCESS;
     try {
-      try {
+      try (invocation) {
         dispatchCommand(arguments, invocation);
       } finally {
         invocation.out().flush();
       }
     } catch (Exception e) {
+      if (invocation.out().isReaderGone()) {
+        return SIGPIPE_EXIT_CODE;
+      }
       exitCode = ExitCode.forFailure(e);
       printError(
           invocation,

@@ -1,6 +1,7 @@
 package dev.piton.cli;
 
 import dev.piton.cli.daemon.Daemon;
+import dev.piton.cli.framework.ClientPool;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Output;
 import java.io.BufferedOutputStream;
@@ -28,7 +29,7 @@ public final class Main {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     openJarsLater();
     if (arguments.length == 2 && arguments[0].equals("--daemon")) {
-      Daemon.serveCommands(Path.of(arguments[1]), getHome(), new CommandRunner());
+      Daemon.serveCommands(Path.of(arguments[1]), getHome());
       System.exit(0);
     }
 
@@ -76,7 +77,8 @@ public final class Main {
             Boolean.getBoolean("piton.stdout.terminal")),
         new Output(
             new FileOutputStream(FileDescriptor.err), Boolean.getBoolean("piton.stderr.terminal")),
-        getHome());
+        getHome(),
+        new ClientPool());
   }
 
   private static Path getHome() {

@@ -1,6 +1,7 @@
 package dev.piton.cli.daemon;
 
 import dev.piton.cli.CommandRunner;
+import dev.piton.cli.framework.ClientPool;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Output;
@@ -12,16 +13,20 @@ import java.util.concurrent.Executor;
 /** Runs one launcher's command on the constructing thread, and interrupts it on cancellation. */
 final class CommandSession {
   private final LauncherConnection connection;
+  private final Path home;
+  private final ClientPool clients;
   private final Thread commandThread = Thread.currentThread();
 
   /** Guarded by this. The thread is pooled, so a late interrupt would hit another command. */
   private boolean isFinished;
 
-  CommandSession(LauncherConnection connection) {
+  CommandSession(LauncherConnection connection, Path home, ClientPool clients) {
+    this.home = home;
+    this.clients = clients;
     this.connection = connection;
   }
 
-  void runCommand(LauncherRequest request, CommandRunner runner, Path home, Executor executor)
+  void runCommand(LauncherRequest request, CommandRunner runner, Executor executor)
       throws IOException {
     ExitCode lostExitCode =
         request.arguments().getFirst().equals("land")
@@ -34,14 +39,14 @@ final class CommandSession {
     });
     int exitCode;
     try {
-      exitCode = runner.runCommand(request.arguments(), createInvocation(request, home));
+      exitCode = runner.runCommand(request.arguments(), createInvocation(request));
     } finally {
       markFinished();
     }
     connection.sendExit(exitCode);
   }
 
-  private Invocation createInvocation(LauncherRequest request, Path home) {
+  private Invocation createInvocation(LauncherRequest request) {
     return new Invocation(
         request.workingDirectory(),
         request.environment(),
@@ -50,7 +55,8 @@ final class CommandSession {
             new BufferedOutputStream(connection.openStdout(), LauncherConnection.MAX_FRAME_BYTES),
             request.isStdoutTerminal()),
         new Output(connection.openStderr(), request.isStderrTerminal()),
-        home);
+        home,
+        clients);
   }
 
   private synchronized void cancelCommand() {

@@ -3,6 +3,7 @@ package dev.piton.cli.daemon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.cli.CommandRunner;
+import dev.piton.cli.framework.ClientPool;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -34,7 +35,8 @@ public final class Daemon {
 
   private final ServerSocketChannel listener;
   private final Path home;
-  private final CommandRunner runner;
+  private final CommandRunner runner = new CommandRunner();
+  private final ClientPool clients = new ClientPool();
   private final FileIdentity socketFile;
   private final FileIdentity buildIdFile;
   private final UserPrincipal owner;
@@ -44,11 +46,9 @@ public final class Daemon {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("command-", 0).daemon().factory());
   private volatile long lastActivityNanos = System.nanoTime();
 
-  private Daemon(ServerSocketChannel listener, Path socketPath, Path home, CommandRunner runner)
-      throws IOException {
+  private Daemon(ServerSocketChannel listener, Path socketPath, Path home) throws IOException {
     this.listener = listener;
     this.home = home;
-    this.runner = runner;
     this.socketFile = FileIdentity.of(socketPath);
     this.buildIdFile = FileIdentity.of(home.resolve("lib/build-id"));
     this.owner = Files.getOwner(socketPath);
@@ -56,7 +56,7 @@ public final class Daemon {
   }
 
   /** Returns when the daemon is idle or obsolete, and its last command has finished. */
-  public static void serveCommands(Path socketPath, Path home, CommandRunner runner)
+  public static void serveCommands(Path socketPath, Path home)
       throws IOException, InterruptedException {
     if (!(System.inheritedChannel() instanceof ServerSocketChannel listener)) {
       throw new IOException(
@@ -64,7 +64,7 @@ public final class Daemon {
     }
     // inheritedChannel redirected the standard streams to /dev/null.
     System.setErr(new PrintStream(new FileOutputStream(socketPath + ".log", true), true, UTF_8));
-    Daemon daemon = new Daemon(listener, socketPath, home, runner);
+    Daemon daemon = new Daemon(listener, socketPath, home);
     Thread acceptor =
         Thread.ofPlatform().name("acceptor").daemon().start(daemon::acceptConnections);
     Duration idleTimeout = Duration.ofSeconds(Long.getLong("piton.daemon.idle.seconds", 900));
@@ -120,7 +120,7 @@ public final class Daemon {
         LauncherConnection connection = new LauncherConnection(channel);
         LauncherRequest request = connection.readRequest();
         if (request.key() == key) {
-          new CommandSession(connection).runCommand(request, runner, home, executor);
+          new CommandSession(connection, home, clients).runCommand(request, runner, executor);
         }
       }
     } catch (IOException _) {

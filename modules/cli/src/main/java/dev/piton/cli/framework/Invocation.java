@@ -3,47 +3,77 @@ package dev.piton.cli.framework;
 import dev.piton.api.Caller;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
+import dev.piton.client.PitonClient;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The caller of one command. The umask, user and namespaces are absent because the JVM's are always
- * the caller's.
+ * the caller's. Thread-safe.
  *
  * <p>Cancellation (SIGINT, SIGTERM, or the death of the launcher) interrupts the thread that runs
  * the command, once. The command then cleans up in {@code finally} blocks and returns or throws.
- *
- * @param workingDirectory absolute
- * @param home the distribution's root directory
  */
-public record Invocation(
-    Path workingDirectory,
-    Map<String, String> environment,
-    InputStream in,
-    Output out,
-    Output err,
-    Path home) {
+public final class Invocation implements AutoCloseable {
+  private final Path workingDirectory;
+  private final Map<String, String> environment;
+  private final InputStream in;
+  private final Output out;
+  private final Output err;
+  private final Path home;
+  private final ClientPool clients;
+  private ClientPool.@Nullable Lease lease;
+
+  /** {@code home} is the distribution's root. Both paths are absolute. */
+  public Invocation(
+      Path workingDirectory,
+      Map<String, String> environment,
+      InputStream in,
+      Output out,
+      Output err,
+      Path home,
+      ClientPool clients) {
+    this.workingDirectory = workingDirectory;
+    this.environment = environment;
+    this.in = in;
+    this.out = out;
+    this.err = err;
+    this.home = home;
+    this.clients = clients;
+  }
+
+  public Path workingDirectory() {
+    return workingDirectory;
+  }
+
+  public Map<String, String> environment() {
+    return environment;
+  }
+
+  public InputStream in() {
+    return in;
+  }
+
+  public Output out() {
+    return out;
+  }
+
+  public Output err() {
+    return err;
+  }
+
+  public Path home() {
+    return home;
+  }
 
   /** Returns the value of an environment variable, treating a blank value as absent. */
   public Optional<String> getVariable(String name) {
-    return Optional.ofNullable(environment.get(name)).map(String::strip).filter(v -> !v.isEmpty());
-  }
-
-  /** Returns the client for PITON_URL, which the command does not close. */
-  public Repository getRepository() {
-    throw new CommandException(ExitCode.ERROR, "this build has no client");
-  }
-
-  /** Returns the server-side history operations of the same client. */
-  public Queries getQueries() {
-    return (Queries) getRepository();
-  }
-
-  /** Returns the principal of writes. */
-  public Caller getCaller() {
-    return Caller.ofToken(requireVariable("PITON_TOKEN"));
+    return Optional.ofNullable(environment.get(name))
+        .map(String::strip)
+        .filter(value -> !value.isEmpty());
   }
 
   public String requireVariable(String name) {
@@ -51,6 +81,31 @@ public record Invocation(
         .orElseThrow(() ->
             new CommandException(
                 ExitCode.USAGE, "the environment variable " + name + " is not set"));
+  }
+
+  /** Returns the client for PITON_URL, which other commands share and this one does not close. */
+  public synchronized PitonClient getClient() {
+    if (lease == null) {
+      lease =
+          clients.acquireClient(
+              requireVariable("PITON_URL"),
+              requireVariable("PITON_TOKEN"),
+              getVariable("PITON_CA_FILE").map(workingDirectory::resolve).orElse(null));
+    }
+    return lease.getClient();
+  }
+
+  public Repository getRepository() {
+    return getClient();
+  }
+
+  public Queries getQueries() {
+    return getClient();
+  }
+
+  /** Returns the principal of writes. */
+  public Caller getCaller() {
+    return getClient().getCaller();
   }
 
   /** Returns {@code bin/piton}, for starting nodes and jobs as processes. */
@@ -62,9 +117,12 @@ public record Invocation(
     return new ProgressReporter(err, System::nanoTime);
   }
 
+  /** Returns the client to its pool. */
   @Override
-  public String toString() {
-    // The environment holds the token.
-    return "Invocation[workingDirectory=" + workingDirectory + "]";
+  public synchronized void close() {
+    if (lease != null) {
+      clients.releaseClient(lease);
+      lease = null;
+    }
   }
 }

@@ -1,26 +1,21 @@
 package dev.piton.cli.framework;
 
 import dev.piton.model.GitCommitId;
-import dev.piton.model.ObjectId;
-import dev.piton.model.RepositoryPath;
 import java.nio.file.Path;
 import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
-/** Holds the mapper, so that a command without {@code --json} does not load Jackson. */
+/** The JSON of the HTTP API, extended for what only commands print. */
 public final class Json {
   static final JsonMapper MAPPER =
-      JsonMapper.builder()
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+      dev.piton.client.wire.Json.MAPPER
+          .rebuild()
           .addModule(
-              new SimpleModule()
-                  .addSerializer(ObjectId.class, ToStringSerializer.instance)
+              new SimpleModule("commands")
                   .addSerializer(GitCommitId.class, ToStringSerializer.instance)
-                  .addSerializer(RepositoryPath.class, ToStringSerializer.instance)
                   .addSerializer(Path.class, ToStringSerializer.instance))
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)

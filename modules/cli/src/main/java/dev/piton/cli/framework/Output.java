@@ -2,6 +2,7 @@ package dev.piton.cli.framework;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -14,14 +15,20 @@ import java.io.UncheckedIOException;
 public final class Output {
   private final OutputStream stream;
   private final boolean isTerminal;
+  private volatile boolean isReaderGone;
 
   public Output(OutputStream stream, boolean isTerminal) {
-    this.stream = stream;
+    this.stream = new ObservedStream(stream);
     this.isTerminal = isTerminal;
   }
 
   public boolean isTerminal() {
     return isTerminal;
+  }
+
+  /** Returns whether a write failed because the other end of a pipe was closed. */
+  public boolean isReaderGone() {
+    return isReaderGone;
   }
 
   /** Returns the byte stream, which the command does not close. */
@@ -63,6 +70,42 @@ public final class Output {
       stream.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sees failures before a library wraps them in exceptions of its own. */
+  private final class ObservedStream extends FilterOutputStream {
+    ObservedStream(OutputStream target) {
+      super(target);
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      try {
+        out.write(bytes, offset, length);
+      } catch (IOException e) {
+        throw recordFailure(e);
+      }
+    }
+
+    @Override
+    public void flush() throws IOException {
+      try {
+        out.flush();
+      } catch (IOException e) {
+        throw recordFailure(e);
+      }
+    }
+
+    private IOException recordFailure(IOException failure) {
+      // piton-java fixes the locale, and so this message.
+      isReaderGone = "Broken pipe".equals(failure.getMessage());
+      return failure;
     }
   }
 }

@@ -21,16 +21,24 @@ import tools.jackson.databind.json.JsonMapper;
 public final class TestCluster implements AutoCloseable {
   private final ScratchDirectory scratch = ScratchDirectory.create();
   private final Path directory = scratch.getPath().resolve("cluster");
+  private final Path executable;
   private final Map<String, ProcessHandle> processes = new ConcurrentHashMap<>();
   private final AtomicInteger pathCount = new AtomicInteger();
   private volatile List<TestNode> nodes = List.of();
   private volatile String token = "";
 
-  private TestCluster() {}
+  private TestCluster(Path executable) {
+    this.executable = executable;
+  }
 
   /** Starts a cluster with these options of {@code cluster up}. */
   public static TestCluster start(Object... options) {
-    TestCluster cluster = new TestCluster();
+    return startFrom(Distribution.getExecutable(), options);
+  }
+
+  /** Starts a cluster whose nodes and commands come from another distribution. */
+  public static TestCluster startFrom(Path executable, Object... options) {
+    TestCluster cluster = new TestCluster(executable);
     try {
       cluster.runClusterCommand("up", options);
       return cluster;
@@ -115,7 +123,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private TestCommand createBareCommand(Object... arguments) {
-    return TestCommand.of(Distribution.getExecutable(), arguments).inDirectory(scratch.getPath());
+    return TestCommand.of(executable, arguments).inDirectory(scratch.getPath());
   }
 
   public HttpApi getApi() {
