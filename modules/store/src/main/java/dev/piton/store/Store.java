@@ -23,7 +23,7 @@ public interface Store extends Repository, AutoCloseable {
    */
   static Store open(StoreOptions options, LogFactory logFactory, Function<String, Repository> peers)
       throws IOException {
-    throw new IOException("dataDirectory=" + options.dataDirectory() + " cannot be opened yet");
+    return ReplicatedStore.open(options, logFactory, peers);
   }
 
   StoreStatus getStatus();

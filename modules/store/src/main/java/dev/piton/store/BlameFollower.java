@@ -1,0 +1,78 @@
+package dev.piton.store;
+
+import dev.piton.store.replication.AppliedTips;
+import dev.piton.store.replication.Deadline;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.piton.model.PitonException;
+import dev.piton.store.storage.Storage;
+import dev.piton.history.blame.BlameService;
+
+/**
+ * Derives blame for each landed changeset on one thread, so that it takes one core at most. A
+ * query derives whatever is missing, so lag never changes an answer.
+ */
+final class BlameFollower implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlameFollower.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  private final Storage storage;
+  private final AppliedTips tips;
+  private final BlameService service;
+  private final Thread thread =
+      Thread.ofPlatform().name("piton-blame").daemon().priority(Thread.MIN_PRIORITY).unstarted(this::runLoop);
+  private volatile long derivedSequence;
+
+  BlameFollower(Storage storage, AppliedTips tips, BlameService service) {
+    this.storage = storage;
+    this.tips = tips;
+    this.service = service;
+    this.derivedSequence = storage.blame().readCursor();
+    thread.start();
+  }
+
+  long getDerivedSequence() {
+    return derivedSequence;
+  }
+
+  private void runLoop() {
+    while (!thread.isInterrupted()) {
+      try {
+        deriveNextChangeset();
+      } catch (PitonException e) {
+        LOGGER.debug("blame paused after sequence={}", derivedSequence, e);
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  private void deriveNextChangeset() {
+    // A snapshot brings its own records and cursor, so the cursor is read each time.
+    long cursor = storage.blame().readCursor();
+    derivedSequence = cursor;
+    if (tips.awaitTip(cursor, Deadline.after(RETRY_INTERVAL)).sequence() <= cursor) {
+      return;
+    }
+    try {
+      service.deriveChangeset(storage.main().readChangesetId(cursor + 1));
+    } catch (RuntimeException e) {
+      if (e instanceof PitonException failure && failure.getCode().isTransient()) {
+        throw e;
+      }
+      LOGGER.warn("skipping blame of sequence={}", cursor + 1, e);
+    }
+    storage.blame().writeCursor(cursor + 1);
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    try {
+      thread.join(RETRY_INTERVAL);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.piton.store;
+
+import dev.piton.store.replication.AppliedTips;
+import java.util.function.Consumer;
+import dev.piton.store.replication.Deadline;
+import java.time.Duration;
+import dev.piton.api.FeedEvent;
+import java.util.List;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.model.StoredObject;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
+import java.util.concurrent.CompletionException;
+
+/** Streams main to caches. Readers at the same position share one event. Thread-safe. */
+final class Feed {
+  /** So many headers of the largest size stay below the target size of an event. */
+  static final int MAX_EVENT_CHANGESET_COUNT = 512;
+  static final int MAX_LAG_CHANGESET_COUNT = 20_000;
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+  private static final long CACHE_BYTES = 32L << 20;
+
+  private record Range(long afterSequence, long throughSequence) {}
+
+  private final AppliedTips tips;
+  private final Quorum quorum;
+  private final StoreCounters counters;
+  private final AsyncLoadingCache<Range, FeedEvent> events;
+
+  Feed(Storage storage, AppliedTips tips, Quorum quorum, StoreCounters counters) {
+    this.tips = tips;
+    this.quorum = quorum;
+    this.counters = counters;
+    this.events =
+        Caffeine.newBuilder()
+            .executor(Thread::startVirtualThread)
+            .expireAfterWrite(Duration.ofSeconds(1))
+            .maximumWeight(CACHE_BYTES)
+            .weigher((Range _, FeedEvent event) -> countBytes(event.changesets()) + countBytes(event.objects()))
+            .buildAsync(range -> new FeedEventBuilder(storage).buildEvent(range.afterSequence(), range.throughSequence()));
+  }
+
+  void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    long sequence = Math.max(0, afterSequence);
+    while (!Thread.currentThread().isInterrupted()) {
+      long tipSequence = tips.awaitTip(sequence, Deadline.after(HEARTBEAT_INTERVAL)).sequence();
+      if (tipSequence <= sequence) {
+        if (quorum.getLeaderId().isEmpty()) {
+          throw PitonException.unavailable("the store knows no leader, so its feed may be stale");
+        }
+        sink.accept(FeedEvent.HEARTBEAT);
+        continue;
+      }
+      Range range = selectRange(sequence, tipSequence);
+      FeedEvent event = getEvent(range);
+      sink.accept(event);
+      counters.feedObjects.add(event.changesets().size() + (long) event.objects().size());
+      sequence = range.throughSequence();
+    }
+    throw PitonException.unavailable("the feed was interrupted");
+  }
+
+  /** A reader that keeps up gets every tip, because a read of main may have returned any of them. */
+  private Range selectRange(long sequence, long tipSequence) {
+    if (tipSequence - sequence > MAX_LAG_CHANGESET_COUNT) {
+      return new Range(tipSequence - MAX_EVENT_CHANGESET_COUNT, tipSequence);
+    }
+    long nextSequence = Math.min(tips.findNextTipSequence(sequence).orElse(tipSequence), tipSequence);
+    return new Range(sequence, Math.min(nextSequence, sequence + MAX_EVENT_CHANGESET_COUNT));
+  }
+
+  private FeedEvent getEvent(Range range) {
+    try {
+      return events.get(range).join();
+    } catch (CompletionException e) {
+      throw PitonException.unavailable("cannot read the feed after sequence=" + range.afterSequence(), e);
+    }
+  }
+
+  private static int countBytes(List<StoredObject> objects) {
+    return objects.stream().mapToInt(object -> object.encoded().length).sum();
+  }
+}

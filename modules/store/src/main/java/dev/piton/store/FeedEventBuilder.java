@@ -1,0 +1,100 @@
+package dev.piton.store;
+
+import java.util.ArrayList;
+import dev.piton.model.BlobRef;
+import dev.piton.model.Changeset;
+import dev.piton.api.FeedEvent;
+import dev.piton.model.FileChange;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.piton.model.Manifest;
+import java.util.Map;
+import dev.piton.model.ObjectId;
+import dev.piton.store.storage.ObjectTable;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.store.storage.Storage;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+/**
+ * Builds one event, adding headers, file list pages, trees and blobs in that order while they fit.
+ * Not thread-safe.
+ */
+final class FeedEventBuilder {
+  /** Bounds the pages of an event to about a quarter of its size. */
+  private static final int MAX_FILE_COUNT = 10_000;
+
+  private final Storage storage;
+  private final ObjectTable table;
+  private final Map<ObjectId, StoredObject> objects = new LinkedHashMap<>();
+  private final Map<RepositoryPath, FileChange> lastChanges = new LinkedHashMap<>();
+  private int fileCount;
+  private long sizeBytes;
+
+  FeedEventBuilder(Storage storage) {
+    this.storage = storage;
+    this.table = storage.objects();
+  }
+
+  FeedEvent buildEvent(long afterSequence, long throughSequence) {
+    List<StoredObject> headers = new ArrayList<>();
+    for (long sequence = afterSequence + 1; sequence <= throughSequence; sequence++) {
+      headers.add(table.readObject(storage.main().readChangesetId(sequence)));
+      sizeBytes += headers.getLast().encoded().length;
+    }
+    List<Changeset> changesets = headers.stream().map(Changeset::decode).toList();
+    changesets.forEach(this::addFiles);
+    addTrees(changesets.getLast().root());
+    for (FileChange file : lastChanges.values()) {
+      if (file.value() instanceof TreeValue.File value) {
+        addBlob(value.blob());
+      }
+    }
+    return new FeedEvent(headers, List.copyOf(objects.values()));
+  }
+
+  private void addFiles(Changeset changeset) {
+    Iterator<FileChange> files = changeset.files().iterateFiles(this::addObject);
+    for (; fileCount < MAX_FILE_COUNT && hasRoom() && files.hasNext(); fileCount++) {
+      FileChange file = files.next();
+      lastChanges.put(file.path(), file);
+    }
+  }
+
+  private void addTrees(TreeId root) {
+    addObject(root);
+    Want walk = new Want.Walk(root, PathSelection.of(lastChanges.keySet()), Want.Depth.PATH);
+    Walker walker = new Walker(List.of(walk), null, table::parseTree);
+    for (ObjectId id = walker.getNextId(); id != null && hasRoom(); id = walker.getNextId()) {
+      walker.accept(addObject(id));
+    }
+  }
+
+  private void addBlob(BlobRef blob) {
+    if (sizeBytes + blob.sizeBytes() > FeedEvent.TARGET_BYTES) {
+      return;
+    }
+    StoredObject first = addObject(blob.getFirstObject());
+    if (blob.manifest() != null) {
+      Manifest.decode(first).chunks().forEach(this::addObject);
+    }
+  }
+
+  private boolean hasRoom() {
+    return sizeBytes < FeedEvent.TARGET_BYTES;
+  }
+
+  private StoredObject addObject(ObjectId id) {
+    StoredObject object = objects.get(id);
+    if (object == null) {
+      object = table.readObject(id);
+      objects.put(id, object);
+      sizeBytes += ObjectId.KEY_BYTES + object.encoded().length;
+    }
+    return object;
+  }
+}

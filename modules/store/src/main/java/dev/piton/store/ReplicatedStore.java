@@ -1,0 +1,242 @@
+package dev.piton.store;
+
+import static java.util.Objects.requireNonNull;
+import dev.piton.store.land.Admission;
+import dev.piton.store.replication.AppliedTips;
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.piton.api.Blame;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.model.ChangesetId;
+import java.util.function.Consumer;
+import dev.piton.store.replication.Deadline;
+import dev.piton.store.land.DiskReserve;
+import dev.piton.store.land.DraftWriter;
+import java.time.Duration;
+import dev.piton.api.FeedEvent;
+import java.util.function.Function;
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryQuery;
+import java.io.IOException;
+import java.io.InputStream;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.store.land.Lander;
+import dev.piton.store.replication.LeaderRouter;
+import java.util.List;
+import dev.piton.consensus.LogStatus;
+import dev.piton.api.MainUnavailableException;
+import dev.piton.store.storage.ObjectTable;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.Quorum;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.api.Repository;
+import dev.piton.model.RepositoryPath;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.replication.StoreStateMachine;
+import dev.piton.model.StoredObject;
+import dev.piton.api.Tip;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import dev.piton.store.land.Uploader;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+import dev.piton.history.blame.BlameService;
+
+/** Wires the parts of a store, and serves reads from the local replica. Thread-safe. */
+final class ReplicatedStore implements Store {
+  /** Forwarded uploads and drafts end when the leader's connection makes no progress. */
+  private static final Duration MAX_FORWARDING_TIME = Duration.ofMinutes(2);
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  private final Storage storage;
+  private final ReplicatedLog log;
+  private final StoreCounters counters;
+  private final AppliedTips tips;
+  private final Quorum quorum;
+  private final LeaderRouter router;
+  private final Admission admission;
+  private final Uploader uploader;
+  private final DraftWriter draftWriter;
+  private final Lander lander;
+  private final Feed feed;
+  private final QueryLimiter historyLimiter;
+  private final QueryLimiter blameLimiter;
+  private final BlameService blameService;
+  private final BlameFollower blameFollower;
+
+  private ReplicatedStore(StoreOptions options, Storage storage, LogFactory logFactory, Function<String, Repository> peers) throws IOException {
+    this.storage = storage;
+    counters = new StoreCounters();
+    StoreStateMachine machine = new StoreStateMachine(storage, counters, options.fatalErrorHandler());
+    log = logFactory.openLog(machine);
+    tips = machine.getTips();
+    quorum = new Quorum(log, machine);
+    router = new LeaderRouter(options.nodeId(), quorum, peers);
+    admission = new Admission(counters);
+    uploader = new Uploader(quorum, new DiskReserve(options.dataDirectory(), options.diskReserveBytes(), counters), counters);
+    draftWriter = new DraftWriter(storage, quorum, uploader, admission);
+    lander = new Lander(storage, quorum, router, uploader, admission, counters);
+    feed = new Feed(storage, tips, quorum, counters);
+    historyLimiter = new QueryLimiter("history", Math.max(2, CORE_COUNT / 2), counters);
+    blameLimiter = new QueryLimiter("blame", Math.clamp(CORE_COUNT / 2, 2, 8), counters);
+    blameService = new BlameService(new InternalReads(), storage.blame());
+    blameFollower = new BlameFollower(storage, tips, blameService);
+  }
+
+  static Store open(StoreOptions options, LogFactory logFactory, Function<String, Repository> peers) throws IOException {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    Consumer<Throwable> handler =
+        cause -> {
+          // On a thread of its own, because the handler may close the store.
+          if (!hasFailed.getAndSet(true)) {
+            Thread.ofPlatform().name("piton-store-failure").start(() -> options.fatalErrorHandler().accept(cause));
+          }
+        };
+    Storage storage = Storage.open(options.dataDirectory(), handler);
+    try {
+      return new ReplicatedStore(
+          new StoreOptions(options.dataDirectory(), options.nodeId(), options.diskReserveBytes(), handler), storage, logFactory, peers);
+    } catch (IOException | RuntimeException e) {
+      storage.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public Tip readMain() {
+    try {
+      quorum.awaitReadIndex();
+    } catch (PitonException e) {
+      throw new MainUnavailableException(requireNonNull(e.getMessage()), tips.getTip().changeset(), e);
+    }
+    return tips.getTip();
+  }
+
+  @Override
+  public Tip readRecentTip() {
+    return tips.getTip();
+  }
+
+  @Override
+  public Tip awaitTip(long afterSequence, Duration timeout) {
+    return tips.awaitTip(afterSequence, Deadline.after(timeout));
+  }
+
+  @Override
+  public ChangesetId resolveSequence(long sequence) {
+    requireSequence(sequence);
+    return storage.main().readChangesetId(sequence);
+  }
+
+  private void requireSequence(long sequence) {
+    if (sequence > tips.getTip().sequence()) {
+      quorum.awaitReadIndex();
+    }
+    long tipSequence = tips.getTip().sequence();
+    if (sequence < 0 || sequence > tipSequence) {
+      throw PitonException.notFound("sequence=" + sequence + " is not on main, whose tip is at sequence=" + tipSequence);
+    }
+  }
+
+  @Override
+  public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+    fetchObjects(wants, object -> {
+      counters.fetchedObjects.increment();
+      sink.accept(object);
+    });
+  }
+
+  private void fetchObjects(List<Want> wants, Consumer<StoredObject> sink) {
+    ObjectTable objects = storage.objects();
+    Walker.answerFetch(wants, id -> quorum.readConfirmingAbsence(() -> objects.readObject(id)), objects::parseTree, sink);
+  }
+
+  @Override
+  public Tree readTree(TreeId id) {
+    return quorum.readConfirmingAbsence(() -> storage.objects().readTree(id));
+  }
+
+  @Override
+  public BlobRef findBlob(BlobId id) {
+    return quorum.readConfirmingAbsence(() -> storage.objects().findBlob(id));
+  }
+
+  @Override
+  public List<HistoryEntry> readHistory(HistoryQuery query) {
+    requireSequence(query.throughSequence());
+    return historyLimiter.runQuery(() -> storage.history().readHistory(query));
+  }
+
+  @Override
+  public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
+    return blameLimiter.runQuery(() -> blameService.readBlame(changeset, path));
+  }
+
+  @Override
+  public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    feed.streamFeed(afterSequence, sink);
+  }
+
+  @Override
+  public BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
+    caller.checkCanWrite();
+    return router.routeOnce(() -> uploader.putBlob(id, content), leader -> leader.putBlob(caller, id, content));
+  }
+
+  @Override
+  public void putObjects(Caller caller, List<StoredObject> objects) {
+    caller.checkCanWrite();
+    router.routeRepeatable(
+        () -> {
+          uploader.putObjects(caller, objects);
+          return objects;
+        },
+        leader -> {
+          leader.putObjects(caller, objects);
+          return objects;
+        },
+        Deadline.after(MAX_FORWARDING_TIME));
+  }
+
+  @Override
+  public LandResult land(Caller caller, LandRequest request) {
+    caller.checkCanWrite();
+    return lander.land(caller, request);
+  }
+
+  @Override
+  public ChangesetId createDraft(Caller caller, Change change) {
+    caller.checkCanWrite();
+    return router.routeRepeatable(
+        () -> draftWriter.createDraft(caller, change),
+        leader -> leader.createDraft(caller, change),
+        Deadline.after(Admission.computeTimeout(change.files().size())));
+  }
+
+  @Override
+  public StoreStatus getStatus() {
+    LogStatus status = log.getStatus();
+    boolean isReady = quorum.isLeader() || (status.role() == LogStatus.Role.FOLLOWER && status.leaderId() != null);
+    return new StoreStatus(
+        isReady, quorum.isLeader(), tips.getTip().sequence(), blameFollower.getDerivedSequence(), admission.getWriteCount(),
+        counters.batches.sum(), counters.compareAndSwaps.sum(), counters.changesets.sum(), counters.conflicts.sum(),
+        counters.shedRequests.sum(), counters.fetchedObjects.sum(), counters.feedObjects.sum());
+  }
+
+  @Override
+  public ReplicatedLog getLog() {
+    return log;
+  }
+
+  @Override
+  public void close() {
+    blameFollower.close();
+    lander.close();
+    log.close();
+    storage.close();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.piton.store.land;
+
+import java.util.ArrayList;
+import dev.piton.model.ChangesetId;
+import java.util.concurrent.CompletableFuture;
+import dev.piton.store.storage.DerivedTrees;
+import java.util.List;
+import dev.piton.store.replication.LogEntry;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.Quorum;
+import dev.piton.model.StoredObject;
+import dev.piton.api.Tip;
+/** The lands of one log entry. The sequencer fills it; afterwards only its outcome changes. */
+final class Batch {
+  private static final int TARGET_BYTES = 768 << 10;
+  private static final int MAX_FILE_COUNT = 1024;
+
+  private final ChangesetId expectedTip;
+  private final DerivedTrees trees;
+  private final List<LogEntry.Land> entryLands = new ArrayList<>();
+  private final List<QueuedLand> lands = new ArrayList<>();
+  private final List<Tip> landedTips = new ArrayList<>();
+  private final CompletableFuture<Quorum.Outcome> outcome = new CompletableFuture<>();
+  private long sizeBytes;
+  private long fileCount;
+
+  Batch(ChangesetId expectedTip, DerivedTrees trees) {
+    this.expectedTip = expectedTip;
+    this.trees = trees;
+  }
+
+  DerivedTrees getTrees() {
+    return trees;
+  }
+
+  CompletableFuture<Quorum.Outcome> getOutcome() {
+    return outcome;
+  }
+
+  boolean isEmpty() {
+    return lands.isEmpty();
+  }
+
+  /** A large land starts a batch of its own, so that those ahead of it do not wait for it. */
+  boolean hasRoomFor(PreparedLand land) {
+    return isEmpty() || (sizeBytes < TARGET_BYTES && fileCount + land.countFiles() <= MAX_FILE_COUNT);
+  }
+
+  void addLand(QueuedLand queued, List<StoredObject> changesets, Tip tip) {
+    List<StoredObject> objects = queued.land().objects();
+    entryLands.add(new LogEntry.Land(queued.key(), queued.fingerprint(), changesets, objects));
+    lands.add(queued);
+    landedTips.add(tip);
+    fileCount += queued.land().countFiles();
+    changesets.forEach(changeset -> sizeBytes += changeset.encoded().length);
+    objects.forEach(object -> sizeBytes += object.encoded().length);
+  }
+
+  void proposeTo(Quorum quorum) {
+    var _ = quorum
+        .proposeEntry(new LogEntry.Advance(expectedTip, entryLands), trees)
+        // Waking every waiting request is kept off the apply thread.
+        .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
+  }
+
+  void completeLands(Quorum.Outcome result) {
+    outcome.complete(result);
+    for (int index = 0; index < lands.size(); index++) {
+      lands.get(index).outcome().complete(
+          switch (result) {
+            case APPLIED -> new QueuedLand.Landed(landedTips.get(index));
+            case REFUSED -> new QueuedLand.Refused(PitonException.unavailable("the store is no longer the leader"));
+            case UNKNOWN -> new QueuedLand.Unknown();
+          });
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.piton.store.land;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.store.storage.DerivedTrees;
+import dev.piton.model.Description;
+import dev.piton.model.FileChange;
+import dev.piton.model.FileListWriter;
+import dev.piton.model.Limits;
+import java.util.List;
+import dev.piton.store.replication.LogEntry;
+import java.util.Map;
+import java.time.OffsetDateTime;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.Storage;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Text;
+import dev.piton.model.TreeId;
+import java.time.ZoneOffset;
+/** Creates drafts. Leader only. Thread-safe. */
+public final class DraftWriter {
+  private final Storage storage;
+  private final Quorum quorum;
+  private final Uploader uploader;
+  private final Admission admission;
+
+  public DraftWriter(Storage storage, Quorum quorum, Uploader uploader, Admission admission) {
+    this.storage = storage;
+    this.quorum = quorum;
+    this.uploader = uploader;
+    this.admission = admission;
+  }
+
+  public ChangesetId createDraft(Caller caller, Change change) {
+    change.files().forEach(edit -> caller.checkCanLand(edit.path()));
+    Runnable release = admission.admitWrite(change.files().size());
+    try {
+      return quorum.readConfirmingAbsence(() -> writeDraft(caller, change));
+    } finally {
+      release.run();
+    }
+  }
+
+  private ChangesetId writeDraft(Caller caller, Change change) {
+    DraftStack stack = DraftStack.readStack(storage.objects(), change.base());
+    Limits.checkLimit("stack draft count", stack.drafts().size() + 1L, DraftStack.MAX_DRAFT_COUNT);
+    Limits.checkLimit("stack files count", stack.countFiles() + change.files().size(), Limits.MAX_CHANGE_FILE_COUNT);
+    TreeId baseRoot = stack.drafts().getOrDefault(change.base(), stack.base()).root();
+    Uploader.Staging staging = uploader.startStaging();
+    List<FileChange> files = new ChangeResolver(storage.objects()).resolveFiles(change, baseRoot, baseRoot, staging);
+    DerivedTrees trees = new DerivedTrees(storage);
+    TreeId root = trees.applyChanges(storage.objects(), baseRoot, files.iterator());
+    Description description =
+        new Description(
+            change.author(), caller.subject(), OffsetDateTime.now(ZoneOffset.UTC), Text.create(change.message(), staging),
+            null, null, Text.fromPaths(change.requireUnchanged(), staging), Map.of());
+    StoredObject draft =
+        new Changeset(change.base(), null, root, description, FileListWriter.writeFiles(files, staging)).toObject();
+    LogEntry entry = new LogEntry.Draft(draft, staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES));
+    Quorum.awaitApplied(quorum.proposeEntry(entry, trees), Admission.computeTimeout(files.size()));
+    return (ChangesetId) draft.id();
+  }
+}

@@ -1,0 +1,224 @@
+package dev.piton.store.land;
+
+import java.util.ArrayList;
+import dev.piton.model.BlobRef;
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import java.util.function.Consumer;
+import dev.piton.model.Description;
+import dev.piton.model.Encoder;
+import dev.piton.model.FileChange;
+import dev.piton.api.FileEdit;
+import dev.piton.model.FileList;
+import dev.piton.model.FileListWriter;
+import java.util.HashSet;
+import dev.piton.api.ImportedCommit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.model.Limits;
+import java.util.List;
+import dev.piton.store.storage.ObjectTable;
+import java.time.OffsetDateTime;
+import dev.piton.store.storage.PathHistory;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.util.Set;
+import dev.piton.store.storage.Storage;
+import dev.piton.model.StoredObject;
+import java.util.stream.Stream;
+import dev.piton.model.Text;
+import dev.piton.api.Tip;
+import dev.piton.model.TreeId;
+import java.util.TreeSet;
+import dev.piton.model.TreeValue;
+import java.time.ZoneOffset;
+/**
+ * Does all the work of a land that needs no order, on the request's thread and against an applied
+ * tip: validation, compression, staging and the conflict check. Thread-safe.
+ */
+final class LandPreparer {
+  /** The result of a preparation. */
+  sealed interface Verdict {}
+
+  record Accepted(PreparedLand land) implements Verdict {}
+
+  record Settled(LandResult result) implements Verdict {}
+
+  /** A commit that is larger by itself has an oversized extension map. */
+  private static final int MAX_IMPORT_BYTES = 2 * LandRequest.OfImport.MAX_BATCH_BYTES;
+
+  private final ObjectTable objects;
+  private final PathHistory history;
+  private final Uploader uploader;
+  private final ChangeResolver resolver;
+
+  LandPreparer(Storage storage, Uploader uploader) {
+    this.objects = storage.objects();
+    this.history = storage.history();
+    this.uploader = uploader;
+    this.resolver = new ChangeResolver(objects);
+  }
+
+  /** Returns the number of files in {@code request}, or 0 for a draft that this replica lacks. */
+  long countFiles(LandRequest request) {
+    try {
+      return switch (request) {
+        case LandRequest.OfChange land -> land.change().files().size();
+        case LandRequest.OfDraft land -> DraftStack.readStack(objects, land.draft()).countFiles();
+        case LandRequest.OfImport land -> land.commits().stream().mapToLong(commit -> commit.files().getFileCount()).sum();
+      };
+    } catch (PitonException e) {
+      return 0;
+    }
+  }
+
+  Verdict prepareLand(Caller caller, LandRequest request, Tip tip) {
+    return switch (request) {
+      case LandRequest.OfChange land -> prepareChange(caller, land.change(), tip);
+      case LandRequest.OfDraft land -> prepareStack(caller, land.draft(), tip);
+      case LandRequest.OfImport land -> prepareImport(caller, land, tip);
+    };
+  }
+
+  private Verdict prepareChange(Caller caller, Change change, Tip tip) {
+    change.files().forEach(edit -> caller.checkCanLand(edit.path()));
+    Changeset base = objects.readChangeset(change.base());
+    if (base.isDraft()) {
+      throw PitonException.invalidRequest("base=" + change.base() + " is a draft; create a draft on it and land that");
+    }
+    long baseSequence = base.getLandedSequence();
+    List<RepositoryPath> paths = mergePaths(change.files().stream().map(FileEdit::path), change);
+    List<RepositoryPath> conflicts = history.findConflicts(paths, baseSequence, tip.sequence());
+    if (!conflicts.isEmpty()) {
+      // An invalid change is invalid first, and a write that changes nothing cannot conflict.
+      List<FileChange> files = resolver.resolveFiles(change, base.root(), base.root(), _ -> {});
+      resolver.checkApplicable(files, base.root());
+      Set<RepositoryPath> ownPaths = new HashSet<>(mergePaths(files.stream().map(FileChange::path), change));
+      List<RepositoryPath> ownConflicts = conflicts.stream().filter(ownPaths::contains).toList();
+      if (!ownConflicts.isEmpty()) {
+        return new Settled(new LandResult.Conflict(ownConflicts));
+      }
+    }
+    // Without conflicts the tip agrees with the base at these paths, and its trees are in memory.
+    TreeId root = conflicts.isEmpty() && baseSequence <= tip.sequence() ? tip.root() : base.root();
+    Uploader.Staging staging = uploader.startStaging();
+    List<FileChange> files = resolver.resolveFiles(change, base.root(), root, staging);
+    resolver.checkApplicable(files, root);
+    ImportedCommit commit =
+        new ImportedCommit(
+            Description.of(change.author(), caller.subject(), OffsetDateTime.now(ZoneOffset.UTC), Text.create(change.message(), staging)),
+            FileListWriter.writeFiles(files, staging));
+    if (files.size() < change.files().size()) {
+      paths = mergePaths(files.stream().map(FileChange::path), change);
+    }
+    return acceptLand(paths, tip, List.of(commit), staging);
+  }
+
+  private static List<RepositoryPath> mergePaths(Stream<RepositoryPath> filePaths, Change change) {
+    return change.requireUnchanged().isEmpty()
+        ? filePaths.toList()
+        : Stream.concat(filePaths, change.requireUnchanged().stream()).sorted().distinct().toList();
+  }
+
+  private Verdict prepareStack(Caller caller, ChangesetId topId, Tip tip) {
+    DraftStack stack = DraftStack.readStack(objects, topId);
+    if (stack.drafts().isEmpty()) {
+      throw PitonException.invalidRequest("draft=" + topId + " is not a draft: it is on main");
+    }
+    Set<RepositoryPath> stackPaths = new TreeSet<>();
+    for (Changeset draft : stack.drafts().values()) {
+      draft.files().iterateFiles(objects::readObject).forEachRemaining(file -> {
+        caller.checkCanLand(file.path());
+        stackPaths.add(file.path());
+      });
+      stackPaths.addAll(Text.parsePaths(objects.readText(draft.description().requireUnchanged())));
+      Limits.checkLimit("stack paths count", stackPaths.size(), 2L * Limits.MAX_CHANGE_FILE_COUNT);
+    }
+    List<RepositoryPath> paths = List.copyOf(stackPaths);
+    List<RepositoryPath> conflicts = history.findConflicts(paths, stack.base().getLandedSequence(), tip.sequence());
+    if (!conflicts.isEmpty()) {
+      return new Settled(new LandResult.Conflict(conflicts));
+    }
+    Uploader.Staging staging = uploader.startStaging();
+    Set<RepositoryPath> lowerPaths = new HashSet<>();
+    List<ImportedCommit> commits = new ArrayList<>();
+    OffsetDateTime time = OffsetDateTime.now(ZoneOffset.UTC);
+    stack.drafts().forEach((id, draft) -> {
+      Description source = draft.description();
+      commits.add(
+          new ImportedCommit(
+              new Description(source.author(), caller.subject(), time, source.message(), null, id, Text.empty(), source.extensions()),
+              rewriteCopySources(draft.files(), stack.baseId(), lowerPaths, staging)));
+      draft.files().iterateFiles(objects::readObject).forEachRemaining(file -> lowerPaths.add(file.path()));
+    });
+    return acceptLand(paths, tip, commits, staging);
+  }
+
+  /**
+   * Main must not refer to a draft. A source that a lower draft wrote is the same in the landed
+   * parent, because the stack has no conflict; any other source is that of the stack's base.
+   */
+  private FileList rewriteCopySources(FileList files, ChangesetId baseId, Set<RepositoryPath> lowerPaths, Consumer<StoredObject> sink) {
+    FileListWriter writer = new FileListWriter(sink);
+    files.iterateFiles(objects::readObject).forEachRemaining(file -> {
+      FileChange.CopySource source = file.copySource();
+      writer.addFile(
+          source == null
+              ? file
+              : new FileChange(file.path(), file.value(), new FileChange.CopySource(source.path(), lowerPaths.contains(source.path()) ? null : baseId)));
+    });
+    return writer.finishList();
+  }
+
+  private static Verdict acceptLand(List<RepositoryPath> paths, Tip tip, List<ImportedCommit> commits, Uploader.Staging staging) {
+    return new Accepted(new PreparedLand(paths, tip, commits, staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES), false));
+  }
+
+  /** The sequencer validates the paths, since each commit applies to the trees of the previous one. */
+  private Verdict prepareImport(Caller caller, LandRequest.OfImport request, Tip tip) {
+    caller.checkIsAdmin();
+    Limits.checkLimit("commits size_bytes", new Encoder().writeList(request.commits(), ImportedCommit::writeTo).getSizeBytes(), MAX_IMPORT_BYTES);
+    if (!request.expectedTip().equals(tip.changeset())) {
+      return new Settled(new LandResult.Conflict(List.of()));
+    }
+    Uploader.Staging staging = uploader.startStaging();
+    List<ImportedCommit> commits = new ArrayList<>();
+    for (ImportedCommit commit : request.commits()) {
+      Description source = commit.description();
+      checkReferences(commit);
+      commits.add(
+          new ImportedCommit(
+              new Description(source.author(), caller.subject(), source.time(), source.message(), source.gitCommit(), null, Text.empty(), source.extensions()),
+              commit.files()));
+    }
+    return new Accepted(new PreparedLand(List.of(), tip, commits, staging.commitBulk(0), true));
+  }
+
+  private void checkReferences(ImportedCommit commit) {
+    if (commit.description().message() instanceof Text.Stored message) {
+      checkBlob(message.blob());
+    }
+    FileListWriter canonicalList = new FileListWriter(_ -> {});
+    commit.files().iterateFiles(objects::readObject).forEachRemaining(file -> {
+      canonicalList.addFile(file);
+      if (file.value() instanceof TreeValue.File value) {
+        checkBlob(value.blob());
+      }
+      if (file.copySource() instanceof FileChange.CopySource(RepositoryPath _, ChangesetId sourceId)
+          && sourceId != null && objects.readChangeset(sourceId).isDraft()) {
+        throw PitonException.invalidRequest("copy source changeset=" + sourceId + " is a draft");
+      }
+    });
+    if (!commit.files().pages().isEmpty() && !canonicalList.finishList().equals(commit.files())) {
+      throw PitonException.invalidRequest("the file list of git_commit=" + commit.description().gitCommit() + " is not canonical");
+    }
+  }
+
+  private void checkBlob(BlobRef blob) {
+    if (!objects.findBlob(blob.id()).equals(blob)) {
+      throw PitonException.invalidRequest("blob=" + blob.id() + " does not have the stated size_bytes=" + blob.sizeBytes() + " and manifest");
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.piton.store.land;
+
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.piton.api.Caller;
+import dev.piton.store.replication.Deadline;
+import dev.piton.model.ErrorCode;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.store.replication.LeaderRouter;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.replication.StoreCounters;
+import java.util.function.Supplier;
+/** Lands a request from any replica, and repeats it across a change of leader. Thread-safe. */
+public final class Lander implements AutoCloseable {
+  private final LeaderRouter router;
+  private final LandPreparer preparer;
+  private final LeaderLander leaderLander;
+
+  public Lander(Storage storage, Quorum quorum, LeaderRouter router, Uploader uploader, Admission admission, StoreCounters counters) {
+    this.router = router;
+    this.preparer = new LandPreparer(storage, uploader);
+    this.leaderLander = new LeaderLander(storage, quorum, preparer, admission, counters);
+  }
+
+  public LandResult land(Caller caller, LandRequest request) {
+    long fileCount = preparer.countFiles(request);
+    Deadline deadline = Deadline.after(Admission.computeTimeout(fileCount));
+    // An attempt counts from before its start, since the router may abandon it while it runs.
+    AtomicInteger unsettledCount = new AtomicInteger();
+    try {
+      return router.routeRepeatable(
+          () -> runAttempt(() -> leaderLander.land(caller, request, fileCount, deadline), unsettledCount),
+          leader -> runAttempt(() -> leader.land(caller, request), unsettledCount),
+          deadline);
+    } catch (PitonException e) {
+      // A forwarded attempt that has not started yet sees the negative count, and does not start.
+      boolean isSettled = unsettledCount.getAndSet(Integer.MIN_VALUE) == 0;
+      if (isSettled || e.getCode() == ErrorCode.INVALID_REQUEST) {
+        throw e;
+      }
+      return new LandResult.Unknown(requireNonNull(e.getMessage()));
+    }
+  }
+
+  private static LandResult runAttempt(Supplier<LandResult> attempt, AtomicInteger unsettledCount) {
+    if (unsettledCount.incrementAndGet() < 0) {
+      throw PitonException.unavailable("the land was abandoned");
+    }
+    LandResult result;
+    try {
+      result = attempt.get();
+    } catch (PitonException refusal) {
+      // An interrupted call may have been sent, whatever it throws.
+      if (!Thread.currentThread().isInterrupted()) {
+        unsettledCount.decrementAndGet();
+      }
+      throw refusal;
+    }
+    if (result instanceof LandResult.Unknown unknown) {
+      throw PitonException.unavailable(unknown.reason());
+    }
+    return result;
+  }
+
+  @Override
+  public void close() {
+    leaderLander.close();
+  }
+}

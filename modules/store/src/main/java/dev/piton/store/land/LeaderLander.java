@@ -1,0 +1,144 @@
+package dev.piton.store.land;
+
+import dev.piton.api.Caller;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.piton.store.replication.Deadline;
+import dev.piton.model.Digest;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.store.storage.MainTable;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.api.Tip;
+/**
+ * Lands a request on the leader. Thread-safe.
+ *
+ * <p>One attempt per idempotency key runs at a time, and holds the key until the sequencer has
+ * finished with it. A rejection is reported only from committed state after a read index, with the
+ * key unused in that state. It therefore also holds for any earlier attempt that is still on its way.
+ */
+final class LeaderLander implements AutoCloseable {
+  private static final class Attempt {
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private volatile long checkedSequence = Long.MAX_VALUE;
+    private CompletableFuture<?> lastSubmission = CompletableFuture.completedFuture(null);
+  }
+
+  private final MainTable main;
+  private final Quorum quorum;
+  private final Admission admission;
+  private final StoreCounters counters;
+  private final LandPreparer preparer;
+  private final Map<Digest, Attempt> attempts = new ConcurrentHashMap<>();
+  private final Sequencer sequencer;
+
+  LeaderLander(Storage storage, Quorum quorum, LandPreparer preparer, Admission admission, StoreCounters counters) {
+    this.main = storage.main();
+    this.quorum = quorum;
+    this.admission = admission;
+    this.counters = counters;
+    this.preparer = preparer;
+    this.sequencer = new Sequencer(storage, quorum, this::findOldestCheckedSequence);
+  }
+
+  LandResult land(Caller caller, LandRequest request, long fileCount, Deadline deadline) {
+    Digest key = RequestDigests.computeKey(caller, request);
+    Attempt attempt = new Attempt();
+    for (Attempt earlier = attempts.putIfAbsent(key, attempt); earlier != null; earlier = attempts.putIfAbsent(key, attempt)) {
+      if (!deadline.awaitCompletion(earlier.completion)) {
+        return new LandResult.Unknown("an earlier request with the same key is still in progress");
+      }
+    }
+    try {
+      Runnable release = admission.admitWrite(fileCount);
+      var _ = attempt.completion.thenRun(release);
+      return runAttempt(caller, request, key, attempt, deadline);
+    } finally {
+      var _ = attempt.lastSubmission.thenRun(() -> {
+        attempts.remove(key);
+        attempt.completion.complete(null);
+      });
+    }
+  }
+
+  private LandResult runAttempt(Caller caller, LandRequest request, Digest key, Attempt attempt, Deadline deadline) {
+    Digest fingerprint = RequestDigests.computeFingerprint(request);
+    boolean isStateCurrent = false;
+    do {
+      LandPreparer.Verdict verdict;
+      try {
+        verdict = evaluateRequest(caller, request, key, fingerprint, attempt);
+      } catch (PitonException e) {
+        if (isStateCurrent || e.getCode().isTransient()) {
+          throw e;
+        }
+        verdict = null;
+      }
+      if (verdict instanceof LandPreparer.Accepted(PreparedLand land)) {
+        QueuedLand queued = new QueuedLand(key, fingerprint, land, new CompletableFuture<>());
+        attempt.lastSubmission = queued.outcome();
+        LandResult result = sequenceLand(queued, deadline);
+        if (result != null) {
+          return result;
+        }
+      } else if (verdict instanceof LandPreparer.Settled(LandResult result)
+          && (isStateCurrent || result instanceof LandResult.Landed)) {
+        counters.conflicts.add(result instanceof LandResult.Conflict ? 1 : 0);
+        return result;
+      }
+      if (!isStateCurrent) {
+        quorum.awaitReadIndex();
+        isStateCurrent = true;
+      }
+    } while (!deadline.isExpired());
+    throw PitonException.unavailable("the land was not sequenced in time");
+  }
+
+  private LandPreparer.Verdict evaluateRequest(Caller caller, LandRequest request, Digest key, Digest fingerprint, Attempt attempt) {
+    // The tip is read before the key, so a key that is absent below was unused through this tip.
+    Tip tip = quorum.getTip();
+    attempt.checkedSequence = tip.sequence();
+    MainTable.KeyRecord landed = main.findKeyRecord(key);
+    if (landed == null) {
+      return preparer.prepareLand(caller, request, tip);
+    }
+    if (!landed.fingerprint().equals(fingerprint)) {
+      throw PitonException.invalidRequest(
+          "idempotency_key=" + PitonException.quoteValue(request.idempotencyKey()) + " was used for another change");
+    }
+    return new LandPreparer.Settled(new LandResult.Landed(main.readChangesetId(landed.sequence()), landed.sequence()));
+  }
+
+  /** Returns null if the land must be checked again. */
+  private @Nullable LandResult sequenceLand(QueuedLand queued, Deadline deadline) {
+    sequencer.submitLand(queued);
+    try {
+      if (!deadline.awaitCompletion(queued.outcome())) {
+        return new LandResult.Unknown("a quorum of stores did not confirm the land in time");
+      }
+    } catch (PitonException interruption) {
+      return new LandResult.Unknown("the request was interrupted");
+    }
+    return switch (queued.outcome().join()) {
+      case QueuedLand.Landed(Tip tip) -> new LandResult.Landed(tip.changeset(), tip.sequence());
+      case QueuedLand.Recheck _ -> null;
+      case QueuedLand.Refused(RuntimeException error) -> throw error;
+      case QueuedLand.Unknown _ -> new LandResult.Unknown("the leader changed during the land");
+    };
+  }
+
+  private long findOldestCheckedSequence() {
+    long appliedSequence = quorum.getTip().sequence();
+    return attempts.values().stream().mapToLong(attempt -> attempt.checkedSequence).reduce(appliedSequence, Math::min);
+  }
+
+  @Override
+  public void close() {
+    sequencer.close();
+  }
+}

@@ -1,0 +1,19 @@
+package dev.piton.store.land;
+
+import java.util.concurrent.CompletableFuture;
+import dev.piton.model.Digest;
+import dev.piton.api.Tip;
+/** A land on its way through the sequencer. {@code outcome} always completes, and never fails. */
+record QueuedLand(Digest key, Digest fingerprint, PreparedLand land, CompletableFuture<Outcome> outcome) {
+  sealed interface Outcome {}
+
+  record Landed(Tip tip) implements Outcome {}
+
+  /** Not proposed, and the changesets that were ahead of it are no longer in flight. */
+  record Recheck() implements Outcome {}
+
+  /** Not appended to the log. */
+  record Refused(RuntimeException error) implements Outcome {}
+
+  record Unknown() implements Outcome {}
+}

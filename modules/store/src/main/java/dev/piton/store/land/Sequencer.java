@@ -1,0 +1,197 @@
+package dev.piton.store.land;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import java.util.Deque;
+import dev.piton.store.storage.DerivedTrees;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import dev.piton.api.ImportedCommit;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.Storage;
+import dev.piton.model.StoredObject;
+import dev.piton.api.Tip;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+/**
+ * The serial part of landing. One thread takes the queued lands, rebases each onto the previous
+ * one, and proposes them as one entry, while earlier batches are still in flight.
+ *
+ * <p>Its tip, trees and touches are speculative. That is safe because each entry names the tip that
+ * it expects: a batch takes effect only if all that it was checked against did. The sequencer never
+ * reports a conflict. It returns a suspect land once the batches ahead of it have ended, and the
+ * land is checked again from its own base against committed state.
+ *
+ * <p>{@link #submitLand} and {@link #close} are thread-safe.
+ */
+final class Sequencer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
+  private static final int MAX_BATCHES_IN_FLIGHT = Integer.getInteger("inflight", 3);
+  /** The touches of a larger land are not kept; lands checked before it are checked again. */
+  private static final int MAX_TRACKED_FILE_COUNT = 20_000;
+
+  private final Storage storage;
+  private final Quorum quorum;
+  private final LongSupplier oldestCheckedSequence;
+  /** Bounded by {@link Admission}. */
+  private final BlockingDeque<QueuedLand> queue = new LinkedBlockingDeque<>();
+  private final Deque<Batch> batchesInFlight = new ArrayDeque<>();
+  private final Thread thread = Thread.ofPlatform().name("piton-sequencer").daemon().unstarted(this::runLoop);
+  private Tip tip = Tip.GENESIS;
+  private RecentTouches touches = new RecentTouches(0);
+  private volatile boolean isClosed;
+
+  Sequencer(Storage storage, Quorum quorum, LongSupplier oldestCheckedSequence) {
+    this.storage = storage;
+    this.quorum = quorum;
+    this.oldestCheckedSequence = oldestCheckedSequence;
+    thread.start();
+  }
+
+  void submitLand(QueuedLand land) {
+    queue.add(land);
+    if (isClosed) {
+      refuseQueuedLands();
+    }
+  }
+
+  private void runLoop() {
+    try {
+      while (!isClosed) {
+        queue.addFirst(queue.takeFirst());
+        retireBatches();
+        sequenceBatch();
+      }
+    } catch (InterruptedException e) {
+      LOGGER.debug("the sequencer has stopped");
+    }
+  }
+
+  /** Waits for room in the pipeline, and drops the speculative state if it has diverged from main. */
+  private void retireBatches() throws InterruptedException {
+    boolean hasFailed = false;
+    while (!batchesInFlight.isEmpty()
+        && (hasFailed || batchesInFlight.size() >= MAX_BATCHES_IN_FLIGHT || batchesInFlight.getFirst().getOutcome().isDone())) {
+      try {
+        hasFailed |= batchesInFlight.removeFirst().getOutcome().get() != Quorum.Outcome.APPLIED;
+      } catch (ExecutionException e) {
+        throw new IllegalStateException("the outcome of a batch cannot fail", e);
+      }
+    }
+    Tip appliedTip = quorum.getTip();
+    if (batchesInFlight.isEmpty() && (hasFailed || !appliedTip.equals(tip))) {
+      tip = appliedTip;
+      touches = new RecentTouches(tip.sequence());
+    }
+    touches.dropOldTouches(tip.sequence(), oldestCheckedSequence);
+  }
+
+  private void sequenceBatch() {
+    Batch batch = new Batch(tip.changeset(), new DerivedTrees(storage));
+    for (QueuedLand queued = queue.poll(); queued != null; queued = queue.poll()) {
+      if (!batch.hasRoomFor(queued.land())) {
+        queue.addFirst(queued);
+        break;
+      }
+      if (mayConflict(queued.land())) {
+        scheduleRecheck(queued, batch.isEmpty() ? batchesInFlight.peekLast() : batch);
+      } else {
+        appendLand(batch, queued);
+      }
+    }
+    if (!batch.isEmpty()) {
+      batchesInFlight.addLast(batch);
+      batch.proposeTo(quorum);
+    }
+  }
+
+  private boolean mayConflict(PreparedLand land) {
+    Tip checkedTip = land.checkedTip();
+    return !checkedTip.equals(tip)
+        && (land.requiresCheckedTip()
+            // Main is ahead of the sequencer, or beside it, after a change of leader.
+            || checkedTip.sequence() >= tip.sequence()
+            || touches.mayConflict(land.paths(), checkedTip.sequence()));
+  }
+
+  private static void scheduleRecheck(QueuedLand queued, @Nullable Batch lastBatch) {
+    Runnable recheck = () -> queued.outcome().complete(new QueuedLand.Recheck());
+    if (lastBatch == null) {
+      recheck.run();
+    } else {
+      var _ = lastBatch.getOutcome().thenRun(recheck);
+    }
+  }
+
+  private void appendLand(Batch batch, QueuedLand queued) {
+    PreparedLand land = queued.land();
+    Function<ObjectId, StoredObject> reader = storage.objects().createReader(land.objects());
+    List<StoredObject> changesets = new ArrayList<>(land.commits().size());
+    Tip top = tip;
+    try {
+      for (ImportedCommit commit : land.commits()) {
+        TreeId root = batch.getTrees().applyChanges(this::readTree, top.root(), commit.files().iterateFiles(reader));
+        long sequence = top.sequence() + 1;
+        StoredObject changeset = new Changeset(top.changeset(), sequence, root, commit.description(), commit.files()).toObject();
+        changesets.add(changeset);
+        top = new Tip((ChangesetId) changeset.id(), sequence, root);
+      }
+      recordTouches(land, reader, top.sequence());
+    } catch (RuntimeException e) {
+      queued.outcome().complete(new QueuedLand.Refused(e));
+      return;
+    }
+    batch.addLand(queued, changesets, top);
+    tip = top;
+  }
+
+  /** No tip lies inside a land, so all of its files count as touched at its last sequence. */
+  private void recordTouches(PreparedLand land, Function<ObjectId, StoredObject> reader, Long lastSequence) {
+    if (land.countFiles() > MAX_TRACKED_FILE_COUNT) {
+      touches = new RecentTouches(lastSequence);
+      return;
+    }
+    for (ImportedCommit commit : land.commits()) {
+      commit.files().iterateFiles(reader).forEachRemaining(file -> touches.addFile(file.path(), lastSequence));
+    }
+  }
+
+  private Tree readTree(TreeId id) {
+    for (Batch batch : batchesInFlight) {
+      Tree tree = batch.getTrees().findTree(id);
+      if (tree != null) {
+        return tree;
+      }
+    }
+    return storage.objects().readTree(id);
+  }
+
+  private void refuseQueuedLands() {
+    for (QueuedLand queued = queue.poll(); queued != null; queued = queue.poll()) {
+      queued.outcome().complete(new QueuedLand.Refused(PitonException.unavailable("the store is stopping")));
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    thread.interrupt();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    refuseQueuedLands();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.piton.store.land;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.BlobWriter;
+import dev.piton.api.Caller;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import dev.piton.model.CorruptDataException;
+import dev.piton.store.replication.Deadline;
+import java.util.Deque;
+import java.time.Duration;
+import dev.piton.model.FileList;
+import dev.piton.model.FileListId;
+import java.io.IOException;
+import java.io.InputStream;
+import dev.piton.model.Limits;
+import java.util.List;
+import dev.piton.store.replication.LogEntry;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.Quorum;
+import java.util.concurrent.Semaphore;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.model.StoredObject;
+import java.io.UncheckedIOException;
+/**
+ * Replicates objects in bounded entries. All uploads share one small window of bytes in flight, so
+ * a land never waits behind more than that in the log. Leader only. Thread-safe.
+ */
+public final class Uploader {
+  private static final int WINDOW_BYTES = 4 << 20;
+  private static final int ENTRY_TARGET_BYTES = 512 << 10;
+  /** Stands for an object's id and its cost to apply, so that tiny objects fill an entry too. */
+  private static final int OBJECT_OVERHEAD_BYTES = 256;
+  private static final Duration WINDOW_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Quorum quorum;
+  private final DiskReserve diskReserve;
+  private final StoreCounters counters;
+  private final Semaphore window = new Semaphore(WINDOW_BYTES, true);
+
+  public Uploader(Quorum quorum, DiskReserve diskReserve, StoreCounters counters) {
+    this.quorum = quorum;
+    this.diskReserve = diskReserve;
+    this.counters = counters;
+  }
+
+  public BlobRef putBlob(BlobId id, InputStream content) {
+    Staging staging = startStaging();
+    BlobRef blob;
+    try {
+      blob = BlobWriter.writeBlob(content, staging);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (!blob.id().equals(id)) {
+      throw PitonException.invalidRequest("the content hashes to " + blob.id() + ", not to id=" + id);
+    }
+    staging.commitAll();
+    return blob;
+  }
+
+  /** Verifies all of {@code objects} before it stores any. */
+  public void putObjects(Caller caller, List<StoredObject> objects) {
+    Limits.checkLimit(
+        "objects size_bytes", objects.stream().mapToLong(object -> object.encoded().length).sum(), Limits.MAX_REQUEST_BYTES);
+    objects.forEach(object -> verifyObject(caller, object));
+    Staging staging = startStaging();
+    objects.forEach(staging);
+    staging.commitAll();
+  }
+
+  private static void verifyObject(Caller caller, StoredObject object) {
+    try {
+      switch (object.id()) {
+        case BlobId _ -> object.decode();
+        case FileListId _ -> {
+          caller.checkIsAdmin();
+          FileList.decode(object);
+        }
+        default ->
+            throw PitonException.invalidRequest(object.id().describe() + " is neither a blob nor a file list");
+      }
+    } catch (CorruptDataException e) {
+      throw PitonException.invalidRequest(object.id().describe() + " is invalid: " + e.getMessage());
+    }
+  }
+
+  Staging startStaging() {
+    diskReserve.checkFreeSpace();
+    return new Staging();
+  }
+
+  /**
+   * The objects of one request. The last object is proposed only on request, so a blob with the
+   * wrong id never becomes visible. Not thread-safe.
+   */
+  final class Staging implements Consumer<StoredObject> {
+    private final Deque<CompletableFuture<Quorum.Outcome>> proposals = new ArrayDeque<>();
+    private List<StoredObject> objects = new ArrayList<>();
+    private int sizeBytes;
+
+    @Override
+    public void accept(StoredObject object) {
+      if (sizeBytes >= ENTRY_TARGET_BYTES) {
+        proposeObjects();
+      }
+      objects.add(object);
+      sizeBytes += object.encoded().length + OBJECT_OVERHEAD_BYTES;
+    }
+
+    /** Commits the objects, except for a small remainder that the caller's own entry must carry. */
+    List<StoredObject> commitBulk(int maxRemainderBytes) {
+      if (sizeBytes > maxRemainderBytes) {
+        proposeObjects();
+      }
+      proposals.forEach(proposal -> Quorum.awaitApplied(proposal, Quorum.COMMIT_TIMEOUT));
+      return objects;
+    }
+
+    void commitAll() {
+      commitBulk(0);
+    }
+
+    private void proposeObjects() {
+      while (!proposals.isEmpty() && proposals.getFirst().isDone()) {
+        Quorum.awaitApplied(proposals.removeFirst(), Duration.ZERO);
+      }
+      diskReserve.checkFreeSpace();
+      int entryBytes = sizeBytes;
+      if (!Deadline.after(WINDOW_TIMEOUT).acquirePermits(window, entryBytes)) {
+        throw counters.shedRequest("uploads have filled the log's window for timeout=" + WINDOW_TIMEOUT);
+      }
+      proposals.add(
+          quorum
+              .proposeEntry(new LogEntry.Upload(System.currentTimeMillis(), objects), null)
+              .whenComplete((_, _) -> window.release(entryBytes)));
+      objects = new ArrayList<>();
+      sizeBytes = 0;
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.piton.store.replication;
+
+import dev.piton.model.ErrorCode;
+import java.util.function.Function;
+import java.util.concurrent.Future;
+import java.util.Optional;
+import dev.piton.model.PitonException;
+import dev.piton.api.Repository;
+import java.util.function.Supplier;
+import java.util.concurrent.FutureTask;
+
+/**
+ * Runs a write on the leader: here, or through a peer. Forwarding cannot cycle, because each hop
+ * names the leader of a higher term. Thread-safe.
+ */
+public final class LeaderRouter {
+  private final String nodeId;
+  private final Quorum quorum;
+  private final Function<String, Repository> peers;
+
+  public LeaderRouter(String nodeId, Quorum quorum, Function<String, Repository> peers) {
+    this.nodeId = nodeId;
+    this.quorum = quorum;
+    this.peers = peers;
+  }
+
+  /** Runs a write that may be repeated, and repeats it during an election. */
+  public <T> T routeRepeatable(Supplier<T> localWrite, Function<Repository, T> remoteWrite, Deadline deadline) {
+    Deadline retryDeadline = Deadline.after(Quorum.LEADER_TIMEOUT);
+    while (true) {
+      try {
+        String leaderId = awaitLeader(retryDeadline);
+        return leaderId.equals(nodeId) ? localWrite.get() : forwardWrite(leaderId, remoteWrite, deadline);
+      } catch (PitonException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE || retryDeadline.isExpired()) {
+          throw e;
+        }
+        Deadline.after(Quorum.RETRY_INTERVAL).sleepUntilExpired();
+      }
+    }
+  }
+
+  /** Runs a write that consumes a stream, once and on the calling thread. */
+  public <T> T routeOnce(Supplier<T> localWrite, Function<Repository, T> remoteWrite) {
+    String leaderId = awaitLeader(Deadline.after(Quorum.LEADER_TIMEOUT));
+    return leaderId.equals(nodeId) ? localWrite.get() : remoteWrite.apply(peers.apply(leaderId));
+  }
+
+  private String awaitLeader(Deadline deadline) {
+    while (!quorum.isLeader()) {
+      Optional<String> leaderId = quorum.getLeaderId().filter(id -> !id.equals(nodeId));
+      if (leaderId.isPresent()) {
+        return leaderId.get();
+      }
+      if (deadline.isExpired()) {
+        throw PitonException.unavailable("store=" + nodeId + " knows no leader");
+      }
+      Deadline.after(Quorum.RETRY_INTERVAL).sleepUntilExpired();
+    }
+    return nodeId;
+  }
+
+  private <T> T forwardWrite(String leaderId, Function<Repository, T> remoteWrite, Deadline deadline) {
+    FutureTask<T> call = new FutureTask<>(() -> remoteWrite.apply(peers.apply(leaderId)));
+    Thread.startVirtualThread(call);
+    try {
+      if (!quorum.awaitUnderLeader(call, Optional.of(leaderId), deadline)) {
+        throw PitonException.unavailable("leader=" + leaderId + " did not answer");
+      }
+    } finally {
+      call.cancel(true);
+    }
+    if (call.state() == Future.State.SUCCESS) {
+      return call.resultNow();
+    }
+    throw call.exceptionNow() instanceof PitonException error
+        ? error
+        : new IllegalStateException("forwarding to leader=" + leaderId + " failed", call.exceptionNow());
+  }
+}

@@ -1,0 +1,127 @@
+package dev.piton.store.replication;
+
+import java.util.concurrent.CompletableFuture;
+import dev.piton.consensus.ConsensusException;
+import dev.piton.store.storage.DerivedTrees;
+import java.time.Duration;
+import dev.piton.model.ErrorCode;
+import java.util.concurrent.Future;
+import dev.piton.consensus.LogStatus;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.OptionalLong;
+import dev.piton.model.PitonException;
+import dev.piton.consensus.ReplicatedLog;
+import java.util.function.Supplier;
+import dev.piton.api.Tip;
+/** The store's use of its log: proposals, and reads confirmed by a quorum. Thread-safe. */
+public final class Quorum {
+  /** Covers an election, and leaves the caller time to try another store. */
+  public static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
+  public static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
+  /** A leader without a quorum steps down much sooner, so this only bounds a stalled disk. */
+  public static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
+
+  /** What became of a proposal. */
+  public enum Outcome {
+    /** Durable on a quorum and applied on this replica. */
+    APPLIED,
+    /** Never appended. */
+    REFUSED,
+    /** It may have taken effect, or may still do so. */
+    UNKNOWN
+  }
+
+  private final ReplicatedLog log;
+  private final StoreStateMachine machine;
+
+  public Quorum(ReplicatedLog log, StoreStateMachine machine) {
+    this.log = log;
+    this.machine = machine;
+  }
+
+  public boolean isLeader() {
+    return machine.getLeaderTerm().isPresent();
+  }
+
+  public Optional<String> getLeaderId() {
+    return log.getLeaderId();
+  }
+
+  /** Returns the applied tip, which may be stale. */
+  public Tip getTip() {
+    return machine.getTips().getTip();
+  }
+
+  /** Proposes {@code entry} with the {@code trees} that it derives. The future never fails. */
+  public CompletableFuture<Outcome> proposeEntry(LogEntry entry, @Nullable DerivedTrees trees) {
+    OptionalLong term = machine.getLeaderTerm();
+    if (term.isEmpty()) {
+      return CompletableFuture.completedFuture(Outcome.REFUSED);
+    }
+    Proposal proposal = new Proposal(entry, trees);
+    return log.propose(term.getAsLong(), entry.encode(), proposal)
+        .handle((_, error) -> {
+          if (proposal.isApplied()) {
+            return Outcome.APPLIED;
+          }
+          return error instanceof ConsensusException failure && !failure.isOutcomeUnknown()
+              ? Outcome.REFUSED
+              : Outcome.UNKNOWN;
+        });
+  }
+
+  /** Throws UNAVAILABLE unless {@code proposal} is applied in time. */
+  public static void awaitApplied(CompletableFuture<Outcome> proposal, Duration timeout) {
+    if (!Deadline.after(timeout).awaitCompletion(proposal) || proposal.join() != Outcome.APPLIED) {
+      throw PitonException.unavailable("a quorum of stores did not confirm the write");
+    }
+  }
+
+  /** Returns once everything that was committed before the call has been applied here. */
+  public void awaitReadIndex() {
+    Deadline deadline = Deadline.after(LEADER_TIMEOUT);
+    while (true) {
+      Optional<String> leaderId = log.getLeaderId();
+      CompletableFuture<Long> readIndex = log.readIndex();
+      boolean isDone = awaitUnderLeader(readIndex, leaderId, deadline);
+      if (isDone && !readIndex.isCompletedExceptionally()) {
+        return;
+      }
+      if (deadline.isExpired() || log.getStatus().role() == LogStatus.Role.STOPPED) {
+        throw PitonException.unavailable(
+            "no quorum of stores confirmed the read: " + (isDone ? readIndex.exceptionNow().getMessage() : "timeout=" + LEADER_TIMEOUT));
+      }
+      if (isDone) {
+        Deadline.after(RETRY_INTERVAL).sleepUntilExpired();
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code future} completed before {@code deadline} and before another leader
+   * replaced {@code leaderId}. A paused leader never answers, so the election ends the wait.
+   */
+  public boolean awaitUnderLeader(Future<?> future, Optional<String> leaderId, Deadline deadline) {
+    while (!Deadline.after(RETRY_INTERVAL).awaitCompletion(future)) {
+      Optional<String> currentId = log.getLeaderId();
+      if (deadline.isExpired() || (currentId.isPresent() && !currentId.equals(leaderId))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Runs a local {@code read}, and repeats it after a read index if it throws NOT_FOUND. */
+  public <T> T readConfirmingAbsence(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      awaitReadIndex();
+      return read.get();
+    }
+  }
+}

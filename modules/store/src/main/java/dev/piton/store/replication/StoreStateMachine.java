@@ -1,0 +1,191 @@
+package dev.piton.store.replication;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayDeque;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.consensus.CommittedEntry;
+import java.util.function.Consumer;
+import java.util.Deque;
+import dev.piton.store.storage.DerivedTrees;
+import dev.piton.model.FileChange;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import dev.piton.store.storage.MainTable;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+import dev.piton.model.PitonException;
+import dev.piton.consensus.ReplicatedStateMachine;
+import java.util.Set;
+import dev.piton.store.storage.Storage;
+import dev.piton.model.StoredObject;
+import dev.piton.api.Tip;
+import dev.piton.model.TreeId;
+import dev.piton.store.storage.WriteBuffer;
+/**
+ * Applies each log entry as one atomic write that includes its index. Only trees and history
+ * records of a large entry are written earlier; a replay writes the same ones again.
+ *
+ * <p>The callbacks run on the log's apply thread. The getters are thread-safe.
+ */
+public final class StoreStateMachine implements ReplicatedStateMachine {
+  /** Requests that started at a recent tip still read the trees that these batches replaced. */
+  private static final int EVICTION_DELAY_BATCH_COUNT = 32;
+
+  private final Storage storage;
+  private final StoreCounters counters;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final AppliedTips tips;
+  private final Deque<Set<TreeId>> replacedTreeIds = new ArrayDeque<>();
+  private volatile OptionalLong leaderTerm = OptionalLong.empty();
+
+  public StoreStateMachine(Storage storage, StoreCounters counters, Consumer<Throwable> fatalErrorHandler) {
+    this.storage = storage;
+    this.counters = counters;
+    this.fatalErrorHandler = fatalErrorHandler;
+    this.tips = new AppliedTips(storage.main().readTip());
+  }
+
+  public AppliedTips getTips() {
+    return tips;
+  }
+
+  OptionalLong getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return storage.main().readAppliedIndex();
+  }
+
+  @Override
+  public void applyEntries(List<CommittedEntry> entries) {
+    entries.forEach(this::applyEntry);
+  }
+
+  private void applyEntry(CommittedEntry committed) {
+    Proposal proposal =
+        committed.attachment() instanceof Proposal own ? own : new Proposal(LogEntry.decode(committed.data()), null);
+    WriteBuffer buffer = storage.createBuffer();
+    Tip oldTip = tips.getTip();
+    Tip newTip = oldTip;
+    switch (proposal.getEntry()) {
+      case LogEntry.Upload upload ->
+          upload.objects().forEach(object -> storage.objects().addUpload(buffer, object, upload.timeMillis()));
+      case LogEntry.Draft draft -> addDraft(buffer, draft, proposal.getTrees());
+      case LogEntry.Advance advance -> {
+        counters.compareAndSwaps.increment();
+        if (advance.expectedTip().equals(oldTip.changeset())) {
+          newTip = addBatch(buffer, oldTip, advance, proposal.getTrees());
+        }
+      }
+    }
+    storage.main().setAppliedIndex(buffer, committed.index());
+    buffer.writeRecords();
+    boolean hasMainMoved = newTip.sequence() > oldTip.sequence();
+    if (hasMainMoved) {
+      counters.batches.increment();
+      counters.changesets.add(newTip.sequence() - oldTip.sequence());
+      tips.publishTip(newTip);
+    }
+    if (hasMainMoved || !(proposal.getEntry() instanceof LogEntry.Advance)) {
+      proposal.markApplied();
+    }
+  }
+
+  private void addDraft(WriteBuffer buffer, LogEntry.Draft draft, @Nullable DerivedTrees leaderTrees) {
+    DerivedTrees trees = leaderTrees != null ? leaderTrees : new DerivedTrees(storage);
+    if (leaderTrees == null) {
+      Changeset changeset = Changeset.decode(draft.changeset());
+      TreeId parentRoot = storage.objects().readChangeset(requireNonNull(changeset.parent())).root();
+      deriveTrees(trees, parentRoot, changeset, draft.objects());
+    }
+    trees.addTo(buffer);
+    draft.objects().forEach(object -> storage.objects().addObject(buffer, object));
+    storage.objects().addObject(buffer, draft.changeset());
+  }
+
+  private Tip addBatch(WriteBuffer buffer, Tip oldTip, LogEntry.Advance advance, @Nullable DerivedTrees leaderTrees) {
+    DerivedTrees trees = leaderTrees != null ? leaderTrees : new DerivedTrees(storage);
+    Tip tip = oldTip;
+    for (LogEntry.Land land : advance.lands()) {
+      for (StoredObject object : land.changesets()) {
+        Changeset changeset = Changeset.decode(object);
+        if (!tip.changeset().equals(changeset.parent()) || changeset.getLandedSequence() != tip.sequence() + 1) {
+          throw new IllegalStateException(object.id().describe() + " does not follow tip=" + tip);
+        }
+        if (leaderTrees == null) {
+          deriveTrees(trees, tip.root(), changeset, land.objects());
+        }
+        tip = Tip.of((ChangesetId) object.id(), changeset);
+        storage.history().addChangeset(buffer, tip.sequence(), iterateFiles(changeset, land.objects()));
+      }
+    }
+    // The buffer does not spill from here on, so these records appear together with the tip.
+    trees.addTo(buffer);
+    addLands(buffer, oldTip.sequence(), advance.lands());
+    storage.main().setTip(buffer, tip);
+    replacedTreeIds.addLast(trees.getReplacedIds());
+    if (replacedTreeIds.size() > EVICTION_DELAY_BATCH_COUNT) {
+      storage.objects().evictTrees(replacedTreeIds.removeFirst());
+    }
+    return tip;
+  }
+
+  private void addLands(WriteBuffer buffer, long parentSequence, List<LogEntry.Land> lands) {
+    long sequence = parentSequence;
+    for (LogEntry.Land land : lands) {
+      land.objects().forEach(object -> storage.objects().addObject(buffer, object));
+      for (StoredObject changeset : land.changesets()) {
+        storage.objects().addObject(buffer, changeset);
+        storage.main().addSequence(buffer, ++sequence, (ChangesetId) changeset.id());
+      }
+      storage.main().addKeyRecord(buffer, land.key(), new MainTable.KeyRecord(land.fingerprint(), sequence));
+    }
+  }
+
+  private void deriveTrees(DerivedTrees trees, TreeId parentRoot, Changeset changeset, List<StoredObject> entryObjects) {
+    TreeId root = trees.applyChanges(storage.objects(), parentRoot, iterateFiles(changeset, entryObjects));
+    if (!root.equals(changeset.root())) {
+      throw new IllegalStateException(
+          "derived root=" + root + " differs from the leader's root=" + changeset.root() + " at sequence=" + changeset.sequence());
+    }
+  }
+
+  private Iterator<FileChange> iterateFiles(Changeset changeset, List<StoredObject> entryObjects) {
+    return changeset.files().iterateFiles(storage.objects().createReader(entryObjects));
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    leaderTerm = OptionalLong.of(term);
+  }
+
+  @Override
+  public void onLeaderStop() {
+    leaderTerm = OptionalLong.empty();
+  }
+
+  @Override
+  public void saveSnapshot(Path directory) throws IOException {
+    try {
+      storage.saveSnapshot(directory);
+    } catch (PitonException e) {
+      throw new IOException("cannot save a snapshot in directory=" + directory, e);
+    }
+  }
+
+  @Override
+  public void loadSnapshot(Path directory) throws IOException {
+    storage.loadSnapshot(directory);
+    tips.publishTip(storage.main().readTip());
+  }
+
+  @Override
+  public void onFatalError(Throwable cause) {
+    fatalErrorHandler.accept(cause);
+  }
+}

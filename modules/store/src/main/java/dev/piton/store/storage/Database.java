@@ -1,0 +1,167 @@
+package dev.piton.store.storage;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import dev.piton.model.PitonException;
+import dev.piton.consensus.CorruptLogException;
+import java.util.concurrent.locks.StampedLock;
+import org.rocksdb.*;
+
+/**
+ * A RocksDB instance that a snapshot can replace while it is being read. Writes are atomic and
+ * ordered but not synced: the Raft log is the durable copy.
+ *
+ * <p>Thread-safe. Each operation holds a shared lock that keeps the native handles open, and must
+ * not start another. Failures are UNAVAILABLE, and corruption also goes to the fatal error handler.
+ */
+final class Database implements AutoCloseable {
+  @FunctionalInterface
+  private interface Operation<T extends @Nullable Object> {
+    T run(RocksDB rocks) throws RocksDBException;
+  }
+
+  /** Reads from an iterator, which is valid only during the call. */
+  @FunctionalInterface
+  interface Scan<T> {
+    T readRecords(RocksIterator iterator) throws RocksDBException;
+  }
+
+  record Put(Column column, byte[] key, byte[] value) {}
+
+  private final DatabaseDirectory directory;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final DatabaseOptions options = new DatabaseOptions();
+  private final StampedLock lock = new StampedLock();
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  /** Cleared before the exclusive lock is requested, so that readers cannot starve it. */
+  private volatile @Nullable RocksDB openRocks;
+
+  Database(Path dataDirectory, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    this.directory = new DatabaseDirectory(dataDirectory);
+    this.fatalErrorHandler = fatalErrorHandler;
+    try {
+      openRocks();
+    } catch (IOException e) {
+      options.close();
+      throw e;
+    }
+  }
+
+  byte @Nullable [] readValue(Column column, byte[] key) {
+    return this.<byte @Nullable []>runOperation(rocks -> rocks.get(getHandle(column), key));
+  }
+
+  <T> T scanColumn(Column column, Scan<T> scan) {
+    return runOperation(rocks -> {
+      try (RocksIterator iterator = rocks.newIterator(getHandle(column))) {
+        return scan.readRecords(iterator);
+      }
+    });
+  }
+
+  void writeAtomically(List<Put> puts) {
+    runOperation(rocks -> {
+      try (WriteBatch batch = new WriteBatch()) {
+        for (Put put : puts) {
+          batch.put(getHandle(put.column()), put.key(), put.value());
+        }
+        rocks.write(options.getWriteOptions(), batch);
+        return batch;
+      }
+    });
+  }
+
+  /** Flushes every write and links the resulting files into the new directory {@code target}. */
+  void saveCheckpoint(Path target) {
+    runOperation(rocks -> {
+      try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+        checkpoint.createCheckpoint(target.toString());
+        return target;
+      }
+    });
+  }
+
+  synchronized void loadCheckpoint(Path source) throws IOException {
+    directory.stageSnapshot(source);
+    closeRocks();
+    openRocks();
+  }
+
+  /** Stops the node so that it recovers from its peers, and returns the error for the caller. */
+  PitonException reportCorruption(Exception cause) {
+    String message = "the database is corrupt: " + cause.getMessage();
+    fatalErrorHandler.accept(new CorruptLogException(message, cause));
+    return PitonException.unavailable(message, cause);
+  }
+
+  private <T extends @Nullable Object> T runOperation(Operation<T> operation) {
+    requireOpen();
+    long stamp = lock.readLock();
+    try {
+      return operation.run(requireOpen());
+    } catch (RocksDBException e) {
+      throw isCorruption(e)
+          ? reportCorruption(e)
+          : PitonException.unavailable("the database failed: " + e.getMessage(), e);
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  private RocksDB requireOpen() {
+    RocksDB rocks = openRocks;
+    if (rocks == null) {
+      throw PitonException.unavailable("the store is stopping or loading a snapshot");
+    }
+    return rocks;
+  }
+
+  private ColumnFamilyHandle getHandle(Column column) {
+    return handles.get(column.ordinal());
+  }
+
+  private void openRocks() throws IOException {
+    Path path = directory.prepareCurrent();
+    try {
+      openRocks =
+          RocksDB.open(options.getDatabaseOptions(), path.toString(), options.getFamilies(), handles);
+    } catch (RocksDBException e) {
+      String message = "cannot open the database in directory=" + path + ": " + e.getMessage();
+      boolean isFileMissing = message.contains("No such file");
+      throw isCorruption(e) || isFileMissing
+          ? new CorruptLogException(message, e)
+          : new IOException(message, e);
+    }
+  }
+
+  private void closeRocks() {
+    RocksDB rocks = openRocks;
+    if (rocks == null) {
+      return;
+    }
+    openRocks = null;
+    long stamp = lock.writeLock();
+    try {
+      rocks.cancelAllBackgroundWork(true); // Flushes, which shortens the replay at the next start.
+      handles.forEach(ColumnFamilyHandle::close);
+      handles.clear();
+      rocks.close();
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  private static boolean isCorruption(RocksDBException error) {
+    return error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption;
+  }
+
+  @Override
+  public synchronized void close() {
+    closeRocks();
+    options.close();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.piton.store.storage;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.rocksdb.*;
+
+/** Owns the native option objects, which must outlive the database. */
+final class DatabaseOptions implements AutoCloseable {
+  private static final long BLOCK_CACHE_BYTES = 256L << 20;
+  /** A snapshot flushes every write buffer while applying waits, so they are small. */
+  private static final long WRITE_BUFFER_BYTES = 32L << 20;
+  private static final int MIN_BLOB_FILE_VALUE_BYTES = 128;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+  private final Cache blockCache = addResource(new LRUCache(BLOCK_CACHE_BYTES, 4, false, 0.5));
+  private final List<ColumnFamilyDescriptor> families =
+      Stream.of(Column.values()).map(this::createFamily).toList();
+
+  // Without a write-ahead log, an atomic flush makes the state after a crash a prefix of the writes.
+  private final DBOptions databaseOptions =
+      addResource(new DBOptions())
+          .setCreateIfMissing(true)
+          .setCreateMissingColumnFamilies(true)
+          .setAtomicFlush(true)
+          .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
+          .setBytesPerSync(1 << 20)
+          .setMaxOpenFiles(4096)
+          .setMaxLogFileSize(8 << 20)
+          .setKeepLogFileNum(4);
+  private final WriteOptions writeOptions = addResource(new WriteOptions()).setDisableWAL(true);
+
+  DBOptions getDatabaseOptions() {
+    return databaseOptions;
+  }
+
+  /** Returns the column families in the order of {@link Column}. */
+  List<ColumnFamilyDescriptor> getFamilies() {
+    return families;
+  }
+
+  WriteOptions getWriteOptions() {
+    return writeOptions;
+  }
+
+  private ColumnFamilyDescriptor createFamily(Column column) {
+    BlockBasedTableConfig table =
+        new BlockBasedTableConfig()
+            .setBlockCache(blockCache)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    ColumnFamilyOptions options =
+        addResource(new ColumnFamilyOptions())
+            .setWriteBufferSize(WRITE_BUFFER_BYTES)
+            .setMaxWriteBufferNumber(4)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION);
+    if (column != Column.MAIN && column != Column.HISTORY) {
+      table.setFilterPolicy(addResource(new BloomFilter(10))).setPartitionFilters(true);
+      options.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
+    }
+    if (column == Column.OBJECTS) {
+      // Objects are immutable and have random keys, so compaction must move their keys only.
+      options
+          .setCompressionType(CompressionType.NO_COMPRESSION)
+          .setEnableBlobFiles(true)
+          .setMinBlobSize(MIN_BLOB_FILE_VALUE_BYTES);
+    }
+    return new ColumnFamilyDescriptor(column.getFamilyName(), options.setTableFormatConfig(table));
+  }
+
+  private <T extends AbstractNativeReference> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  @Override
+  public void close() {
+    resources.forEach(AbstractNativeReference::close);
+  }
+}

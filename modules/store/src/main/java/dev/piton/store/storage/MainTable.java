@@ -1,0 +1,68 @@
+package dev.piton.store.storage;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Decoder;
+import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.PitonException;
+import dev.piton.api.Tip;
+/** Main's tip, its sequence table, the idempotency keys and the applied index. Thread-safe. */
+public final class MainTable {
+  /** The outcome of a land: the fingerprint of its request, and its top changeset's sequence. */
+  public record KeyRecord(Digest fingerprint, long sequence) {}
+
+  private final Database database;
+
+  MainTable(Database database) {
+    this.database = database;
+  }
+
+  public long readAppliedIndex() {
+    return new Decoder(readRequired(Keys.APPLIED_INDEX)).readVarint();
+  }
+
+  public Tip readTip() {
+    return Tip.readFrom(new Decoder(readRequired(Keys.TIP)));
+  }
+
+  /** {@code sequence} must have been applied. */
+  public ChangesetId readChangesetId(long sequence) {
+    return new Decoder(readRequired(Keys.encodeSequence(sequence))).readChangesetId();
+  }
+
+  public @Nullable KeyRecord findKeyRecord(Digest key) {
+    byte[] value = database.readValue(Column.LOOKUPS, Keys.encodeIdempotencyKey(key));
+    return value == null
+        ? null
+        : Decoder.decodeAll(value, input -> new KeyRecord(input.readDigest(), input.readVarint()));
+  }
+
+  public void setAppliedIndex(WriteBuffer buffer, long index) {
+    buffer.addRecord(Column.MAIN, Keys.APPLIED_INDEX, new Encoder().writeVarint(index).toByteArray());
+  }
+
+  public void setTip(WriteBuffer buffer, Tip tip) {
+    Encoder value = new Encoder();
+    tip.writeTo(value);
+    buffer.addRecord(Column.MAIN, Keys.TIP, value.toByteArray());
+  }
+
+  public void addSequence(WriteBuffer buffer, long sequence, ChangesetId id) {
+    buffer.addRecord(Column.MAIN, Keys.encodeSequence(sequence), id.digest().toBytes());
+  }
+
+  public void addKeyRecord(WriteBuffer buffer, Digest key, KeyRecord keyRecord) {
+    Encoder value = new Encoder(48).writeDigest(keyRecord.fingerprint()).writeVarint(keyRecord.sequence());
+    buffer.addRecord(Column.LOOKUPS, Keys.encodeIdempotencyKey(key), value.toByteArray());
+  }
+
+  private byte[] readRequired(byte[] key) {
+    byte[] value = database.readValue(Column.MAIN, key);
+    if (value == null) {
+      throw PitonException.unavailable("the database has no key=" + HexFormat.of().formatHex(key));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,163 @@
+package dev.piton.store.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import java.io.ByteArrayOutputStream;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import java.util.Collection;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import java.util.function.Function;
+import java.util.List;
+import dev.piton.model.Manifest;
+import dev.piton.model.ManifestId;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Text;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeSource;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+
+/**
+ * The objects of this replica, verified on every read. NOT_FOUND here only means that the replica
+ * lacks the object now. Thread-safe.
+ */
+public final class ObjectTable implements TreeSource {
+  private static final long TREE_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  private static final int TREE_MEMBER_HEAP_BYTES = 200;
+
+  private final Database database;
+  private final Cache<TreeId, Tree> parsedTrees =
+      Caffeine.newBuilder()
+          .maximumWeight(TREE_CACHE_BYTES)
+          .weigher((TreeId _, Tree tree) -> estimateHeapBytes(tree))
+          .build();
+
+  ObjectTable(Database database) {
+    this.database = database;
+  }
+
+  static int estimateHeapBytes(Tree tree) {
+    return (1 + tree.members().size()) * TREE_MEMBER_HEAP_BYTES;
+  }
+
+  public StoredObject readObject(ObjectId id) {
+    return readVerified(id, object -> {
+      object.decode();
+      return object;
+    });
+  }
+
+  public Changeset readChangeset(ChangesetId id) {
+    return readVerified(id, Changeset::decode);
+  }
+
+  @Override
+  public Tree readTree(TreeId id) {
+    Tree tree = parsedTrees.getIfPresent(id);
+    if (tree == null) {
+      tree = readVerified(id, Tree::decode);
+      parsedTrees.put(id, tree);
+    }
+    return tree;
+  }
+
+  /** Parses a tree without caching it, so that a walk of old history does not evict the tip. */
+  public Tree parseTree(StoredObject object) {
+    Tree tree = parsedTrees.getIfPresent((TreeId) object.id());
+    return tree != null ? tree : Tree.decode(object);
+  }
+
+  /** Returns a reader that prefers {@code pendingObjects}, which may not be stored yet. */
+  public Function<ObjectId, StoredObject> createReader(List<StoredObject> pendingObjects) {
+    return id -> {
+      for (StoredObject object : pendingObjects) {
+        if (object.id().equals(id)) {
+          return object;
+        }
+      }
+      return readObject(id);
+    };
+  }
+
+  public BlobRef findBlob(BlobId id) {
+    byte[] upload = database.readValue(Column.LOOKUPS, Keys.encodeUpload(id));
+    if (upload == null) {
+      return BlobRef.of(readObject(id));
+    }
+    Decoder decoder = new Decoder(upload);
+    decoder.readVarint();
+    return BlobRef.readFrom(decoder);
+  }
+
+  /** Returns the content of {@code text}, whose size the limits of a change bound. */
+  public String readText(Text text) {
+    return switch (text) {
+      case Text.Inline inline -> inline.value();
+      case Text.Stored(BlobRef blob) -> {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        List<BlobId> chunks =
+            blob.manifest() == null
+                ? List.of(blob.id())
+                : readVerified(blob.manifest(), Manifest::decode).chunks();
+        chunks.forEach(chunk -> content.writeBytes(readVerified(chunk, StoredObject::decode)));
+        yield content.toString(UTF_8);
+      }
+    };
+  }
+
+  /** Adds an object that a changeset of the same write refers to. */
+  public void addObject(WriteBuffer buffer, StoredObject object) {
+    buffer.addRecord(Column.OBJECTS, object.id().toKey(), object.encoded());
+    if (object.id() instanceof ManifestId) {
+      // A large blob has no object of its own, so only this record maps its id to its manifest.
+      addUploadRecord(buffer, object, 0);
+    }
+  }
+
+  /** Adds an object that nothing may refer to yet, with the time from which it must be kept. */
+  public void addUpload(WriteBuffer buffer, StoredObject object, long timeMillis) {
+    buffer.addRecord(Column.OBJECTS, object.id().toKey(), object.encoded());
+    addUploadRecord(buffer, object, timeMillis);
+  }
+
+  private static void addUploadRecord(WriteBuffer buffer, StoredObject object, long timeMillis) {
+    ObjectId id = object.id();
+    Encoder value = new Encoder(96).writeVarint(timeMillis);
+    if (id instanceof BlobId) {
+      BlobRef.of(object).writeTo(value);
+    } else if (id instanceof ManifestId manifestId) {
+      Manifest manifest = Manifest.decode(object);
+      new BlobRef(manifest.blob(), manifest.sizeBytes(), manifestId).writeTo(value);
+      id = manifest.blob();
+    }
+    buffer.addRecord(Column.LOOKUPS, Keys.encodeUpload(id), value.toByteArray());
+  }
+
+  void cacheTree(TreeId id, Tree tree) {
+    parsedTrees.put(id, tree);
+  }
+
+  /** Evicts trees that main has replaced, whose past hits would otherwise keep new ones out. */
+  public void evictTrees(Collection<TreeId> ids) {
+    parsedTrees.invalidateAll(ids);
+  }
+
+  private <T> T readVerified(ObjectId id, Function<StoredObject, T> verifyingParser) {
+    byte[] encoded = database.readValue(Column.OBJECTS, id.toKey());
+    if (encoded == null) {
+      throw PitonException.notFound(id.describe() + " does not exist");
+    }
+    try {
+      return verifyingParser.apply(new StoredObject(id, encoded));
+    } catch (CorruptDataException e) {
+      throw database.reportCorruption(e);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.piton.store.storage;
+
+import java.util.Arrays;
+import dev.piton.model.Changeset;
+import java.util.function.Consumer;
+import java.io.IOException;
+import java.nio.file.Path;
+import dev.piton.api.Tip;
+import dev.piton.model.Tree;
+/** The persistent state of one replica. Thread-safe. */
+public final class Storage implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Database database;
+  private final ObjectTable objects;
+  private final MainTable main;
+  private final PathHistory history;
+  private final BlameTable blame;
+
+  private Storage(Database database) {
+    this.database = database;
+    this.objects = new ObjectTable(database);
+    this.main = new MainTable(database);
+    this.history = new PathHistory(database, main, objects);
+    this.blame = new BlameTable(database);
+  }
+
+  /** Opens the state in {@code dataDirectory}, or creates that of a new repository. */
+  public static Storage open(Path dataDirectory, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    Storage storage = new Storage(new Database(dataDirectory, fatalErrorHandler));
+    try {
+      if (storage.database.readValue(Column.MAIN, Keys.VERSION) == null) {
+        storage.writeGenesis();
+      }
+      storage.checkVersion();
+      return storage;
+    } catch (IOException | RuntimeException e) {
+      storage.close();
+      throw e;
+    }
+  }
+
+  public ObjectTable objects() {
+    return objects;
+  }
+
+  public MainTable main() {
+    return main;
+  }
+
+  public PathHistory history() {
+    return history;
+  }
+
+  public BlameTable blame() {
+    return blame;
+  }
+
+  public WriteBuffer createBuffer() {
+    return new WriteBuffer(database);
+  }
+
+  public void saveSnapshot(Path directory) {
+    database.saveCheckpoint(directory);
+  }
+
+  public void loadSnapshot(Path directory) throws IOException {
+    database.loadCheckpoint(directory);
+    checkVersion();
+  }
+
+  private void writeGenesis() {
+    WriteBuffer buffer = createBuffer();
+    buffer.addRecord(Column.MAIN, Keys.VERSION, new byte[] {FORMAT_VERSION});
+    objects.addObject(buffer, Tree.EMPTY.toObject());
+    objects.addObject(buffer, Changeset.GENESIS.toObject());
+    main.addSequence(buffer, 0, Changeset.GENESIS_ID);
+    main.setTip(buffer, Tip.GENESIS);
+    main.setAppliedIndex(buffer, 0);
+    buffer.writeRecords();
+  }
+
+  private void checkVersion() throws IOException {
+    byte[] version = database.readValue(Column.MAIN, Keys.VERSION);
+    if (!Arrays.equals(version, new byte[] {FORMAT_VERSION})) {
+      throw new IOException(
+          "database version=" + Arrays.toString(version) + " is not the supported version " + FORMAT_VERSION);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}
