@@ -38,9 +38,7 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
-      <artifactId>piton-consensus</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
+      <artifactId>piton-testing</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

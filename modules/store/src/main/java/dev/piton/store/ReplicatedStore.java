@@ -44,9 +44,8 @@ import dev.piton.model.TreeId;
 import dev.piton.store.land.Uploader;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
-import dev.piton.history.blame.BlameService;
 
-/** Wires the parts of a store, and serves reads from the local replica. Thread-safe. */
+/** Wires the parts of a store, limits and counts reads, and routes writes. Thread-safe. */
 final class ReplicatedStore implements Store {
   /** Forwarded uploads and drafts end when the leader's connection makes no progress. */
   private static final Duration MAX_FORWARDING_TIME = Duration.ofMinutes(2);
@@ -55,17 +54,15 @@ final class ReplicatedStore implements Store {
   private final Storage storage;
   private final ReplicatedLog log;
   private final StoreCounters counters;
-  private final AppliedTips tips;
   private final Quorum quorum;
   private final LeaderRouter router;
   private final Admission admission;
   private final Uploader uploader;
   private final DraftWriter draftWriter;
   private final Lander lander;
-  private final Feed feed;
+  private final ReadOnlyReplica replica;
   private final QueryLimiter historyLimiter;
   private final QueryLimiter blameLimiter;
-  private final BlameService blameService;
   private final BlameFollower blameFollower;
 
   private ReplicatedStore(StoreOptions options, Storage storage, LogFactory logFactory, Function<String, Repository> peers) throws IOException {
@@ -73,18 +70,16 @@ final class ReplicatedStore implements Store {
     counters = new StoreCounters();
     StoreStateMachine machine = new StoreStateMachine(storage, counters, options.fatalErrorHandler());
     log = logFactory.openLog(machine);
-    tips = machine.getTips();
     quorum = new Quorum(log, machine);
     router = new LeaderRouter(options.nodeId(), quorum, peers);
     admission = new Admission(counters);
     uploader = new Uploader(quorum, new DiskReserve(options.dataDirectory(), options.diskReserveBytes(), counters), counters);
     draftWriter = new DraftWriter(storage, quorum, uploader, admission);
     lander = new Lander(storage, quorum, router, uploader, admission, counters);
-    feed = new Feed(storage, tips, quorum, counters);
+    replica = new ReadOnlyReplica(storage, machine.getTips(), quorum, counters);
     historyLimiter = new QueryLimiter("history", Math.max(2, CORE_COUNT / 2), counters);
     blameLimiter = new QueryLimiter("blame", Math.clamp(CORE_COUNT / 2, 2, 8), counters);
-    blameService = new BlameService(new InternalReads(), storage.blame());
-    blameFollower = new BlameFollower(storage, tips, blameService);
+    blameFollower = new BlameFollower(storage, machine.getTips(), replica.getBlameService());
   }
 
   static Store open(StoreOptions options, LogFactory logFactory, Function<String, Repository> peers) throws IOException {
@@ -108,77 +103,53 @@ final class ReplicatedStore implements Store {
 
   @Override
   public Tip readMain() {
-    try {
-      quorum.awaitReadIndex();
-    } catch (PitonException e) {
-      throw new MainUnavailableException(requireNonNull(e.getMessage()), tips.getTip().changeset(), e);
-    }
-    return tips.getTip();
+    return replica.readMain();
   }
 
   @Override
   public Tip readRecentTip() {
-    return tips.getTip();
+    return replica.readRecentTip();
   }
 
   @Override
   public Tip awaitTip(long afterSequence, Duration timeout) {
-    return tips.awaitTip(afterSequence, Deadline.after(timeout));
+    return replica.awaitTip(afterSequence, timeout);
   }
 
   @Override
   public ChangesetId resolveSequence(long sequence) {
-    requireSequence(sequence);
-    return storage.main().readChangesetId(sequence);
-  }
-
-  private void requireSequence(long sequence) {
-    if (sequence > tips.getTip().sequence()) {
-      quorum.awaitReadIndex();
-    }
-    long tipSequence = tips.getTip().sequence();
-    if (sequence < 0 || sequence > tipSequence) {
-      throw PitonException.notFound("sequence=" + sequence + " is not on main, whose tip is at sequence=" + tipSequence);
-    }
+    return replica.resolveSequence(sequence);
   }
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    fetchObjects(wants, object -> {
-      counters.fetchedObjects.increment();
-      sink.accept(object);
-    });
-  }
-
-  private void fetchObjects(List<Want> wants, Consumer<StoredObject> sink) {
-    ObjectTable objects = storage.objects();
-    Walker.answerFetch(wants, id -> quorum.readConfirmingAbsence(() -> objects.readObject(id)), objects::parseTree, sink);
+    replica.fetch(wants, object -> { counters.fetchedObjects.increment(); sink.accept(object); });
   }
 
   @Override
   public Tree readTree(TreeId id) {
-    return quorum.readConfirmingAbsence(() -> storage.objects().readTree(id));
+    return replica.readTree(id);
   }
 
   @Override
   public BlobRef findBlob(BlobId id) {
-    return quorum.readConfirmingAbsence(() -> storage.objects().findBlob(id));
+    return replica.findBlob(id);
   }
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
-    requireSequence(query.throughSequence());
-    return historyLimiter.runQuery(() -> storage.history().readHistory(query));
+    replica.requireSequence(query.throughSequence());
+    return historyLimiter.runQuery(() -> replica.readHistory(query));
   }
 
   @Override
   public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
-    return blameLimiter.runQuery(() -> blameService.readBlame(changeset, path));
+    return blameLimiter.runQuery(() -> replica.readBlame(changeset, path));
   }
 
   @Override
   public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
-    feed.streamFeed(afterSequence, sink);
+    replica.streamFeed(afterSequence, sink);
   }
 
   @Override
@@ -222,7 +193,7 @@ final class ReplicatedStore implements Store {
     LogStatus status = log.getStatus();
     boolean isReady = quorum.isLeader() || (status.role() == LogStatus.Role.FOLLOWER && status.leaderId() != null);
     return new StoreStatus(
-        isReady, quorum.isLeader(), tips.getTip().sequence(), blameFollower.getDerivedSequence(), admission.getWriteCount(),
+        isReady, quorum.isLeader(), quorum.getTip().sequence(), blameFollower.getDerivedSequence(), admission.getWriteCount(),
         counters.batches.sum(), counters.compareAndSwaps.sum(), counters.changesets.sum(), counters.conflicts.sum(),
         counters.shedRequests.sum(), counters.fetchedObjects.sum(), counters.feedObjects.sum());
   }

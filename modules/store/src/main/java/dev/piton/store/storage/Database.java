@@ -9,7 +9,14 @@ import java.nio.file.Path;
 import dev.piton.model.PitonException;
 import dev.piton.consensus.CorruptLogException;
 import java.util.concurrent.locks.StampedLock;
-import org.rocksdb.*;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+
 
 /**
  * A RocksDB instance that a snapshot can replace while it is being read. Writes are atomic and

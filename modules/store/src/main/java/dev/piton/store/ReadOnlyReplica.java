@@ -1,0 +1,150 @@
+package dev.piton.store;
+
+import static java.util.Objects.requireNonNull;
+import dev.piton.store.replication.AppliedTips;
+import dev.piton.api.Blame;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.model.ChangesetId;
+import java.util.function.Consumer;
+import dev.piton.store.replication.Deadline;
+import java.time.Duration;
+import dev.piton.model.ErrorCode;
+import dev.piton.api.FeedEvent;
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryQuery;
+import java.io.InputStream;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import java.util.List;
+import dev.piton.api.MainUnavailableException;
+import dev.piton.store.storage.ObjectTable;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.Quorum;
+import dev.piton.api.Repository;
+import dev.piton.model.RepositoryPath;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.model.StoredObject;
+import dev.piton.api.Tip;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+import dev.piton.history.blame.BlameService;
+
+/** The reads of the local replica, with no limits and no counting, as blame needs them. Thread-safe. */
+final class ReadOnlyReplica implements Repository {
+  private final Storage storage;
+  private final AppliedTips tips;
+  private final Quorum quorum;
+  private final Feed feed;
+  private final BlameService blameService;
+
+  ReadOnlyReplica(Storage storage, AppliedTips tips, Quorum quorum, StoreCounters counters) {
+    this.storage = storage;
+    this.tips = tips;
+    this.quorum = quorum;
+    this.feed = new Feed(storage, tips, quorum, counters);
+    this.blameService = new BlameService(this, storage.blame());
+  }
+
+  BlameService getBlameService() {
+    return blameService;
+  }
+
+  @Override
+  public Tip readMain() {
+    try {
+      quorum.awaitReadIndex();
+    } catch (PitonException e) {
+      throw new MainUnavailableException(requireNonNull(e.getMessage()), tips.getTip().changeset(), e);
+    }
+    return tips.getTip();
+  }
+
+  @Override
+  public Tip readRecentTip() {
+    return tips.getTip();
+  }
+
+  @Override
+  public Tip awaitTip(long afterSequence, Duration timeout) {
+    return tips.awaitTip(afterSequence, Deadline.after(timeout));
+  }
+
+  @Override
+  public ChangesetId resolveSequence(long sequence) {
+    requireSequence(sequence);
+    return storage.main().readChangesetId(sequence);
+  }
+
+  /** Returns once {@code sequence} has been applied; NOT_FOUND if main has not reached it. */
+  void requireSequence(long sequence) {
+    if (sequence > tips.getTip().sequence()) {
+      quorum.awaitReadIndex();
+    }
+    long tipSequence = tips.getTip().sequence();
+    if (sequence < 0 || sequence > tipSequence) {
+      throw PitonException.notFound("sequence=" + sequence + " is not on main, whose tip is at sequence=" + tipSequence);
+    }
+  }
+
+  @Override
+  public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+    ObjectTable objects = storage.objects();
+    Walker.answerFetch(wants, id -> quorum.readConfirmingAbsence(() -> objects.readObject(id)), objects::parseTree, sink);
+  }
+
+  @Override
+  public Tree readTree(TreeId id) {
+    return quorum.readConfirmingAbsence(() -> storage.objects().readTree(id));
+  }
+
+  @Override
+  public BlobRef findBlob(BlobId id) {
+    return quorum.readConfirmingAbsence(() -> storage.objects().findBlob(id));
+  }
+
+  @Override
+  public List<HistoryEntry> readHistory(HistoryQuery query) {
+    requireSequence(query.throughSequence());
+    return storage.history().readHistory(query);
+  }
+
+  @Override
+  public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
+    return blameService.readBlame(changeset, path);
+  }
+
+  @Override
+  public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    feed.streamFeed(afterSequence, sink);
+  }
+
+  @Override
+  public BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
+    throw createReadOnlyError();
+  }
+
+  @Override
+  public void putObjects(Caller caller, List<StoredObject> objects) {
+    throw createReadOnlyError();
+  }
+
+  @Override
+  public LandResult land(Caller caller, LandRequest request) {
+    throw createReadOnlyError();
+  }
+
+  @Override
+  public ChangesetId createDraft(Caller caller, Change change) {
+    throw createReadOnlyError();
+  }
+
+  private static PitonException createReadOnlyError() {
+    return new PitonException(ErrorCode.FORBIDDEN, "this view of the repository is read-only");
+  }
+}

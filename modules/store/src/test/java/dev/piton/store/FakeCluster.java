@@ -1,0 +1,244 @@
+package dev.piton.store;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import dev.piton.consensus.CommittedEntry;
+import java.util.concurrent.CompletableFuture;
+import dev.piton.consensus.ConsensusException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.io.IOException;
+import java.util.List;
+import dev.piton.consensus.LogStatus;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.consensus.ReplicatedStateMachine;
+import java.io.UncheckedIOException;
+import dev.piton.consensus.Voter;
+import dev.piton.consensus.ConsensusException.Reason;
+
+/**
+ * Real stores on a scripted log. A test holds proposals in flight, changes the leader and isolates
+ * replicas. Thread-safe: one lock orders every commit and callback.
+ */
+final class FakeCluster implements AutoCloseable {
+  private record PendingEntry(byte[] data, @Nullable Object attachment, CompletableFuture<Long> commit) {}
+
+  private final Path directory;
+  private final long diskReserveBytes;
+  private final List<Replica> replicas = new CopyOnWriteArrayList<>();
+  private final List<byte[]> committedEntries = new ArrayList<>();
+  private final List<PendingEntry> pendingEntries = new ArrayList<>();
+  private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+  private volatile int leaderIndex;
+  private long term = 1;
+  private boolean isHoldingProposals;
+
+  FakeCluster(Path directory, int storeCount) throws IOException {
+    this(directory, storeCount, 0);
+  }
+
+  FakeCluster(Path directory, int storeCount, long diskReserveBytes) throws IOException {
+    this.directory = directory;
+    this.diskReserveBytes = diskReserveBytes;
+    for (int index = 0; index < storeCount; index++) {
+      replicas.add(new Replica(index));
+      startStore(index);
+    }
+  }
+
+  Store getStore(int index) {
+    return requireNonNull(replicas.get(index).store);
+  }
+
+  Store getLeader() {
+    return getStore(leaderIndex);
+  }
+
+  ReplicatedStateMachine getMachine(int index) {
+    return requireNonNull(replicas.get(index).machine);
+  }
+
+  Path getDataDirectory(int index) {
+    return directory.resolve("store-" + index);
+  }
+
+  CompletableFuture<Throwable> getFatalError() {
+    return fatalError;
+  }
+
+  void startStore(int index) throws IOException {
+    Replica replica = replicas.get(index);
+    replica.store =
+        Store.open(
+            new StoreOptions(getDataDirectory(index), Integer.toString(index), diskReserveBytes, fatalError::complete),
+            replica::attachMachine,
+            id -> getStore(Integer.parseInt(id)));
+  }
+
+  void stopStore(int index) {
+    getStore(index).close();
+    replicas.get(index).store = null;
+  }
+
+  /** The replica applies entries only when it takes a read index. */
+  synchronized void delayReplica(int index) {
+    replicas.get(index).isLagging = true;
+  }
+
+  synchronized void holdProposals() {
+    isHoldingProposals = true;
+  }
+
+  synchronized int getPendingCount() {
+    return pendingEntries.size();
+  }
+
+  synchronized List<byte[]> getCommittedEntries() {
+    return List.copyOf(committedEntries);
+  }
+
+  synchronized void releaseProposals() {
+    isHoldingProposals = false;
+    for (PendingEntry entry : pendingEntries) {
+      committedEntries.add(entry.data());
+      replicas.get(leaderIndex).applyCommitted(entry.attachment());
+      applyEverywhere();
+      entry.commit().complete((long) committedEntries.size());
+    }
+    pendingEntries.clear();
+  }
+
+  /** Elects a leader whose log has the first {@code survivingCount} entries in flight. */
+  synchronized void changeLeader(int newLeaderIndex, int survivingCount) {
+    getMachine(leaderIndex).onLeaderStop();
+    pendingEntries.stream().limit(survivingCount).forEach(entry -> committedEntries.add(entry.data()));
+    pendingEntries.forEach(entry -> entry.commit().completeExceptionally(new ConsensusException(Reason.OUTCOME_UNKNOWN, "deposed")));
+    pendingEntries.clear();
+    startTerm(newLeaderIndex);
+  }
+
+  /** Cuts off the leader, which goes on believing that it leads. */
+  synchronized void isolateLeader(int newLeaderIndex) {
+    replicas.get(leaderIndex).isIsolated = true;
+    startTerm(newLeaderIndex);
+  }
+
+  private void startTerm(int newLeaderIndex) {
+    isHoldingProposals = false;
+    leaderIndex = newLeaderIndex;
+    applyEverywhere();
+    replicas.get(leaderIndex).applyCommitted(null);
+    getMachine(leaderIndex).onLeaderStart(++term);
+  }
+
+  private void applyEverywhere() {
+    replicas.stream().filter(replica -> !replica.isLagging && !replica.isIsolated).forEach(replica -> replica.applyCommitted(null));
+  }
+
+  @Override
+  public void close() {
+    replicas.stream().filter(replica -> replica.store != null).forEach(replica -> stopStore(replica.index));
+  }
+
+  private static <T> CompletableFuture<T> createFailure(Reason reason) {
+    return CompletableFuture.failedFuture(new ConsensusException(reason, reason.name()));
+  }
+
+  private final class Replica implements ReplicatedLog {
+    private final int index;
+    private volatile @Nullable Store store;
+    private @Nullable ReplicatedStateMachine machine;
+    private boolean isLagging;
+    private volatile boolean isIsolated;
+
+    Replica(int index) {
+      this.index = index;
+    }
+
+    ReplicatedLog attachMachine(ReplicatedStateMachine newMachine) {
+      synchronized (FakeCluster.this) {
+        machine = newMachine;
+        applyCommitted(null);
+        if (index == leaderIndex) {
+          newMachine.onLeaderStart(++term);
+        }
+        return this;
+      }
+    }
+
+    void applyCommitted(@Nullable Object attachment) {
+      try {
+        while (machine != null && machine.getAppliedIndex() < committedEntries.size()) {
+          int appliedIndex = (int) machine.getAppliedIndex();
+          machine.applyEntries(List.of(new CommittedEntry(appliedIndex + 1, committedEntries.get(appliedIndex), attachment)));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public CompletableFuture<Long> propose(long expectedTerm, byte[] data, @Nullable Object attachment) {
+      synchronized (FakeCluster.this) {
+        if (isIsolated) {
+          return createFailure(Reason.OUTCOME_UNKNOWN);
+        }
+        if (index != leaderIndex || expectedTerm != term) {
+          return createFailure(Reason.NOT_LEADER);
+        }
+        PendingEntry entry = new PendingEntry(data, attachment, new CompletableFuture<>());
+        pendingEntries.add(entry);
+        if (!isHoldingProposals) {
+          releaseProposals();
+        }
+        return entry.commit();
+      }
+    }
+
+    @Override
+    public CompletableFuture<Long> readIndex() {
+      synchronized (FakeCluster.this) {
+        if (isIsolated) {
+          return createFailure(Reason.UNAVAILABLE);
+        }
+        applyCommitted(null);
+        return CompletableFuture.completedFuture((long) committedEntries.size());
+      }
+    }
+
+    @Override
+    public Optional<String> getLeaderId() {
+      return Optional.of(Integer.toString(isIsolated ? index : leaderIndex));
+    }
+
+    @Override
+    public LogStatus getStatus() {
+      LogStatus.Role role = index == leaderIndex ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
+      return new LogStatus(role, 0, getLeaderId().orElseThrow(), 0, 0, 0, 0, List.of(), List.of());
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(@Nullable String nodeId) {
+      return createFailure(Reason.INVALID_REQUEST);
+    }
+
+    @Override
+    public CompletableFuture<Void> addVoter(Voter voter) {
+      return createFailure(Reason.INVALID_REQUEST);
+    }
+
+    @Override
+    public CompletableFuture<Void> removeVoter(String nodeId) {
+      return createFailure(Reason.INVALID_REQUEST);
+    }
+
+    @Override
+    public void close() {
+      synchronized (FakeCluster.this) {
+        machine = null;
+      }
+    }
+  }
+}
