@@ -1,18 +1,18 @@
 package dev.piton.store;
 
+import dev.piton.history.blame.BlameService;
+import dev.piton.model.PitonException;
 import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.replication.Deadline;
+import dev.piton.store.storage.Storage;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.piton.model.PitonException;
-import dev.piton.store.storage.Storage;
-import dev.piton.history.blame.BlameService;
 
 /**
- * Derives blame for each landed changeset on one thread, so that it takes one core at most. A
- * query derives whatever is missing, so lag never changes an answer.
+ * Derives blame for each landed changeset on one thread, so that it takes one core at most. A query
+ * derives whatever is missing, so lag never changes an answer.
  */
 final class BlameFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlameFollower.class);
@@ -22,7 +22,11 @@ final class BlameFollower implements AutoCloseable {
   private final AppliedTips tips;
   private final BlameService service;
   private final Thread thread =
-      Thread.ofPlatform().name("piton-blame").daemon().priority(Thread.MIN_PRIORITY).unstarted(this::runLoop);
+      Thread.ofPlatform()
+          .name("piton-blame")
+          .daemon()
+          .priority(Thread.MIN_PRIORITY)
+          .unstarted(this::runLoop);
   private volatile long derivedSequence;
 
   BlameFollower(Storage storage, AppliedTips tips, BlameService service) {

@@ -1,24 +1,25 @@
 package dev.piton.store;
 
-import dev.piton.store.replication.AppliedTips;
-import java.util.function.Consumer;
-import dev.piton.store.replication.Deadline;
-import java.time.Duration;
-import dev.piton.api.FeedEvent;
-import java.util.List;
-import dev.piton.model.PitonException;
-import dev.piton.store.replication.Quorum;
-import dev.piton.store.storage.Storage;
-import dev.piton.store.replication.StoreCounters;
-import dev.piton.model.StoredObject;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.FeedEvent;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import dev.piton.store.replication.AppliedTips;
+import dev.piton.store.replication.Deadline;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.storage.Storage;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 
 /** Streams main to caches. Readers at the same position share one event. Thread-safe. */
 final class Feed {
   /** So many headers of the largest size stay below the target size of an event. */
   static final int MAX_EVENT_CHANGESET_COUNT = 512;
+
   static final int MAX_LAG_CHANGESET_COUNT = 20_000;
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
   private static final long CACHE_BYTES = 32L << 20;
@@ -39,8 +40,11 @@ final class Feed {
             .executor(Thread::startVirtualThread)
             .expireAfterWrite(Duration.ofSeconds(1))
             .maximumWeight(CACHE_BYTES)
-            .weigher((Range _, FeedEvent event) -> countBytes(event.changesets()) + countBytes(event.objects()))
-            .buildAsync(range -> new FeedEventBuilder(storage).buildEvent(range.afterSequence(), range.throughSequence()));
+            .weigher((Range _, FeedEvent event) ->
+                countBytes(event.changesets()) + countBytes(event.objects()))
+            .buildAsync(range ->
+                new FeedEventBuilder(storage)
+                    .buildEvent(range.afterSequence(), range.throughSequence()));
   }
 
   void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
@@ -63,12 +67,15 @@ final class Feed {
     throw PitonException.unavailable("the feed was interrupted");
   }
 
-  /** A reader that keeps up gets every tip, because a read of main may have returned any of them. */
+  /**
+   * A reader that keeps up gets every tip, because a read of main may have returned any of them.
+   */
   private Range selectRange(long sequence, long tipSequence) {
     if (tipSequence - sequence > MAX_LAG_CHANGESET_COUNT) {
       return new Range(tipSequence - MAX_EVENT_CHANGESET_COUNT, tipSequence);
     }
-    long nextSequence = Math.min(tips.findNextTipSequence(sequence).orElse(tipSequence), tipSequence);
+    long nextSequence =
+        Math.min(tips.findNextTipSequence(sequence).orElse(tipSequence), tipSequence);
     return new Range(sequence, Math.min(nextSequence, sequence + MAX_EVENT_CHANGESET_COUNT));
   }
 
@@ -76,7 +83,8 @@ final class Feed {
     try {
       return events.get(range).join();
     } catch (CompletionException e) {
-      throw PitonException.unavailable("cannot read the feed after sequence=" + range.afterSequence(), e);
+      throw PitonException.unavailable(
+          "cannot read the feed after sequence=" + range.afterSequence(), e);
     }
   }
 

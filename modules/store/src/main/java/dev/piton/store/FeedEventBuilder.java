@@ -1,25 +1,26 @@
 package dev.piton.store;
 
-import java.util.ArrayList;
+import dev.piton.api.FeedEvent;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
-import dev.piton.api.FeedEvent;
 import dev.piton.model.FileChange;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.piton.model.Manifest;
-import java.util.Map;
 import dev.piton.model.ObjectId;
-import dev.piton.store.storage.ObjectTable;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
-import dev.piton.store.storage.Storage;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
-import dev.piton.api.Walker;
-import dev.piton.api.Want;
+import dev.piton.store.storage.ObjectTable;
+import dev.piton.store.storage.Storage;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Builds one event, adding headers, file list pages, trees and blobs in that order while they fit.
  * Not thread-safe.

@@ -1,10 +1,11 @@
 package dev.piton.store;
 
 import dev.piton.store.replication.Deadline;
+import dev.piton.store.replication.StoreCounters;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import dev.piton.store.replication.StoreCounters;
 import java.util.function.Supplier;
+
 /** Bounds the concurrency of one kind of query, so that it cannot starve Raft. Thread-safe. */
 final class QueryLimiter {
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
@@ -21,7 +22,8 @@ final class QueryLimiter {
   }
 
   <T> T runQuery(Supplier<T> query) {
-    if (permits.getQueueLength() >= MAX_QUEUE_LENGTH || !Deadline.after(QUEUE_TIMEOUT).acquirePermits(permits, 1)) {
+    if (permits.getQueueLength() >= MAX_QUEUE_LENGTH
+        || !Deadline.after(QUEUE_TIMEOUT).acquirePermits(permits, 1)) {
       throw counters.shedRequest("too many " + queryName + " queries are waiting at the store");
     }
     try {

@@ -1,41 +1,44 @@
 package dev.piton.store;
 
 import static java.util.Objects.requireNonNull;
-import dev.piton.store.replication.AppliedTips;
+
 import dev.piton.api.Blame;
-import dev.piton.model.BlobId;
-import dev.piton.model.BlobRef;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.model.ChangesetId;
-import java.util.function.Consumer;
-import dev.piton.store.replication.Deadline;
-import java.time.Duration;
-import dev.piton.model.ErrorCode;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
-import java.io.InputStream;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import java.util.List;
 import dev.piton.api.MainUnavailableException;
-import dev.piton.store.storage.ObjectTable;
-import dev.piton.model.PitonException;
-import dev.piton.store.replication.Quorum;
 import dev.piton.api.Repository;
-import dev.piton.model.RepositoryPath;
-import dev.piton.store.storage.Storage;
-import dev.piton.store.replication.StoreCounters;
-import dev.piton.model.StoredObject;
 import dev.piton.api.Tip;
-import dev.piton.model.Tree;
-import dev.piton.model.TreeId;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.history.blame.BlameService;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import dev.piton.store.replication.AppliedTips;
+import dev.piton.store.replication.Deadline;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.storage.ObjectTable;
+import dev.piton.store.storage.Storage;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** The reads of the local replica, with no limits and no counting, as blame needs them. Thread-safe. */
+/**
+ * The reads of the local replica, with no limits and no counting, as blame needs them. Thread-safe.
+ */
 final class ReadOnlyReplica implements Repository {
   private final Storage storage;
   private final AppliedTips tips;
@@ -60,7 +63,8 @@ final class ReadOnlyReplica implements Repository {
     try {
       quorum.awaitReadIndex();
     } catch (PitonException e) {
-      throw new MainUnavailableException(requireNonNull(e.getMessage()), tips.getTip().changeset(), e);
+      throw new MainUnavailableException(
+          requireNonNull(e.getMessage()), tips.getTip().changeset(), e);
     }
     return tips.getTip();
   }
@@ -88,14 +92,19 @@ final class ReadOnlyReplica implements Repository {
     }
     long tipSequence = tips.getTip().sequence();
     if (sequence < 0 || sequence > tipSequence) {
-      throw PitonException.notFound("sequence=" + sequence + " is not on main, whose tip is at sequence=" + tipSequence);
+      throw PitonException.notFound(
+          "sequence=" + sequence + " is not on main, whose tip is at sequence=" + tipSequence);
     }
   }
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     ObjectTable objects = storage.objects();
-    Walker.answerFetch(wants, id -> quorum.readConfirmingAbsence(() -> objects.readObject(id)), objects::parseTree, sink);
+    Walker.answerFetch(
+        wants,
+        id -> quorum.readConfirmingAbsence(() -> objects.readObject(id)),
+        objects::parseTree,
+        sink);
   }
 
   @Override

@@ -1,54 +1,49 @@
 package dev.piton.store;
 
-import static java.util.Objects.requireNonNull;
-import dev.piton.store.land.Admission;
-import dev.piton.store.replication.AppliedTips;
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.piton.api.Blame;
-import dev.piton.model.BlobId;
-import dev.piton.model.BlobRef;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.model.ChangesetId;
-import java.util.function.Consumer;
-import dev.piton.store.replication.Deadline;
-import dev.piton.store.land.DiskReserve;
-import dev.piton.store.land.DraftWriter;
-import java.time.Duration;
 import dev.piton.api.FeedEvent;
-import java.util.function.Function;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
-import java.io.IOException;
-import java.io.InputStream;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import dev.piton.store.land.Lander;
-import dev.piton.store.replication.LeaderRouter;
-import java.util.List;
-import dev.piton.consensus.LogStatus;
-import dev.piton.api.MainUnavailableException;
-import dev.piton.store.storage.ObjectTable;
-import dev.piton.model.PitonException;
-import dev.piton.store.replication.Quorum;
-import dev.piton.consensus.ReplicatedLog;
 import dev.piton.api.Repository;
-import dev.piton.model.RepositoryPath;
-import dev.piton.store.storage.Storage;
-import dev.piton.store.replication.StoreCounters;
-import dev.piton.store.replication.StoreStateMachine;
-import dev.piton.model.StoredObject;
 import dev.piton.api.Tip;
+import dev.piton.api.Want;
+import dev.piton.consensus.LogStatus;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import dev.piton.store.land.Admission;
+import dev.piton.store.land.DiskReserve;
+import dev.piton.store.land.DraftWriter;
+import dev.piton.store.land.Lander;
 import dev.piton.store.land.Uploader;
-import dev.piton.api.Walker;
-import dev.piton.api.Want;
+import dev.piton.store.replication.Deadline;
+import dev.piton.store.replication.LeaderRouter;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.replication.StoreStateMachine;
+import dev.piton.store.storage.Storage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Wires the parts of a store, limits and counts reads, and routes writes. Thread-safe. */
 final class ReplicatedStore implements Store {
   /** Forwarded uploads and drafts end when the leader's connection makes no progress. */
   private static final Duration MAX_FORWARDING_TIME = Duration.ofMinutes(2);
+
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   private final Storage storage;
@@ -65,15 +60,25 @@ final class ReplicatedStore implements Store {
   private final QueryLimiter blameLimiter;
   private final BlameFollower blameFollower;
 
-  private ReplicatedStore(StoreOptions options, Storage storage, LogFactory logFactory, Function<String, Repository> peers) throws IOException {
+  private ReplicatedStore(
+      StoreOptions options,
+      Storage storage,
+      LogFactory logFactory,
+      Function<String, Repository> peers)
+      throws IOException {
     this.storage = storage;
     counters = new StoreCounters();
-    StoreStateMachine machine = new StoreStateMachine(storage, counters, options.fatalErrorHandler());
+    StoreStateMachine machine =
+        new StoreStateMachine(storage, counters, options.fatalErrorHandler());
     log = logFactory.openLog(machine);
     quorum = new Quorum(log, machine);
     router = new LeaderRouter(options.nodeId(), quorum, peers);
     admission = new Admission(counters);
-    uploader = new Uploader(quorum, new DiskReserve(options.dataDirectory(), options.diskReserveBytes(), counters), counters);
+    uploader =
+        new Uploader(
+            quorum,
+            new DiskReserve(options.dataDirectory(), options.diskReserveBytes(), counters),
+            counters);
     draftWriter = new DraftWriter(storage, quorum, uploader, admission);
     lander = new Lander(storage, quorum, router, uploader, admission, counters);
     replica = new ReadOnlyReplica(storage, machine.getTips(), quorum, counters);
@@ -82,19 +87,26 @@ final class ReplicatedStore implements Store {
     blameFollower = new BlameFollower(storage, machine.getTips(), replica.getBlameService());
   }
 
-  static Store open(StoreOptions options, LogFactory logFactory, Function<String, Repository> peers) throws IOException {
+  static Store open(StoreOptions options, LogFactory logFactory, Function<String, Repository> peers)
+      throws IOException {
     AtomicBoolean hasFailed = new AtomicBoolean();
     Consumer<Throwable> handler =
         cause -> {
           // On a thread of its own, because the handler may close the store.
           if (!hasFailed.getAndSet(true)) {
-            Thread.ofPlatform().name("piton-store-failure").start(() -> options.fatalErrorHandler().accept(cause));
+            Thread.ofPlatform()
+                .name("piton-store-failure")
+                .start(() -> options.fatalErrorHandler().accept(cause));
           }
         };
     Storage storage = Storage.open(options.dataDirectory(), handler);
     try {
       return new ReplicatedStore(
-          new StoreOptions(options.dataDirectory(), options.nodeId(), options.diskReserveBytes(), handler), storage, logFactory, peers);
+          new StoreOptions(
+              options.dataDirectory(), options.nodeId(), options.diskReserveBytes(), handler),
+          storage,
+          logFactory,
+          peers);
     } catch (IOException | RuntimeException e) {
       storage.close();
       throw e;
@@ -123,7 +135,12 @@ final class ReplicatedStore implements Store {
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    replica.fetch(wants, object -> { counters.fetchedObjects.increment(); sink.accept(object); });
+    replica.fetch(
+        wants,
+        object -> {
+          counters.fetchedObjects.increment();
+          sink.accept(object);
+        });
   }
 
   @Override
@@ -155,7 +172,8 @@ final class ReplicatedStore implements Store {
   @Override
   public BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
     caller.checkCanWrite();
-    return router.routeOnce(() -> uploader.putBlob(id, content), leader -> leader.putBlob(caller, id, content));
+    return router.routeOnce(
+        () -> uploader.putBlob(id, content), leader -> leader.putBlob(caller, id, content));
   }
 
   @Override
@@ -191,11 +209,22 @@ final class ReplicatedStore implements Store {
   @Override
   public StoreStatus getStatus() {
     LogStatus status = log.getStatus();
-    boolean isReady = quorum.isLeader() || (status.role() == LogStatus.Role.FOLLOWER && status.leaderId() != null);
+    boolean isReady =
+        quorum.isLeader()
+            || (status.role() == LogStatus.Role.FOLLOWER && status.leaderId() != null);
     return new StoreStatus(
-        isReady, quorum.isLeader(), quorum.getTip().sequence(), blameFollower.getDerivedSequence(), admission.getWriteCount(),
-        counters.batches.sum(), counters.compareAndSwaps.sum(), counters.changesets.sum(), counters.conflicts.sum(),
-        counters.shedRequests.sum(), counters.fetchedObjects.sum(), counters.feedObjects.sum());
+        isReady,
+        quorum.isLeader(),
+        quorum.getTip().sequence(),
+        blameFollower.getDerivedSequence(),
+        admission.getWriteCount(),
+        counters.batches.sum(),
+        counters.compareAndSwaps.sum(),
+        counters.changesets.sum(),
+        counters.conflicts.sum(),
+        counters.shedRequests.sum(),
+        counters.fetchedObjects.sum(),
+        counters.feedObjects.sum());
   }
 
   @Override

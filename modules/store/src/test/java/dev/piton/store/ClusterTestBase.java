@@ -1,18 +1,19 @@
 package dev.piton.store;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import dev.piton.model.Changeset;
-import dev.piton.model.ChangesetId;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.io.IOException;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import java.util.List;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Gives each test three stores on a scripted log; store 0 leads. */
 @Timeout(120)
 abstract class ClusterTestBase {
@@ -42,11 +43,16 @@ abstract class ClusterTestBase {
     return result;
   }
 
-  /** Starts all of {@code requests} while no batch can commit, so that they meet in the sequencer. */
+  /**
+   * Starts all of {@code requests} while no batch can commit, so that they meet in the sequencer.
+   */
   List<LandResult> landTogether(List<LandRequest> requests) {
     cluster.holdProposals();
-    List<CompletableFuture<LandResult>> results = requests.stream().map(request -> Lands.startLand(store, request)).toList();
-    Lands.waitUntil(() -> store.getStatus().queueDepth() + results.stream().filter(Future::isDone).count() >= results.size());
+    List<CompletableFuture<LandResult>> results =
+        requests.stream().map(request -> Lands.startLand(store, request)).toList();
+    Lands.waitUntil(() ->
+        store.getStatus().queueDepth() + results.stream().filter(Future::isDone).count()
+            >= results.size());
     cluster.releaseProposals();
     return results.stream().map(CompletableFuture::join).toList();
   }

@@ -1,29 +1,30 @@
 package dev.piton.store;
 
+import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.assertFailsWith;
+import static dev.piton.store.Lands.createChange;
+import static dev.piton.store.Lands.createConflict;
+import static dev.piton.store.Lands.createRequest;
+import static dev.piton.store.Lands.diffWithParent;
+import static dev.piton.store.Lands.landDraft;
+import static dev.piton.store.Lands.landOnBase;
+import static dev.piton.store.Lands.landOnTip;
+import static dev.piton.store.Lands.readFiles;
+import static dev.piton.store.Lands.toPaths;
+import static dev.piton.store.Lands.writeFile;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.piton.api.Caller;
-import dev.piton.model.ChangesetId;
-import dev.piton.model.ErrorCode;
-import dev.piton.model.FileChange;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import dev.piton.model.RepositoryPath;
 import dev.piton.api.Scope;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.FileChange;
+import dev.piton.model.RepositoryPath;
 import org.junit.jupiter.api.Test;
-import static dev.piton.store.Lands.ADMIN;
-import static dev.piton.store.Lands.createChange;
-import static dev.piton.store.Lands.createRequest;
-import static dev.piton.store.Lands.landOnBase;
-import static dev.piton.store.Lands.landOnTip;
-import static dev.piton.store.Lands.landDraft;
-import static dev.piton.store.Lands.writeFile;
-import static dev.piton.store.Lands.toPaths;
-import static dev.piton.store.Lands.createConflict;
-import static dev.piton.store.Lands.readFiles;
-import static dev.piton.store.Lands.diffWithParent;
-import static dev.piton.store.Lands.assertFailsWith;
-import static dev.piton.api.FileEdit.writeText;
 
 class DraftTest extends ClusterTestBase {
   private ChangesetId createDraft(ChangesetId base, FileEdit... files) {
@@ -37,9 +38,12 @@ class DraftTest extends ClusterTestBase {
     assertThat(diffWithParent(cluster.getStore(2), top)).isEqualTo(toPaths("a", "b"));
     landOnTip(store, writeText("c", "1"));
 
-    assertThat(landDraft(store, top)).isEqualTo(new LandResult.Landed(store.readMain().changeset(), 3));
-    assertThat(store.readChangeset(store.resolveSequence(2)).description().draft()).isEqualTo(bottom);
-    assertThat(diffWithParent(cluster.getStore(2), store.resolveSequence(3))).isEqualTo(toPaths("a", "b"));
+    assertThat(landDraft(store, top))
+        .isEqualTo(new LandResult.Landed(store.readMain().changeset(), 3));
+    assertThat(store.readChangeset(store.resolveSequence(2)).description().draft())
+        .isEqualTo(bottom);
+    assertThat(diffWithParent(cluster.getStore(2), store.resolveSequence(3)))
+        .isEqualTo(toPaths("a", "b"));
   }
 
   @Test
@@ -63,22 +67,35 @@ class DraftTest extends ClusterTestBase {
   @Test
   void checksScopeAgainstEveryDraftInStack() {
     Caller limited = new Caller("limited", new Scope(toPaths("own"), false), "");
-    ChangesetId top = store.createDraft(limited, createChange(createDraft(GENESIS, writeText("other/a", "1")), writeText("own/b", "1")));
+    ChangesetId top =
+        store.createDraft(
+            limited,
+            createChange(createDraft(GENESIS, writeText("other/a", "1")), writeText("own/b", "1")));
 
-    assertFailsWith(ErrorCode.FORBIDDEN, () -> store.land(limited, new LandRequest.OfDraft("key", top)));
-    assertFailsWith(ErrorCode.FORBIDDEN, () -> store.land(limited, createRequest(GENESIS, writeText("own2", "1"))));
+    assertFailsWith(
+        ErrorCode.FORBIDDEN, () -> store.land(limited, new LandRequest.OfDraft("key", top)));
+    assertFailsWith(
+        ErrorCode.FORBIDDEN,
+        () -> store.land(limited, createRequest(GENESIS, writeText("own2", "1"))));
   }
 
   @Test
   void rewritesCopySourcesSoThatMainRefersToNoDraft() {
     ChangesetId base = landOnTip(store, writeText("old", "1"));
-    ChangesetId top = createDraft(createDraft(base, writeText("new", "2")), writeFile("x", "1", null, "old"), writeFile("y", "2", null, "new"));
+    ChangesetId top =
+        createDraft(
+            createDraft(base, writeText("new", "2")),
+            writeFile("x", "1", null, "old"),
+            writeFile("y", "2", null, "new"));
     landOnTip(store, writeText("old", "changed"));
 
     LandResult.Landed landed = (LandResult.Landed) landDraft(store, top);
 
-    assertThat(readFiles(store, landed.changeset())).map(FileChange::copySource)
-        .containsExactly(new FileChange.CopySource(RepositoryPath.of("old"), base), new FileChange.CopySource(RepositoryPath.of("new"), null));
+    assertThat(readFiles(store, landed.changeset()))
+        .map(FileChange::copySource)
+        .containsExactly(
+            new FileChange.CopySource(RepositoryPath.of("old"), base),
+            new FileChange.CopySource(RepositoryPath.of("new"), null));
   }
 
   @Test

@@ -1,29 +1,31 @@
 package dev.piton.store;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
 import dev.piton.consensus.CommittedEntry;
-import java.util.concurrent.CompletableFuture;
 import dev.piton.consensus.ConsensusException;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.io.IOException;
-import java.util.List;
+import dev.piton.consensus.ConsensusException.Reason;
 import dev.piton.consensus.LogStatus;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedStateMachine;
-import java.io.UncheckedIOException;
 import dev.piton.consensus.Voter;
-import dev.piton.consensus.ConsensusException.Reason;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Real stores on a scripted log. A test holds proposals in flight, changes the leader and isolates
  * replicas. Thread-safe: one lock orders every commit and callback.
  */
 final class FakeCluster implements AutoCloseable {
-  private record PendingEntry(byte[] data, @Nullable Object attachment, CompletableFuture<Long> commit) {}
+  private record PendingEntry(
+      byte[] data, @Nullable Object attachment, CompletableFuture<Long> commit) {}
 
   private final Path directory;
   private final long diskReserveBytes;
@@ -72,7 +74,11 @@ final class FakeCluster implements AutoCloseable {
     Replica replica = replicas.get(index);
     replica.store =
         Store.open(
-            new StoreOptions(getDataDirectory(index), Integer.toString(index), diskReserveBytes, fatalError::complete),
+            new StoreOptions(
+                getDataDirectory(index),
+                Integer.toString(index),
+                diskReserveBytes,
+                fatalError::complete),
             replica::attachMachine,
             id -> getStore(Integer.parseInt(id)));
   }
@@ -113,8 +119,13 @@ final class FakeCluster implements AutoCloseable {
   /** Elects a leader whose log has the first {@code survivingCount} entries in flight. */
   synchronized void changeLeader(int newLeaderIndex, int survivingCount) {
     getMachine(leaderIndex).onLeaderStop();
-    pendingEntries.stream().limit(survivingCount).forEach(entry -> committedEntries.add(entry.data()));
-    pendingEntries.forEach(entry -> entry.commit().completeExceptionally(new ConsensusException(Reason.OUTCOME_UNKNOWN, "deposed")));
+    pendingEntries.stream()
+        .limit(survivingCount)
+        .forEach(entry -> committedEntries.add(entry.data()));
+    pendingEntries.forEach(entry ->
+        entry
+            .commit()
+            .completeExceptionally(new ConsensusException(Reason.OUTCOME_UNKNOWN, "deposed")));
     pendingEntries.clear();
     startTerm(newLeaderIndex);
   }
@@ -134,12 +145,16 @@ final class FakeCluster implements AutoCloseable {
   }
 
   private void applyEverywhere() {
-    replicas.stream().filter(replica -> !replica.isLagging && !replica.isIsolated).forEach(replica -> replica.applyCommitted(null));
+    replicas.stream()
+        .filter(replica -> !replica.isLagging && !replica.isIsolated)
+        .forEach(replica -> replica.applyCommitted(null));
   }
 
   @Override
   public void close() {
-    replicas.stream().filter(replica -> replica.store != null).forEach(replica -> stopStore(replica.index));
+    replicas.stream()
+        .filter(replica -> replica.store != null)
+        .forEach(replica -> stopStore(replica.index));
   }
 
   private static <T> CompletableFuture<T> createFailure(Reason reason) {
@@ -172,7 +187,10 @@ final class FakeCluster implements AutoCloseable {
       try {
         while (machine != null && machine.getAppliedIndex() < committedEntries.size()) {
           int appliedIndex = (int) machine.getAppliedIndex();
-          machine.applyEntries(List.of(new CommittedEntry(appliedIndex + 1, committedEntries.get(appliedIndex), attachment)));
+          machine.applyEntries(
+              List.of(
+                  new CommittedEntry(
+                      appliedIndex + 1, committedEntries.get(appliedIndex), attachment)));
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -180,7 +198,8 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Long> propose(long expectedTerm, byte[] data, @Nullable Object attachment) {
+    public CompletableFuture<Long> propose(
+        long expectedTerm, byte[] data, @Nullable Object attachment) {
       synchronized (FakeCluster.this) {
         if (isIsolated) {
           return createFailure(Reason.OUTCOME_UNKNOWN);

@@ -1,48 +1,53 @@
 package dev.piton.store;
 
+import static dev.piton.api.FileEdit.deleteFile;
+import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.assertFailsWith;
+import static dev.piton.store.Lands.createChange;
+import static dev.piton.store.Lands.createConflict;
+import static dev.piton.store.Lands.createRequest;
+import static dev.piton.store.Lands.diffWithParent;
+import static dev.piton.store.Lands.landDraft;
+import static dev.piton.store.Lands.landOnBase;
+import static dev.piton.store.Lands.landOnTip;
+import static dev.piton.store.Lands.readFileAtMain;
+import static dev.piton.store.Lands.readFiles;
+import static dev.piton.store.Lands.startLand;
+import static dev.piton.store.Lands.toPaths;
+import static dev.piton.store.Lands.waitUntil;
+import static dev.piton.store.Lands.writeFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.piton.model.BlobId;
+
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Scope;
+import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
-import java.util.concurrent.CompletableFuture;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
-import dev.piton.api.FileEdit;
 import dev.piton.model.FileMode;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import dev.piton.api.LandRequest;
-import dev.piton.api.LandResult;
-import java.util.List;
 import dev.piton.model.RepositoryPath;
-import dev.piton.api.Scope;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static dev.piton.store.Lands.ADMIN;
-import static dev.piton.store.Lands.createChange;
-import static dev.piton.store.Lands.createRequest;
-import static dev.piton.store.Lands.landOnBase;
-import static dev.piton.store.Lands.landOnTip;
-import static dev.piton.store.Lands.landDraft;
-import static dev.piton.store.Lands.startLand;
-import static dev.piton.store.Lands.writeFile;
-import static dev.piton.store.Lands.toPaths;
-import static dev.piton.store.Lands.createConflict;
-import static dev.piton.store.Lands.readFiles;
-import static dev.piton.store.Lands.diffWithParent;
-import static dev.piton.store.Lands.readFileAtMain;
-import static dev.piton.store.Lands.assertFailsWith;
-import static dev.piton.store.Lands.waitUntil;
-import static dev.piton.api.FileEdit.writeText;
-import static dev.piton.api.FileEdit.deleteFile;
 
 class LandingTest extends ClusterTestBase {
   @Test
   void landsDisjointChangesOnOneBaseWithOneSwapPerBatch() {
-    List<LandResult> results = landTogether(IntStream.range(0, 200).mapToObj(index -> createRequest(GENESIS, writeText("d/f" + index, "x"))).toList());
+    List<LandResult> results =
+        landTogether(
+            IntStream.range(0, 200)
+                .mapToObj(index -> createRequest(GENESIS, writeText("d/f" + index, "x")))
+                .toList());
 
     assertThat(results).hasOnlyElementsOfType(LandResult.Landed.class).doesNotHaveDuplicates();
     StoreStatus status = store.getStatus();
@@ -53,7 +58,11 @@ class LandingTest extends ClusterTestBase {
 
   @Test
   void landsExactlyOneOfManyEditsToOneFile() {
-    List<LandResult> results = landTogether(IntStream.range(0, 200).mapToObj(index -> createRequest(GENESIS, writeText("f", "v" + index))).toList());
+    List<LandResult> results =
+        landTogether(
+            IntStream.range(0, 200)
+                .mapToObj(index -> createRequest(GENESIS, writeText("f", "v" + index)))
+                .toList());
 
     assertThat(results).filteredOn(createConflict("f")::equals).hasSize(199);
     assertThat(store.readMain().sequence()).isEqualTo(1);
@@ -62,7 +71,11 @@ class LandingTest extends ClusterTestBase {
 
   @Test
   void rejectsOneOfFileAndDirectoryThatArriveTogether() {
-    List<LandResult> results = landTogether(Stream.of("a", "a/b", "c").map(path -> createRequest(GENESIS, writeText(path, "x"))).toList());
+    List<LandResult> results =
+        landTogether(
+            Stream.of("a", "a/b", "c")
+                .map(path -> createRequest(GENESIS, writeText(path, "x")))
+                .toList());
 
     assertThat(results.subList(0, 2)).filteredOn(LandResult.Conflict.class::isInstance).hasSize(1);
     assertThat(results.get(2)).isInstanceOf(LandResult.Landed.class);
@@ -70,12 +83,24 @@ class LandingTest extends ClusterTestBase {
 
   @Test
   void detectsConflictBetweenPathAndDescendantInEitherOrder() {
-    landOnTip(store, writeText("x/e", "x"), writeText("x/e-x", "x"), writeText("y/e/c", "x"), writeText("y/e-x", "x"));
+    landOnTip(
+        store,
+        writeText("x/e", "x"),
+        writeText("x/e-x", "x"),
+        writeText("y/e/c", "x"),
+        writeText("y/e-x", "x"));
 
-    assertThat(landOnBase(store, GENESIS, writeText("x/e/c", "y"), writeText("x/e/d/f", "y"), writeText("x/e.y", "y")))
+    assertThat(
+            landOnBase(
+                store,
+                GENESIS,
+                writeText("x/e/c", "y"),
+                writeText("x/e/d/f", "y"),
+                writeText("x/e.y", "y")))
         .isEqualTo(createConflict("x/e/c", "x/e/d/f"));
     assertThat(landOnBase(store, GENESIS, writeText("y/e", "y"))).isEqualTo(createConflict("y/e"));
-    assertThat(landOnBase(store, GENESIS, writeText("x/e-y", "y"), writeText("y/e/d", "y"))).isInstanceOf(LandResult.Landed.class);
+    assertThat(landOnBase(store, GENESIS, writeText("x/e-y", "y"), writeText("y/e/d", "y")))
+        .isInstanceOf(LandResult.Landed.class);
   }
 
   @Test
@@ -83,7 +108,8 @@ class LandingTest extends ClusterTestBase {
     ChangesetId base = landOnTip(store, writeText("d/a", "x"));
     landOnTip(store, writeText("d/b", "x"));
 
-    assertThat(landOnBase(store, base, deleteFile("d/a"), writeText("d", "x"))).isEqualTo(createConflict("d"));
+    assertThat(landOnBase(store, base, deleteFile("d/a"), writeText("d", "x")))
+        .isEqualTo(createConflict("d"));
   }
 
   @Test
@@ -92,7 +118,9 @@ class LandingTest extends ClusterTestBase {
     landOnTip(store, writeText("f", "2"));
     landOnTip(store, writeText("f", "1"), writeFile("g", "1", FileMode.EXECUTABLE, null));
 
-    assertThat(landOnBase(store, base, writeText("f", "3"), writeText("g", "3"), writeText("h", "3"))).isEqualTo(createConflict("f", "g"));
+    assertThat(
+            landOnBase(store, base, writeText("f", "3"), writeText("g", "3"), writeText("h", "3")))
+        .isEqualTo(createConflict("f", "g"));
   }
 
   @Test
@@ -101,14 +129,16 @@ class LandingTest extends ClusterTestBase {
     ChangesetId second = landOnTip(store, writeText("d/b", "1"));
 
     List<LandResult> results =
-        landTogether(List.of(
-            createRequest(GENESIS, writeText("d/c", "2")),
-            createRequest(first, deleteFile("d/a")),
-            createRequest(second, writeText("d/b", "2")),
-            createRequest(GENESIS, writeText("d/a", "2"), writeText("d/e", "2"))));
+        landTogether(
+            List.of(
+                createRequest(GENESIS, writeText("d/c", "2")),
+                createRequest(first, deleteFile("d/a")),
+                createRequest(second, writeText("d/b", "2")),
+                createRequest(GENESIS, writeText("d/a", "2"), writeText("d/e", "2"))));
 
     assertThat(results.subList(0, 3))
-        .map(result -> diffWithParent(cluster.getStore(1), ((LandResult.Landed) result).changeset()))
+        .map(
+            result -> diffWithParent(cluster.getStore(1), ((LandResult.Landed) result).changeset()))
         .containsExactly(toPaths("d/c"), toPaths("d/a"), toPaths("d/b"));
     assertThat(results.get(3)).isEqualTo(createConflict("d/a"));
   }
@@ -124,19 +154,28 @@ class LandingTest extends ClusterTestBase {
   @Test
   void leavesOutIdenticalWritesAndDoesNotTouchCopySources() {
     ChangesetId base = landOnTip(store, writeText("same", "1"), writeText("source", "1"));
-    ChangesetId copy = landOnTip(store, writeText("same", "1"), writeFile("copy", "1", null, "source"));
+    ChangesetId copy =
+        landOnTip(store, writeText("same", "1"), writeFile("copy", "1", null, "source"));
 
     assertThat(readFiles(store, copy)).map(FileChange::path).isEqualTo(toPaths("copy"));
-    assertThat(landOnBase(store, base, writeText("same", "2"), writeText("source", "2"))).isInstanceOf(LandResult.Landed.class);
+    assertThat(landOnBase(store, base, writeText("same", "2"), writeText("source", "2")))
+        .isInstanceOf(LandResult.Landed.class);
   }
 
   @Test
   void treatsRequiredPathsAsOwnPaths() {
     landOnTip(store, writeText("libs/api/a", "1"));
-    Change change = new Change(GENESIS, "author", "", List.of(writeText("f", "1")), toPaths("", "libs/api", "libs/other"));
+    Change change =
+        new Change(
+            GENESIS,
+            "author",
+            "",
+            List.of(writeText("f", "1")),
+            toPaths("", "libs/api", "libs/other"));
 
     assertThat(store.land(ADMIN, createRequest(change))).isEqualTo(createConflict("", "libs/api"));
-    assertThat(landDraft(store, store.createDraft(ADMIN, change))).isEqualTo(createConflict("", "libs/api"));
+    assertThat(landDraft(store, store.createDraft(ADMIN, change)))
+        .isEqualTo(createConflict("", "libs/api"));
   }
 
   @Test
@@ -144,11 +183,30 @@ class LandingTest extends ClusterTestBase {
     ChangesetId base = landOnTip(store, writeText("d/f", "1"));
     Digest unknown = Digest.compute(new byte[] {1});
 
-    for (FileEdit edit : List.of(writeText("d/f", "1"), deleteFile("absent"), deleteFile("d"), writeText("d", "x"), writeText("d/f/g", "x"), writeFile("g", "x", null, "absent"))) {
+    for (FileEdit edit :
+        List.of(
+            writeText("d/f", "1"),
+            deleteFile("absent"),
+            deleteFile("d"),
+            writeText("d", "x"),
+            writeText("d/f/g", "x"),
+            writeFile("g", "x", null, "absent"))) {
       assertFailsWith(ErrorCode.INVALID_REQUEST, () -> landOnBase(store, base, edit));
     }
-    assertFailsWith(ErrorCode.NOT_FOUND, () -> landOnBase(store, new ChangesetId(unknown), writeText("g", "x")));
-    assertFailsWith(ErrorCode.NOT_FOUND, () -> landOnBase(store, base, new FileEdit.Write(RepositoryPath.of("g"), new FileEdit.Uploaded(new BlobId(unknown)), null, null)));
+    assertFailsWith(
+        ErrorCode.NOT_FOUND,
+        () -> landOnBase(store, new ChangesetId(unknown), writeText("g", "x")));
+    assertFailsWith(
+        ErrorCode.NOT_FOUND,
+        () ->
+            landOnBase(
+                store,
+                base,
+                new FileEdit.Write(
+                    RepositoryPath.of("g"),
+                    new FileEdit.Uploaded(new BlobId(unknown)),
+                    null,
+                    null)));
     assertThat(store.readMain().changeset()).isEqualTo(base);
   }
 
@@ -159,20 +217,25 @@ class LandingTest extends ClusterTestBase {
     CompletableFuture<LandResult> retry = startLand(cluster.getStore(1), request);
     cluster.releaseProposals();
 
-    assertThat(original.join()).isInstanceOf(LandResult.Landed.class).isEqualTo(retry.join()).isEqualTo(store.land(ADMIN, request));
+    assertThat(original.join())
+        .isInstanceOf(LandResult.Landed.class)
+        .isEqualTo(retry.join())
+        .isEqualTo(store.land(ADMIN, request));
     assertThat(store.readMain().sequence()).isEqualTo(1);
   }
 
   @Test
   void refusesKeyReuseBySameSubjectOnly() {
-    CompletableFuture<LandResult> original = startHeldLand(new LandRequest.OfChange("key", createChange(GENESIS, writeText("f", "1"))));
+    CompletableFuture<LandResult> original =
+        startHeldLand(new LandRequest.OfChange("key", createChange(GENESIS, writeText("f", "1"))));
     LandRequest other = new LandRequest.OfChange("key", createChange(GENESIS, writeText("g", "1")));
     CompletableFuture<LandResult> reuse = startLand(store, other);
     cluster.releaseProposals();
 
     assertThat(original.join()).isInstanceOf(LandResult.Landed.class);
     assertThatThrownBy(reuse::join).hasMessageContaining("was used for another change");
-    assertThat(store.land(new Caller("other", Scope.ADMIN, ""), other)).isInstanceOf(LandResult.Landed.class);
+    assertThat(store.land(new Caller("other", Scope.ADMIN, ""), other))
+        .isInstanceOf(LandResult.Landed.class);
   }
 
   @Test
@@ -188,12 +251,18 @@ class LandingTest extends ClusterTestBase {
   void shedsLandsPastQueueLimit() {
     int landCount = 4096;
     cluster.holdProposals();
-    List<CompletableFuture<LandResult>> results = IntStream.range(0, landCount).mapToObj(index -> startLand(store, createRequest(GENESIS, writeText("d" + index % 64 + "/f" + index, "")))).toList();
+    List<CompletableFuture<LandResult>> results =
+        IntStream.range(0, landCount)
+            .mapToObj(index ->
+                startLand(
+                    store, createRequest(GENESIS, writeText("d" + index % 64 + "/f" + index, ""))))
+            .toList();
     waitUntil(() -> store.getStatus().queueDepth() == landCount);
 
     assertFailsWith(ErrorCode.OVERLOADED, () -> landOnBase(store, GENESIS, writeText("extra", "")));
     cluster.releaseProposals();
     results.forEach(CompletableFuture::join);
-    waitUntil(() -> store.getStatus().sequence() == landCount && store.getStatus().queueDepth() == 0);
+    waitUntil(
+        () -> store.getStatus().sequence() == landCount && store.getStatus().queueDepth() == 0);
   }
 }

@@ -1,37 +1,38 @@
 package dev.piton.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
+
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.model.Changeset;
-import dev.piton.model.ChangesetId;
-import java.util.concurrent.CompletableFuture;
-import dev.piton.store.replication.Deadline;
-import java.time.Duration;
-import dev.piton.model.ErrorCode;
-import dev.piton.model.FileChange;
 import dev.piton.api.FileEdit;
-import dev.piton.model.FileMode;
-import dev.piton.testing.InMemoryRepository;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.piton.api.Repository;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.FileChange;
+import dev.piton.model.FileMode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
-import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
-import java.util.stream.Stream;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
+import dev.piton.store.replication.Deadline;
+import dev.piton.testing.InMemoryRepository;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 
 /** Shorthands for the tests of a store. */
 final class Lands {
@@ -56,7 +57,8 @@ final class Lands {
   }
 
   static ChangesetId landOnTip(Repository repository, FileEdit... files) {
-    return ((LandResult.Landed) landOnBase(repository, repository.readMain().changeset(), files)).changeset();
+    return ((LandResult.Landed) landOnBase(repository, repository.readMain().changeset(), files))
+        .changeset();
   }
 
   static LandResult landDraft(Repository repository, ChangesetId draft) {
@@ -64,12 +66,17 @@ final class Lands {
   }
 
   static CompletableFuture<LandResult> startLand(Repository repository, LandRequest request) {
-    return CompletableFuture.supplyAsync(() -> repository.land(ADMIN, request), Thread::startVirtualThread);
+    return CompletableFuture.supplyAsync(
+        () -> repository.land(ADMIN, request), Thread::startVirtualThread);
   }
 
-  static FileEdit writeFile(String path, String text, @Nullable FileMode mode, @Nullable String copyFrom) {
+  static FileEdit writeFile(
+      String path, String text, @Nullable FileMode mode, @Nullable String copyFrom) {
     return new FileEdit.Write(
-        RepositoryPath.of(path), new FileEdit.Inline(text.getBytes(UTF_8)), mode, copyFrom == null ? null : RepositoryPath.of(copyFrom));
+        RepositoryPath.of(path),
+        new FileEdit.Inline(text.getBytes(UTF_8)),
+        mode,
+        copyFrom == null ? null : RepositoryPath.of(copyFrom));
   }
 
   static List<RepositoryPath> toPaths(String... paths) {
@@ -82,7 +89,11 @@ final class Lands {
 
   static List<FileChange> readFiles(Repository repository, ChangesetId id) {
     List<FileChange> files = new ArrayList<>();
-    repository.readChangeset(id).files().iterateFiles(repository::readObject).forEachRemaining(files::add);
+    repository
+        .readChangeset(id)
+        .files()
+        .iterateFiles(repository::readObject)
+        .forEachRemaining(files::add);
     return files;
   }
 
@@ -91,16 +102,26 @@ final class Lands {
     Changeset changeset = repository.readChangeset(id);
     TreeId parentRoot = repository.readChangeset(requireNonNull(changeset.parent())).root();
     List<RepositoryPath> paths = new ArrayList<>();
-    TreeDiff.visitDifferences(repository, parentRoot, changeset.root(), PathSelection.ALL, null, difference -> paths.add(difference.path()));
+    TreeDiff.visitDifferences(
+        repository,
+        parentRoot,
+        changeset.root(),
+        PathSelection.ALL,
+        null,
+        difference -> paths.add(difference.path()));
     return paths;
   }
 
   static TreeValue.File readFileAtMain(Repository repository, String path) {
-    return (TreeValue.File) requireNonNull(repository.findValue(repository.readMain().root(), RepositoryPath.of(path)));
+    return (TreeValue.File)
+        requireNonNull(repository.findValue(repository.readMain().root(), RepositoryPath.of(path)));
   }
 
   static void assertFailsWith(ErrorCode code, ThrowingCallable call) {
-    assertThatThrownBy(call).isInstanceOfSatisfying(PitonException.class, error -> assertThat(error.getCode()).as(error.getMessage()).isEqualTo(code));
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            PitonException.class,
+            error -> assertThat(error.getCode()).as(error.getMessage()).isEqualTo(code));
   }
 
   static void waitUntil(BooleanSupplier condition) {

@@ -1,30 +1,31 @@
 package dev.piton.store;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.piton.model.BlobId;
-import dev.piton.model.BlobRef;
-import dev.piton.api.Blobs;
-import java.io.ByteArrayInputStream;
-import dev.piton.model.ChangesetId;
-import dev.piton.consensus.CorruptLogException;
-import dev.piton.model.Digest;
-import dev.piton.model.ErrorCode;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.piton.api.LandRequest;
-import dev.piton.api.LandResult;
-import java.nio.file.Path;
-import java.util.Random;
-import dev.piton.model.RepositoryPath;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.assertFailsWith;
 import static dev.piton.store.Lands.createRequest;
 import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.store.Lands.readFileAtMain;
-import static dev.piton.store.Lands.assertFailsWith;
 import static dev.piton.store.Lands.waitUntil;
-import static dev.piton.api.FileEdit.writeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.consensus.CorruptLogException;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.RepositoryPath;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class RecoveryTest extends ClusterTestBase {
   @Test
@@ -72,10 +73,13 @@ class RecoveryTest extends ClusterTestBase {
   void reportsCorruptObjectInsteadOfServingIt() throws IOException {
     byte[] content = new byte[100_000];
     new Random(1).nextBytes(content);
-    BlobRef blob = store.putBlob(ADMIN, new BlobId(Digest.compute(content)), new ByteArrayInputStream(content));
+    BlobRef blob =
+        store.putBlob(
+            ADMIN, new BlobId(Digest.compute(content)), new ByteArrayInputStream(content));
     cluster.stopStore(1);
     try (Stream<Path> files = Files.walk(cluster.getDataDirectory(1))) {
-      Path blobFile = files.filter(file -> file.toString().endsWith(".blob")).findFirst().orElseThrow();
+      Path blobFile =
+          files.filter(file -> file.toString().endsWith(".blob")).findFirst().orElseThrow();
       byte[] bytes = Files.readAllBytes(blobFile);
       bytes[bytes.length / 2] ^= 1;
       Files.write(blobFile, bytes);
@@ -93,7 +97,9 @@ class RecoveryTest extends ClusterTestBase {
     Store follower = cluster.getStore(1);
     waitUntil(() -> follower.getStatus().blameSequence() == 2);
 
-    assertThat(follower.readBlame(second, RepositoryPath.of("f")).ranges()).map(range -> range.origin().point().changeset()).containsExactly(first, second);
+    assertThat(follower.readBlame(second, RepositoryPath.of("f")).ranges())
+        .map(range -> range.origin().point().changeset())
+        .containsExactly(first, second);
     assertThat(follower.getStatus().fetchedObjectCount()).isZero();
   }
 }

@@ -1,15 +1,18 @@
 package dev.piton.store.land;
 
 import dev.piton.store.replication.Deadline;
-import java.time.Duration;
 import dev.piton.store.replication.Quorum;
-import java.util.concurrent.Semaphore;
 import dev.piton.store.replication.StoreCounters;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+
 /** Bounds the lands and drafts in progress, and thereby their memory. Thread-safe. */
 public final class Admission {
   static final int MAX_WRITE_COUNT = 4096;
+
   /** A write with more files runs alone: the largest takes a quarter of a 1 GB heap. */
   private static final int MAX_SMALL_FILE_COUNT = 20_000;
+
   private static final Duration LARGE_WRITE_WAIT = Duration.ofSeconds(5);
   private static final Duration TIMEOUT_PER_FILE = Duration.ofNanos(100_000);
 
@@ -25,7 +28,8 @@ public final class Admission {
   public static Duration computeTimeout(long fileCount) {
     return fileCount <= MAX_SMALL_FILE_COUNT
         ? Quorum.COMMIT_TIMEOUT
-        : Quorum.COMMIT_TIMEOUT.plus(TIMEOUT_PER_FILE.multipliedBy(Math.min(fileCount, Integer.MAX_VALUE)));
+        : Quorum.COMMIT_TIMEOUT.plus(
+            TIMEOUT_PER_FILE.multipliedBy(Math.min(fileCount, Integer.MAX_VALUE)));
   }
 
   public int getWriteCount() {
@@ -36,12 +40,14 @@ public final class Admission {
   Runnable admitWrite(long fileCount) {
     if (fileCount > MAX_SMALL_FILE_COUNT) {
       if (!Deadline.after(LARGE_WRITE_WAIT).acquirePermits(largeWrites, 1)) {
-        throw counters.shedRequest("another write of more than " + MAX_SMALL_FILE_COUNT + " files is in progress");
+        throw counters.shedRequest(
+            "another write of more than " + MAX_SMALL_FILE_COUNT + " files is in progress");
       }
       return largeWrites::release;
     }
     if (!writes.tryAcquire()) {
-      throw counters.shedRequest("the land queue is at its limit of " + MAX_WRITE_COUNT + " requests");
+      throw counters.shedRequest(
+          "the land queue is at its limit of " + MAX_WRITE_COUNT + " requests");
     }
     return writes::release;
   }

@@ -1,15 +1,16 @@
 package dev.piton.store.land;
 
-import java.util.ArrayList;
-import dev.piton.model.ChangesetId;
-import java.util.concurrent.CompletableFuture;
-import dev.piton.store.storage.DerivedTrees;
-import java.util.List;
-import dev.piton.store.replication.LogEntry;
-import dev.piton.model.PitonException;
-import dev.piton.store.replication.Quorum;
-import dev.piton.model.StoredObject;
 import dev.piton.api.Tip;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import dev.piton.store.replication.LogEntry;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.DerivedTrees;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** The lands of one log entry. The sequencer fills it; afterwards only its outcome changes. */
 final class Batch {
   private static final int TARGET_BYTES = 768 << 10;
@@ -43,7 +44,8 @@ final class Batch {
 
   /** A large land starts a batch of its own, so that those ahead of it do not wait for it. */
   boolean hasRoomFor(PreparedLand land) {
-    return isEmpty() || (sizeBytes < TARGET_BYTES && fileCount + land.countFiles() <= MAX_FILE_COUNT);
+    return isEmpty()
+        || (sizeBytes < TARGET_BYTES && fileCount + land.countFiles() <= MAX_FILE_COUNT);
   }
 
   void addLand(QueuedLand queued, List<StoredObject> changesets, Tip tip) {
@@ -57,21 +59,27 @@ final class Batch {
   }
 
   void proposeTo(Quorum quorum) {
-    var _ = quorum
-        .proposeEntry(new LogEntry.Advance(expectedTip, entryLands), trees)
-        // Waking every waiting request is kept off the apply thread.
-        .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
+    var _ =
+        quorum
+            .proposeEntry(new LogEntry.Advance(expectedTip, entryLands), trees)
+            // Waking every waiting request is kept off the apply thread.
+            .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }
 
   void completeLands(Quorum.Outcome result) {
     outcome.complete(result);
     for (int index = 0; index < lands.size(); index++) {
-      lands.get(index).outcome().complete(
-          switch (result) {
-            case APPLIED -> new QueuedLand.Landed(landedTips.get(index));
-            case REFUSED -> new QueuedLand.Refused(PitonException.unavailable("the store is no longer the leader"));
-            case UNKNOWN -> new QueuedLand.Unknown();
-          });
+      lands
+          .get(index)
+          .outcome()
+          .complete(
+              switch (result) {
+                case APPLIED -> new QueuedLand.Landed(landedTips.get(index));
+                case REFUSED ->
+                    new QueuedLand.Refused(
+                        PitonException.unavailable("the store is no longer the leader"));
+                case UNKNOWN -> new QueuedLand.Unknown();
+              });
     }
   }
 }

@@ -1,23 +1,26 @@
 package dev.piton.store.land;
 
-import java.util.ArrayList;
-import dev.piton.model.BlobWriter;
 import dev.piton.api.Change;
-import dev.piton.model.ChangesetId;
-import java.util.function.Consumer;
-import dev.piton.model.FileChange;
 import dev.piton.api.FileEdit;
+import dev.piton.model.BlobWriter;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.FileChange;
 import dev.piton.model.FileMode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.piton.store.storage.ObjectTable;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
-/** Validates a change against its base, and turns its edits into a changeset's files. Thread-safe. */
+import dev.piton.store.storage.ObjectTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates a change against its base, and turns its edits into a changeset's files. Thread-safe.
+ */
 final class ChangeResolver {
   private final ObjectTable objects;
 
@@ -30,7 +33,8 @@ final class ChangeResolver {
    *
    * @param root a root that agrees with {@code baseRoot} at, above and under the change's paths
    */
-  List<FileChange> resolveFiles(Change change, TreeId baseRoot, TreeId root, Consumer<StoredObject> sink) {
+  List<FileChange> resolveFiles(
+      Change change, TreeId baseRoot, TreeId root, Consumer<StoredObject> sink) {
     List<FileChange> files = new ArrayList<>(change.files().size());
     for (FileEdit edit : change.files()) {
       if (!(edit instanceof FileEdit.Write write)) {
@@ -48,7 +52,8 @@ final class ChangeResolver {
     }
     if (files.isEmpty()) {
       throw PitonException.invalidRequest(
-          "the change changes nothing: its files have the same content and mode in base=" + change.base());
+          "the change changes nothing: its files have the same content and mode in base="
+              + change.base());
     }
     return files;
   }
@@ -58,23 +63,32 @@ final class ChangeResolver {
     TreeEditor.applyChanges(objects, root, files.iterator(), (_, _) -> {});
   }
 
-  private TreeValue resolveValue(FileEdit.Write write, @Nullable TreeValue oldValue, Consumer<StoredObject> sink) {
-    FileMode mode = write.mode() != null ? write.mode() : oldValue instanceof TreeValue.File file ? file.mode() : FileMode.FILE;
+  private TreeValue resolveValue(
+      FileEdit.Write write, @Nullable TreeValue oldValue, Consumer<StoredObject> sink) {
+    FileMode mode =
+        write.mode() != null
+            ? write.mode()
+            : oldValue instanceof TreeValue.File file ? file.mode() : FileMode.FILE;
     return switch (write.content()) {
-      case FileEdit.Inline inline -> new TreeValue.File(mode, BlobWriter.writeBlob(inline.bytes(), sink));
+      case FileEdit.Inline inline ->
+          new TreeValue.File(mode, BlobWriter.writeBlob(inline.bytes(), sink));
       case FileEdit.Uploaded uploaded -> new TreeValue.File(mode, objects.findBlob(uploaded.id()));
       case FileEdit.Submodule submodule -> new TreeValue.Submodule(submodule.commit());
     };
   }
 
-  private FileChange.@Nullable CopySource resolveCopySource(FileEdit.Write write, ChangesetId base, TreeId baseRoot) {
+  private FileChange.@Nullable CopySource resolveCopySource(
+      FileEdit.Write write, ChangesetId base, TreeId baseRoot) {
     RepositoryPath source = write.copyFrom();
     if (source == null) {
       return null;
     }
     if (!(objects.findValue(baseRoot, source) instanceof TreeValue.File)) {
       throw PitonException.invalidRequest(
-          "copy_from=" + PitonException.quoteValue(source.toString()) + " is not a file in base=" + base);
+          "copy_from="
+              + PitonException.quoteValue(source.toString())
+              + " is not a file in base="
+              + base);
     }
     return new FileChange.CopySource(source, base);
   }

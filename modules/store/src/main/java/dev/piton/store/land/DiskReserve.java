@@ -1,10 +1,13 @@
 package dev.piton.store.land;
 
 import dev.piton.store.replication.Deadline;
-import java.time.Duration;
-import java.nio.file.Path;
 import dev.piton.store.replication.StoreCounters;
-/** Refuses writes while the disk is nearly full, so that Raft and compaction can go on. Thread-safe. */
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Refuses writes while the disk is nearly full, so that Raft and compaction can go on. Thread-safe.
+ */
 public final class DiskReserve {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
@@ -30,7 +33,10 @@ public final class DiskReserve {
     }
     if (current.freeBytes() < reserveBytes) {
       throw counters.shedRequest(
-          "the store's disk has free_bytes=" + current.freeBytes() + ", below disk_reserve_bytes=" + reserveBytes);
+          "the store's disk has free_bytes="
+              + current.freeBytes()
+              + ", below disk_reserve_bytes="
+              + reserveBytes);
     }
   }
 }

@@ -1,11 +1,13 @@
 package dev.piton.store.land;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import java.util.LinkedHashMap;
 import dev.piton.store.storage.ObjectTable;
+import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+
 /**
  * A draft and the drafts below it.
  *

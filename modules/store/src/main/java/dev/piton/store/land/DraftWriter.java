@@ -4,21 +4,22 @@ import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.store.storage.DerivedTrees;
 import dev.piton.model.Description;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileListWriter;
 import dev.piton.model.Limits;
-import java.util.List;
-import dev.piton.store.replication.LogEntry;
-import java.util.Map;
-import java.time.OffsetDateTime;
-import dev.piton.store.replication.Quorum;
-import dev.piton.store.storage.Storage;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.TreeId;
+import dev.piton.store.replication.LogEntry;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.Storage;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+
 /** Creates drafts. Leader only. Thread-safe. */
 public final class DraftWriter {
   private final Storage storage;
@@ -46,18 +47,30 @@ public final class DraftWriter {
   private ChangesetId writeDraft(Caller caller, Change change) {
     DraftStack stack = DraftStack.readStack(storage.objects(), change.base());
     Limits.checkLimit("stack draft count", stack.drafts().size() + 1L, DraftStack.MAX_DRAFT_COUNT);
-    Limits.checkLimit("stack files count", stack.countFiles() + change.files().size(), Limits.MAX_CHANGE_FILE_COUNT);
+    Limits.checkLimit(
+        "stack files count",
+        stack.countFiles() + change.files().size(),
+        Limits.MAX_CHANGE_FILE_COUNT);
     TreeId baseRoot = stack.drafts().getOrDefault(change.base(), stack.base()).root();
     Uploader.Staging staging = uploader.startStaging();
-    List<FileChange> files = new ChangeResolver(storage.objects()).resolveFiles(change, baseRoot, baseRoot, staging);
+    List<FileChange> files =
+        new ChangeResolver(storage.objects()).resolveFiles(change, baseRoot, baseRoot, staging);
     DerivedTrees trees = new DerivedTrees(storage);
     TreeId root = trees.applyChanges(storage.objects(), baseRoot, files.iterator());
     Description description =
         new Description(
-            change.author(), caller.subject(), OffsetDateTime.now(ZoneOffset.UTC), Text.create(change.message(), staging),
-            null, null, Text.fromPaths(change.requireUnchanged(), staging), Map.of());
+            change.author(),
+            caller.subject(),
+            OffsetDateTime.now(ZoneOffset.UTC),
+            Text.create(change.message(), staging),
+            null,
+            null,
+            Text.fromPaths(change.requireUnchanged(), staging),
+            Map.of());
     StoredObject draft =
-        new Changeset(change.base(), null, root, description, FileListWriter.writeFiles(files, staging)).toObject();
+        new Changeset(
+                change.base(), null, root, description, FileListWriter.writeFiles(files, staging))
+            .toObject();
     LogEntry entry = new LogEntry.Draft(draft, staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES));
     Quorum.awaitApplied(quorum.proposeEntry(entry, trees), Admission.computeTimeout(files.size()));
     return (ChangesetId) draft.id();

@@ -1,39 +1,40 @@
 package dev.piton.store.land;
 
-import java.util.ArrayList;
-import dev.piton.model.BlobRef;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.model.Changeset;
-import dev.piton.model.ChangesetId;
-import java.util.function.Consumer;
-import dev.piton.model.Description;
-import dev.piton.model.Encoder;
-import dev.piton.model.FileChange;
 import dev.piton.api.FileEdit;
-import dev.piton.model.FileList;
-import dev.piton.model.FileListWriter;
-import java.util.HashSet;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.Tip;
+import dev.piton.model.BlobRef;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
+import dev.piton.model.Encoder;
+import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
+import dev.piton.model.FileListWriter;
 import dev.piton.model.Limits;
-import java.util.List;
-import dev.piton.store.storage.ObjectTable;
-import java.time.OffsetDateTime;
-import dev.piton.store.storage.PathHistory;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
-import java.util.Set;
-import dev.piton.store.storage.Storage;
 import dev.piton.model.StoredObject;
-import java.util.stream.Stream;
 import dev.piton.model.Text;
-import dev.piton.api.Tip;
 import dev.piton.model.TreeId;
-import java.util.TreeSet;
 import dev.piton.model.TreeValue;
+import dev.piton.store.storage.ObjectTable;
+import dev.piton.store.storage.PathHistory;
+import dev.piton.store.storage.Storage;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /**
  * Does all the work of a land that needs no order, on the request's thread and against an applied
  * tip: validation, compression, staging and the conflict check. Thread-safe.
@@ -67,7 +68,8 @@ final class LandPreparer {
       return switch (request) {
         case LandRequest.OfChange land -> land.change().files().size();
         case LandRequest.OfDraft land -> DraftStack.readStack(objects, land.draft()).countFiles();
-        case LandRequest.OfImport land -> land.commits().stream().mapToLong(commit -> commit.files().getFileCount()).sum();
+        case LandRequest.OfImport land ->
+            land.commits().stream().mapToLong(commit -> commit.files().getFileCount()).sum();
       };
     } catch (PitonException e) {
       return 0;
@@ -86,7 +88,8 @@ final class LandPreparer {
     change.files().forEach(edit -> caller.checkCanLand(edit.path()));
     Changeset base = objects.readChangeset(change.base());
     if (base.isDraft()) {
-      throw PitonException.invalidRequest("base=" + change.base() + " is a draft; create a draft on it and land that");
+      throw PitonException.invalidRequest(
+          "base=" + change.base() + " is a draft; create a draft on it and land that");
     }
     long baseSequence = base.getLandedSequence();
     List<RepositoryPath> paths = mergePaths(change.files().stream().map(FileEdit::path), change);
@@ -95,7 +98,8 @@ final class LandPreparer {
       // An invalid change is invalid first, and a write that changes nothing cannot conflict.
       List<FileChange> files = resolver.resolveFiles(change, base.root(), base.root(), _ -> {});
       resolver.checkApplicable(files, base.root());
-      Set<RepositoryPath> ownPaths = new HashSet<>(mergePaths(files.stream().map(FileChange::path), change));
+      Set<RepositoryPath> ownPaths =
+          new HashSet<>(mergePaths(files.stream().map(FileChange::path), change));
       List<RepositoryPath> ownConflicts = conflicts.stream().filter(ownPaths::contains).toList();
       if (!ownConflicts.isEmpty()) {
         return new Settled(new LandResult.Conflict(ownConflicts));
@@ -108,7 +112,11 @@ final class LandPreparer {
     resolver.checkApplicable(files, root);
     ImportedCommit commit =
         new ImportedCommit(
-            Description.of(change.author(), caller.subject(), OffsetDateTime.now(ZoneOffset.UTC), Text.create(change.message(), staging)),
+            Description.of(
+                change.author(),
+                caller.subject(),
+                OffsetDateTime.now(ZoneOffset.UTC),
+                Text.create(change.message(), staging)),
             FileListWriter.writeFiles(files, staging));
     if (files.size() < change.files().size()) {
       paths = mergePaths(files.stream().map(FileChange::path), change);
@@ -129,15 +137,19 @@ final class LandPreparer {
     }
     Set<RepositoryPath> stackPaths = new TreeSet<>();
     for (Changeset draft : stack.drafts().values()) {
-      draft.files().iterateFiles(objects::readObject).forEachRemaining(file -> {
-        caller.checkCanLand(file.path());
-        stackPaths.add(file.path());
-      });
+      draft
+          .files()
+          .iterateFiles(objects::readObject)
+          .forEachRemaining(file -> {
+            caller.checkCanLand(file.path());
+            stackPaths.add(file.path());
+          });
       stackPaths.addAll(Text.parsePaths(objects.readText(draft.description().requireUnchanged())));
       Limits.checkLimit("stack paths count", stackPaths.size(), 2L * Limits.MAX_CHANGE_FILE_COUNT);
     }
     List<RepositoryPath> paths = List.copyOf(stackPaths);
-    List<RepositoryPath> conflicts = history.findConflicts(paths, stack.base().getLandedSequence(), tip.sequence());
+    List<RepositoryPath> conflicts =
+        history.findConflicts(paths, stack.base().getLandedSequence(), tip.sequence());
     if (!conflicts.isEmpty()) {
       return new Settled(new LandResult.Conflict(conflicts));
     }
@@ -145,14 +157,27 @@ final class LandPreparer {
     Set<RepositoryPath> lowerPaths = new HashSet<>();
     List<ImportedCommit> commits = new ArrayList<>();
     OffsetDateTime time = OffsetDateTime.now(ZoneOffset.UTC);
-    stack.drafts().forEach((id, draft) -> {
-      Description source = draft.description();
-      commits.add(
-          new ImportedCommit(
-              new Description(source.author(), caller.subject(), time, source.message(), null, id, Text.empty(), source.extensions()),
-              rewriteCopySources(draft.files(), stack.baseId(), lowerPaths, staging)));
-      draft.files().iterateFiles(objects::readObject).forEachRemaining(file -> lowerPaths.add(file.path()));
-    });
+    stack
+        .drafts()
+        .forEach((id, draft) -> {
+          Description source = draft.description();
+          commits.add(
+              new ImportedCommit(
+                  new Description(
+                      source.author(),
+                      caller.subject(),
+                      time,
+                      source.message(),
+                      null,
+                      id,
+                      Text.empty(),
+                      source.extensions()),
+                  rewriteCopySources(draft.files(), stack.baseId(), lowerPaths, staging)));
+          draft
+              .files()
+              .iterateFiles(objects::readObject)
+              .forEachRemaining(file -> lowerPaths.add(file.path()));
+        });
     return acceptLand(paths, tip, commits, staging);
   }
 
@@ -160,26 +185,44 @@ final class LandPreparer {
    * Main must not refer to a draft. A source that a lower draft wrote is the same in the landed
    * parent, because the stack has no conflict; any other source is that of the stack's base.
    */
-  private FileList rewriteCopySources(FileList files, ChangesetId baseId, Set<RepositoryPath> lowerPaths, Consumer<StoredObject> sink) {
+  private FileList rewriteCopySources(
+      FileList files,
+      ChangesetId baseId,
+      Set<RepositoryPath> lowerPaths,
+      Consumer<StoredObject> sink) {
     FileListWriter writer = new FileListWriter(sink);
-    files.iterateFiles(objects::readObject).forEachRemaining(file -> {
-      FileChange.CopySource source = file.copySource();
-      writer.addFile(
-          source == null
-              ? file
-              : new FileChange(file.path(), file.value(), new FileChange.CopySource(source.path(), lowerPaths.contains(source.path()) ? null : baseId)));
-    });
+    files
+        .iterateFiles(objects::readObject)
+        .forEachRemaining(file -> {
+          FileChange.CopySource source = file.copySource();
+          writer.addFile(
+              source == null
+                  ? file
+                  : new FileChange(
+                      file.path(),
+                      file.value(),
+                      new FileChange.CopySource(
+                          source.path(), lowerPaths.contains(source.path()) ? null : baseId)));
+        });
     return writer.finishList();
   }
 
-  private static Verdict acceptLand(List<RepositoryPath> paths, Tip tip, List<ImportedCommit> commits, Uploader.Staging staging) {
-    return new Accepted(new PreparedLand(paths, tip, commits, staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES), false));
+  private static Verdict acceptLand(
+      List<RepositoryPath> paths, Tip tip, List<ImportedCommit> commits, Uploader.Staging staging) {
+    return new Accepted(
+        new PreparedLand(
+            paths, tip, commits, staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES), false));
   }
 
-  /** The sequencer validates the paths, since each commit applies to the trees of the previous one. */
+  /**
+   * The sequencer validates the paths, since each commit applies to the trees of the previous one.
+   */
   private Verdict prepareImport(Caller caller, LandRequest.OfImport request, Tip tip) {
     caller.checkIsAdmin();
-    Limits.checkLimit("commits size_bytes", new Encoder().writeList(request.commits(), ImportedCommit::writeTo).getSizeBytes(), MAX_IMPORT_BYTES);
+    Limits.checkLimit(
+        "commits size_bytes",
+        new Encoder().writeList(request.commits(), ImportedCommit::writeTo).getSizeBytes(),
+        MAX_IMPORT_BYTES);
     if (!request.expectedTip().equals(tip.changeset())) {
       return new Settled(new LandResult.Conflict(List.of()));
     }
@@ -190,7 +233,15 @@ final class LandPreparer {
       checkReferences(commit);
       commits.add(
           new ImportedCommit(
-              new Description(source.author(), caller.subject(), source.time(), source.message(), source.gitCommit(), null, Text.empty(), source.extensions()),
+              new Description(
+                  source.author(),
+                  caller.subject(),
+                  source.time(),
+                  source.message(),
+                  source.gitCommit(),
+                  null,
+                  Text.empty(),
+                  source.extensions()),
               commit.files()));
     }
     return new Accepted(new PreparedLand(List.of(), tip, commits, staging.commitBulk(0), true));
@@ -201,24 +252,36 @@ final class LandPreparer {
       checkBlob(message.blob());
     }
     FileListWriter canonicalList = new FileListWriter(_ -> {});
-    commit.files().iterateFiles(objects::readObject).forEachRemaining(file -> {
-      canonicalList.addFile(file);
-      if (file.value() instanceof TreeValue.File value) {
-        checkBlob(value.blob());
-      }
-      if (file.copySource() instanceof FileChange.CopySource(RepositoryPath _, ChangesetId sourceId)
-          && sourceId != null && objects.readChangeset(sourceId).isDraft()) {
-        throw PitonException.invalidRequest("copy source changeset=" + sourceId + " is a draft");
-      }
-    });
+    commit
+        .files()
+        .iterateFiles(objects::readObject)
+        .forEachRemaining(file -> {
+          canonicalList.addFile(file);
+          if (file.value() instanceof TreeValue.File value) {
+            checkBlob(value.blob());
+          }
+          if (file.copySource()
+                  instanceof FileChange.CopySource(RepositoryPath _, ChangesetId sourceId)
+              && sourceId != null
+              && objects.readChangeset(sourceId).isDraft()) {
+            throw PitonException.invalidRequest(
+                "copy source changeset=" + sourceId + " is a draft");
+          }
+        });
     if (!commit.files().pages().isEmpty() && !canonicalList.finishList().equals(commit.files())) {
-      throw PitonException.invalidRequest("the file list of git_commit=" + commit.description().gitCommit() + " is not canonical");
+      throw PitonException.invalidRequest(
+          "the file list of git_commit=" + commit.description().gitCommit() + " is not canonical");
     }
   }
 
   private void checkBlob(BlobRef blob) {
     if (!objects.findBlob(blob.id()).equals(blob)) {
-      throw PitonException.invalidRequest("blob=" + blob.id() + " does not have the stated size_bytes=" + blob.sizeBytes() + " and manifest");
+      throw PitonException.invalidRequest(
+          "blob="
+              + blob.id()
+              + " does not have the stated size_bytes="
+              + blob.sizeBytes()
+              + " and manifest");
     }
   }
 }

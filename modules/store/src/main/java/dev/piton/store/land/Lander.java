@@ -1,25 +1,33 @@
 package dev.piton.store.land;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.atomic.AtomicInteger;
+
 import dev.piton.api.Caller;
-import dev.piton.store.replication.Deadline;
-import dev.piton.model.ErrorCode;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import dev.piton.store.replication.LeaderRouter;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import dev.piton.store.replication.Deadline;
+import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.Quorum;
-import dev.piton.store.storage.Storage;
 import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.storage.Storage;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+
 /** Lands a request from any replica, and repeats it across a change of leader. Thread-safe. */
 public final class Lander implements AutoCloseable {
   private final LeaderRouter router;
   private final LandPreparer preparer;
   private final LeaderLander leaderLander;
 
-  public Lander(Storage storage, Quorum quorum, LeaderRouter router, Uploader uploader, Admission admission, StoreCounters counters) {
+  public Lander(
+      Storage storage,
+      Quorum quorum,
+      LeaderRouter router,
+      Uploader uploader,
+      Admission admission,
+      StoreCounters counters) {
     this.router = router;
     this.preparer = new LandPreparer(storage, uploader);
     this.leaderLander = new LeaderLander(storage, quorum, preparer, admission, counters);
@@ -32,7 +40,9 @@ public final class Lander implements AutoCloseable {
     AtomicInteger unsettledCount = new AtomicInteger();
     try {
       return router.routeRepeatable(
-          () -> runAttempt(() -> leaderLander.land(caller, request, fileCount, deadline), unsettledCount),
+          () ->
+              runAttempt(
+                  () -> leaderLander.land(caller, request, fileCount, deadline), unsettledCount),
           leader -> runAttempt(() -> leader.land(caller, request), unsettledCount),
           deadline);
     } catch (PitonException e) {

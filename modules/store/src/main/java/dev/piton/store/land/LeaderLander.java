@@ -1,26 +1,28 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Caller;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.piton.store.replication.Deadline;
-import dev.piton.model.Digest;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import dev.piton.store.storage.MainTable;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.PitonException;
-import dev.piton.store.replication.Quorum;
-import dev.piton.store.storage.Storage;
-import dev.piton.store.replication.StoreCounters;
 import dev.piton.api.Tip;
+import dev.piton.model.Digest;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.Deadline;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.storage.MainTable;
+import dev.piton.store.storage.Storage;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lands a request on the leader. Thread-safe.
  *
  * <p>One attempt per idempotency key runs at a time, and holds the key until the sequencer has
  * finished with it. A rejection is reported only from committed state after a read index, with the
- * key unused in that state. It therefore also holds for any earlier attempt that is still on its way.
+ * key unused in that state. It therefore also holds for any earlier attempt that is still on its
+ * way.
  */
 final class LeaderLander implements AutoCloseable {
   private static final class Attempt {
@@ -37,7 +39,12 @@ final class LeaderLander implements AutoCloseable {
   private final Map<Digest, Attempt> attempts = new ConcurrentHashMap<>();
   private final Sequencer sequencer;
 
-  LeaderLander(Storage storage, Quorum quorum, LandPreparer preparer, Admission admission, StoreCounters counters) {
+  LeaderLander(
+      Storage storage,
+      Quorum quorum,
+      LandPreparer preparer,
+      Admission admission,
+      StoreCounters counters) {
     this.main = storage.main();
     this.quorum = quorum;
     this.admission = admission;
@@ -49,7 +56,9 @@ final class LeaderLander implements AutoCloseable {
   LandResult land(Caller caller, LandRequest request, long fileCount, Deadline deadline) {
     Digest key = RequestDigests.computeKey(caller, request);
     Attempt attempt = new Attempt();
-    for (Attempt earlier = attempts.putIfAbsent(key, attempt); earlier != null; earlier = attempts.putIfAbsent(key, attempt)) {
+    for (Attempt earlier = attempts.putIfAbsent(key, attempt);
+        earlier != null;
+        earlier = attempts.putIfAbsent(key, attempt)) {
       if (!deadline.awaitCompletion(earlier.completion)) {
         return new LandResult.Unknown("an earlier request with the same key is still in progress");
       }
@@ -59,14 +68,16 @@ final class LeaderLander implements AutoCloseable {
       var _ = attempt.completion.thenRun(release);
       return runAttempt(caller, request, key, attempt, deadline);
     } finally {
-      var _ = attempt.lastSubmission.thenRun(() -> {
-        attempts.remove(key);
-        attempt.completion.complete(null);
-      });
+      var _ =
+          attempt.lastSubmission.thenRun(() -> {
+            attempts.remove(key);
+            attempt.completion.complete(null);
+          });
     }
   }
 
-  private LandResult runAttempt(Caller caller, LandRequest request, Digest key, Attempt attempt, Deadline deadline) {
+  private LandResult runAttempt(
+      Caller caller, LandRequest request, Digest key, Attempt attempt, Deadline deadline) {
     Digest fingerprint = RequestDigests.computeFingerprint(request);
     boolean isStateCurrent = false;
     do {
@@ -99,7 +110,8 @@ final class LeaderLander implements AutoCloseable {
     throw PitonException.unavailable("the land was not sequenced in time");
   }
 
-  private LandPreparer.Verdict evaluateRequest(Caller caller, LandRequest request, Digest key, Digest fingerprint, Attempt attempt) {
+  private LandPreparer.Verdict evaluateRequest(
+      Caller caller, LandRequest request, Digest key, Digest fingerprint, Attempt attempt) {
     // The tip is read before the key, so a key that is absent below was unused through this tip.
     Tip tip = quorum.getTip();
     attempt.checkedSequence = tip.sequence();
@@ -109,9 +121,12 @@ final class LeaderLander implements AutoCloseable {
     }
     if (!landed.fingerprint().equals(fingerprint)) {
       throw PitonException.invalidRequest(
-          "idempotency_key=" + PitonException.quoteValue(request.idempotencyKey()) + " was used for another change");
+          "idempotency_key="
+              + PitonException.quoteValue(request.idempotencyKey())
+              + " was used for another change");
     }
-    return new LandPreparer.Settled(new LandResult.Landed(main.readChangesetId(landed.sequence()), landed.sequence()));
+    return new LandPreparer.Settled(
+        new LandResult.Landed(main.readChangesetId(landed.sequence()), landed.sequence()));
   }
 
   /** Returns null if the land must be checked again. */
@@ -134,7 +149,9 @@ final class LeaderLander implements AutoCloseable {
 
   private long findOldestCheckedSequence() {
     long appliedSequence = quorum.getTip().sequence();
-    return attempts.values().stream().mapToLong(attempt -> attempt.checkedSequence).reduce(appliedSequence, Math::min);
+    return attempts.values().stream()
+        .mapToLong(attempt -> attempt.checkedSequence)
+        .reduce(appliedSequence, Math::min);
   }
 
   @Override

@@ -1,10 +1,11 @@
 package dev.piton.store.land;
 
 import dev.piton.api.ImportedCommit;
-import java.util.List;
+import dev.piton.api.Tip;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
-import dev.piton.api.Tip;
+import java.util.List;
+
 /**
  * A valid land that lacks only its position on main.
  *
@@ -15,7 +16,11 @@ import dev.piton.api.Tip;
  * @param requiresCheckedTip true for an import, which may only follow {@code checkedTip} itself
  */
 record PreparedLand(
-    List<RepositoryPath> paths, Tip checkedTip, List<ImportedCommit> commits, List<StoredObject> objects, boolean requiresCheckedTip) {
+    List<RepositoryPath> paths,
+    Tip checkedTip,
+    List<ImportedCommit> commits,
+    List<StoredObject> objects,
+    boolean requiresCheckedTip) {
   /** The limit of {@code objects}. More are staged in entries of their own. */
   static final int MAX_OBJECT_BYTES = 128 << 10;
 

@@ -1,10 +1,12 @@
 package dev.piton.store.land;
 
-import java.util.concurrent.CompletableFuture;
-import dev.piton.model.Digest;
 import dev.piton.api.Tip;
+import dev.piton.model.Digest;
+import java.util.concurrent.CompletableFuture;
+
 /** A land on its way through the sequencer. {@code outcome} always completes, and never fails. */
-record QueuedLand(Digest key, Digest fingerprint, PreparedLand land, CompletableFuture<Outcome> outcome) {
+record QueuedLand(
+    Digest key, Digest fingerprint, PreparedLand land, CompletableFuture<Outcome> outcome) {
   sealed interface Outcome {}
 
   record Landed(Tip tip) implements Outcome {}

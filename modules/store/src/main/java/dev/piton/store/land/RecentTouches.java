@@ -1,14 +1,15 @@
 package dev.piton.store.land;
 
+import dev.piton.model.RepositoryPath;
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.Map;
-import dev.piton.model.RepositoryPath;
+import java.util.function.LongSupplier;
+
 /**
- * The last touch of each path and directory after a floor sequence, through the speculative tip.
- * It covers the time between a land's check against the index and its turn in the sequencer.
- * Old touches are dropped a generation at a time. Not thread-safe.
+ * The last touch of each path and directory after a floor sequence, through the speculative tip. It
+ * covers the time between a land's check against the index and its turn in the sequencer. Old
+ * touches are dropped a generation at a time. Not thread-safe.
  */
 final class RecentTouches {
   private static final int MIN_GENERATION_SIZE = 4096;
@@ -27,7 +28,9 @@ final class RecentTouches {
       if (filesAndDirectories.getOrDefault(path, 0L) > afterSequence) {
         return true;
       }
-      for (RepositoryPath parent = path.getParent(); !parent.isRoot(); parent = parent.getParent()) {
+      for (RepositoryPath parent = path.getParent();
+          !parent.isRoot();
+          parent = parent.getParent()) {
         if (files.getOrDefault(parent, 0L) > afterSequence) {
           return true;
         }
@@ -70,12 +73,14 @@ final class RecentTouches {
   /**
    * Drops the older generation once no land in preparation needs it, or at the memory limit.
    *
-   * @param oldestCheckedSequence the lowest sequence that a present or future land is checked through
+   * @param oldestCheckedSequence the lowest sequence that a present or future land is checked
+   *     through
    */
   void dropOldTouches(long tipSequence, LongSupplier oldestCheckedSequence) {
     int size = newer.filesAndDirectories.size();
     if (size >= MAX_GENERATION_SIZE
-        || (size >= MIN_GENERATION_SIZE && oldestCheckedSequence.getAsLong() >= newer.floorSequence)) {
+        || (size >= MIN_GENERATION_SIZE
+            && oldestCheckedSequence.getAsLong() >= newer.floorSequence)) {
       older = newer;
       newer = new Generation(tipSequence);
     }

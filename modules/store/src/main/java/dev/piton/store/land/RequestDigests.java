@@ -2,19 +2,24 @@ package dev.piton.store.land;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.model.Digest;
-import dev.piton.model.Encoder;
 import dev.piton.api.FileEdit;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
+import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
 import java.security.MessageDigest;
+
 /** The stored identity of a land. Both digests are part of the storage format. */
 final class RequestDigests {
   private RequestDigests() {}
 
   /** Keys belong to a subject. */
   static Digest computeKey(Caller caller, LandRequest request) {
-    return Digest.compute(new Encoder().writeString(caller.subject()).writeString(request.idempotencyKey()).toByteArray());
+    return Digest.compute(
+        new Encoder()
+            .writeString(caller.subject())
+            .writeString(request.idempotencyKey())
+            .toByteArray());
   }
 
   /** Equal for two requests that mean the same, whether their content is inline or uploaded. */
@@ -23,12 +28,19 @@ final class RequestDigests {
     Encoder header = new Encoder();
     switch (request) {
       case LandRequest.OfChange(String _, Change change) -> {
-        header.writeByte(1).writeDigest(change.base().digest()).writeString(change.author()).writeString(change.message());
+        header
+            .writeByte(1)
+            .writeDigest(change.base().digest())
+            .writeString(change.author())
+            .writeString(change.message());
         header.writeList(change.requireUnchanged(), (path, output) -> output.writePath(path));
       }
       case LandRequest.OfDraft land -> header.writeByte(2).writeDigest(land.draft().digest());
       case LandRequest.OfImport land ->
-          header.writeByte(3).writeDigest(land.expectedTip().digest()).writeList(land.commits(), ImportedCommit::writeTo);
+          header
+              .writeByte(3)
+              .writeDigest(land.expectedTip().digest())
+              .writeList(land.commits(), ImportedCommit::writeTo);
     }
     hasher.update(header.toByteArray());
     if (request instanceof LandRequest.OfChange land) {
@@ -43,7 +55,8 @@ final class RequestDigests {
       return encoder.writeByte(0).toByteArray();
     }
     switch (write.content()) {
-      case FileEdit.Inline inline -> encoder.writeByte(1).writeDigest(Digest.compute(inline.bytes()));
+      case FileEdit.Inline inline ->
+          encoder.writeByte(1).writeDigest(Digest.compute(inline.bytes()));
       case FileEdit.Uploaded uploaded -> encoder.writeByte(1).writeDigest(uploaded.id().digest());
       case FileEdit.Submodule submodule -> submodule.commit().writeTo(encoder.writeByte(2));
     }

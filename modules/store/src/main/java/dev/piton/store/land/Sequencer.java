@@ -1,29 +1,30 @@
 package dev.piton.store.land;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.piton.api.ImportedCommit;
+import dev.piton.api.Tip;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import java.util.Deque;
-import dev.piton.store.storage.DerivedTrees;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
-import dev.piton.api.ImportedCommit;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
-import dev.piton.store.replication.Quorum;
-import dev.piton.store.storage.Storage;
 import dev.piton.model.StoredObject;
-import dev.piton.api.Tip;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.Storage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The serial part of landing. One thread takes the queued lands, rebases each onto the previous
  * one, and proposes them as one entry, while earlier batches are still in flight.
@@ -38,16 +39,20 @@ import java.util.concurrent.LinkedBlockingDeque;
 final class Sequencer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
   private static final int MAX_BATCHES_IN_FLIGHT = Integer.getInteger("inflight", 3);
+
   /** The touches of a larger land are not kept; lands checked before it are checked again. */
   private static final int MAX_TRACKED_FILE_COUNT = 20_000;
 
   private final Storage storage;
   private final Quorum quorum;
   private final LongSupplier oldestCheckedSequence;
+
   /** Bounded by {@link Admission}. */
   private final BlockingDeque<QueuedLand> queue = new LinkedBlockingDeque<>();
+
   private final Deque<Batch> batchesInFlight = new ArrayDeque<>();
-  private final Thread thread = Thread.ofPlatform().name("piton-sequencer").daemon().unstarted(this::runLoop);
+  private final Thread thread =
+      Thread.ofPlatform().name("piton-sequencer").daemon().unstarted(this::runLoop);
   private Tip tip = Tip.GENESIS;
   private RecentTouches touches = new RecentTouches(0);
   private volatile boolean isClosed;
@@ -78,11 +83,15 @@ final class Sequencer implements AutoCloseable {
     }
   }
 
-  /** Waits for room in the pipeline, and drops the speculative state if it has diverged from main. */
+  /**
+   * Waits for room in the pipeline, and drops the speculative state if it has diverged from main.
+   */
   private void retireBatches() throws InterruptedException {
     boolean hasFailed = false;
     while (!batchesInFlight.isEmpty()
-        && (hasFailed || batchesInFlight.size() >= MAX_BATCHES_IN_FLIGHT || batchesInFlight.getFirst().getOutcome().isDone())) {
+        && (hasFailed
+            || batchesInFlight.size() >= MAX_BATCHES_IN_FLIGHT
+            || batchesInFlight.getFirst().getOutcome().isDone())) {
       try {
         hasFailed |= batchesInFlight.removeFirst().getOutcome().get() != Quorum.Outcome.APPLIED;
       } catch (ExecutionException e) {
@@ -141,9 +150,14 @@ final class Sequencer implements AutoCloseable {
     Tip top = tip;
     try {
       for (ImportedCommit commit : land.commits()) {
-        TreeId root = batch.getTrees().applyChanges(this::readTree, top.root(), commit.files().iterateFiles(reader));
+        TreeId root =
+            batch
+                .getTrees()
+                .applyChanges(this::readTree, top.root(), commit.files().iterateFiles(reader));
         long sequence = top.sequence() + 1;
-        StoredObject changeset = new Changeset(top.changeset(), sequence, root, commit.description(), commit.files()).toObject();
+        StoredObject changeset =
+            new Changeset(top.changeset(), sequence, root, commit.description(), commit.files())
+                .toObject();
         changesets.add(changeset);
         top = new Tip((ChangesetId) changeset.id(), sequence, root);
       }
@@ -157,13 +171,17 @@ final class Sequencer implements AutoCloseable {
   }
 
   /** No tip lies inside a land, so all of its files count as touched at its last sequence. */
-  private void recordTouches(PreparedLand land, Function<ObjectId, StoredObject> reader, Long lastSequence) {
+  private void recordTouches(
+      PreparedLand land, Function<ObjectId, StoredObject> reader, Long lastSequence) {
     if (land.countFiles() > MAX_TRACKED_FILE_COUNT) {
       touches = new RecentTouches(lastSequence);
       return;
     }
     for (ImportedCommit commit : land.commits()) {
-      commit.files().iterateFiles(reader).forEachRemaining(file -> touches.addFile(file.path(), lastSequence));
+      commit
+          .files()
+          .iterateFiles(reader)
+          .forEachRemaining(file -> touches.addFile(file.path(), lastSequence));
     }
   }
 
@@ -179,7 +197,9 @@ final class Sequencer implements AutoCloseable {
 
   private void refuseQueuedLands() {
     for (QueuedLand queued = queue.poll(); queued != null; queued = queue.poll()) {
-      queued.outcome().complete(new QueuedLand.Refused(PitonException.unavailable("the store is stopping")));
+      queued
+          .outcome()
+          .complete(new QueuedLand.Refused(PitonException.unavailable("the store is stopping")));
     }
   }
 

@@ -1,30 +1,31 @@
 package dev.piton.store.land;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.piton.api.Caller;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.BlobWriter;
-import dev.piton.api.Caller;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import dev.piton.model.CorruptDataException;
-import dev.piton.store.replication.Deadline;
-import java.util.Deque;
-import java.time.Duration;
 import dev.piton.model.FileList;
 import dev.piton.model.FileListId;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import dev.piton.store.replication.Deadline;
+import dev.piton.store.replication.LogEntry;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.StoreCounters;
 import java.io.IOException;
 import java.io.InputStream;
-import dev.piton.model.Limits;
-import java.util.List;
-import dev.piton.store.replication.LogEntry;
-import dev.piton.model.PitonException;
-import dev.piton.store.replication.Quorum;
-import java.util.concurrent.Semaphore;
-import dev.piton.store.replication.StoreCounters;
-import dev.piton.model.StoredObject;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
 /**
  * Replicates objects in bounded entries. All uploads share one small window of bytes in flight, so
  * a land never waits behind more than that in the log. Leader only. Thread-safe.
@@ -32,8 +33,10 @@ import java.io.UncheckedIOException;
 public final class Uploader {
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int ENTRY_TARGET_BYTES = 512 << 10;
+
   /** Stands for an object's id and its cost to apply, so that tiny objects fill an entry too. */
   private static final int OBJECT_OVERHEAD_BYTES = 256;
+
   private static final Duration WINDOW_TIMEOUT = Duration.ofSeconds(5);
 
   private final Quorum quorum;
@@ -56,7 +59,8 @@ public final class Uploader {
       throw new UncheckedIOException(e);
     }
     if (!blob.id().equals(id)) {
-      throw PitonException.invalidRequest("the content hashes to " + blob.id() + ", not to id=" + id);
+      throw PitonException.invalidRequest(
+          "the content hashes to " + blob.id() + ", not to id=" + id);
     }
     staging.commitAll();
     return blob;
@@ -65,7 +69,9 @@ public final class Uploader {
   /** Verifies all of {@code objects} before it stores any. */
   public void putObjects(Caller caller, List<StoredObject> objects) {
     Limits.checkLimit(
-        "objects size_bytes", objects.stream().mapToLong(object -> object.encoded().length).sum(), Limits.MAX_REQUEST_BYTES);
+        "objects size_bytes",
+        objects.stream().mapToLong(object -> object.encoded().length).sum(),
+        Limits.MAX_REQUEST_BYTES);
     objects.forEach(object -> verifyObject(caller, object));
     Staging staging = startStaging();
     objects.forEach(staging);
@@ -81,10 +87,12 @@ public final class Uploader {
           FileList.decode(object);
         }
         default ->
-            throw PitonException.invalidRequest(object.id().describe() + " is neither a blob nor a file list");
+            throw PitonException.invalidRequest(
+                object.id().describe() + " is neither a blob nor a file list");
       }
     } catch (CorruptDataException e) {
-      throw PitonException.invalidRequest(object.id().describe() + " is invalid: " + e.getMessage());
+      throw PitonException.invalidRequest(
+          object.id().describe() + " is invalid: " + e.getMessage());
     }
   }
 
@@ -131,7 +139,8 @@ public final class Uploader {
       diskReserve.checkFreeSpace();
       int entryBytes = sizeBytes;
       if (!Deadline.after(WINDOW_TIMEOUT).acquirePermits(window, entryBytes)) {
-        throw counters.shedRequest("uploads have filled the log's window for timeout=" + WINDOW_TIMEOUT);
+        throw counters.shedRequest(
+            "uploads have filled the log's window for timeout=" + WINDOW_TIMEOUT);
       }
       proposals.add(
           quorum

@@ -1,11 +1,11 @@
 package dev.piton.store.replication;
 
+import dev.piton.api.Tip;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.OptionalLong;
-import dev.piton.api.Tip;
-import java.util.concurrent.atomic.AtomicLongArray;
 
 /** The tips that this replica has applied. One thread publishes; any thread reads. */
 public final class AppliedTips {
@@ -28,7 +28,8 @@ public final class AppliedTips {
   /** Returns the tip once it has passed {@code afterSequence} or {@code deadline} has expired. */
   public Tip awaitTip(long afterSequence, Deadline deadline) {
     State current = state;
-    while (current.tip().sequence() <= afterSequence && deadline.awaitCompletion(current.replacement())) {
+    while (current.tip().sequence() <= afterSequence
+        && deadline.awaitCompletion(current.replacement())) {
       current = state;
     }
     return getTip();
@@ -36,7 +37,8 @@ public final class AppliedTips {
 
   /** Returns the sequence of the tip that followed {@code sequence}, unless that is not recent. */
   public OptionalLong findNextTipSequence(long sequence) {
-    long[] sequences = IntStream.range(0, RECENT_TIP_COUNT).mapToLong(recentSequences::get).toArray();
+    long[] sequences =
+        IntStream.range(0, RECENT_TIP_COUNT).mapToLong(recentSequences::get).toArray();
     return LongStream.of(sequences).anyMatch(recent -> recent <= sequence)
         ? LongStream.of(sequences).filter(recent -> recent > sequence).min()
         : OptionalLong.empty();

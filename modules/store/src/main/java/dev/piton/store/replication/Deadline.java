@@ -1,13 +1,14 @@
 package dev.piton.store.replication;
 
-import java.util.concurrent.CompletableFuture;
+import dev.piton.model.PitonException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import dev.piton.model.PitonException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+
 /** A point on the monotonic clock that bounds the waits of one request. */
 public record Deadline(long nanos) {
   public static Deadline after(Duration timeout) {

@@ -1,13 +1,13 @@
 package dev.piton.store.replication;
 
-import dev.piton.model.ErrorCode;
-import java.util.function.Function;
-import java.util.concurrent.Future;
-import java.util.Optional;
-import dev.piton.model.PitonException;
 import dev.piton.api.Repository;
-import java.util.function.Supplier;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Runs a write on the leader: here, or through a peer. Forwarding cannot cycle, because each hop
@@ -25,12 +25,15 @@ public final class LeaderRouter {
   }
 
   /** Runs a write that may be repeated, and repeats it during an election. */
-  public <T> T routeRepeatable(Supplier<T> localWrite, Function<Repository, T> remoteWrite, Deadline deadline) {
+  public <T> T routeRepeatable(
+      Supplier<T> localWrite, Function<Repository, T> remoteWrite, Deadline deadline) {
     Deadline retryDeadline = Deadline.after(Quorum.LEADER_TIMEOUT);
     while (true) {
       try {
         String leaderId = awaitLeader(retryDeadline);
-        return leaderId.equals(nodeId) ? localWrite.get() : forwardWrite(leaderId, remoteWrite, deadline);
+        return leaderId.equals(nodeId)
+            ? localWrite.get()
+            : forwardWrite(leaderId, remoteWrite, deadline);
       } catch (PitonException e) {
         if (e.getCode() != ErrorCode.UNAVAILABLE || retryDeadline.isExpired()) {
           throw e;
@@ -60,7 +63,8 @@ public final class LeaderRouter {
     return nodeId;
   }
 
-  private <T> T forwardWrite(String leaderId, Function<Repository, T> remoteWrite, Deadline deadline) {
+  private <T> T forwardWrite(
+      String leaderId, Function<Repository, T> remoteWrite, Deadline deadline) {
     FutureTask<T> call = new FutureTask<>(() -> remoteWrite.apply(peers.apply(leaderId)));
     Thread.startVirtualThread(call);
     try {
@@ -75,6 +79,7 @@ public final class LeaderRouter {
     }
     throw call.exceptionNow() instanceof PitonException error
         ? error
-        : new IllegalStateException("forwarding to leader=" + leaderId + " failed", call.exceptionNow());
+        : new IllegalStateException(
+            "forwarding to leader=" + leaderId + " failed", call.exceptionNow());
   }
 }

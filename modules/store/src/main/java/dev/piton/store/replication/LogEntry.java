@@ -5,8 +5,9 @@ import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
-import java.util.List;
 import dev.piton.model.StoredObject;
+import java.util.List;
+
 /** The content of a Raft entry. docs/storage.md specifies the encoding. */
 public sealed interface LogEntry {
   int VERSION = 1;
@@ -26,14 +27,18 @@ public sealed interface LogEntry {
    * @param key the digest of the subject and the idempotency key
    * @param objects the blobs and file list pages that no earlier entry stored
    */
-  record Land(Digest key, Digest fingerprint, List<StoredObject> changesets, List<StoredObject> objects) {
+  record Land(
+      Digest key, Digest fingerprint, List<StoredObject> changesets, List<StoredObject> objects) {
     private void writeTo(Encoder encoder) {
       encoder.writeDigest(key).writeDigest(fingerprint);
-      encoder.writeList(changesets, StoredObject::writeTo).writeList(objects, StoredObject::writeTo);
+      encoder
+          .writeList(changesets, StoredObject::writeTo)
+          .writeList(objects, StoredObject::writeTo);
     }
 
     private static Land readFrom(Decoder decoder) {
-      return new Land(decoder.readDigest(), decoder.readDigest(), readObjects(decoder), readObjects(decoder));
+      return new Land(
+          decoder.readDigest(), decoder.readDigest(), readObjects(decoder), readObjects(decoder));
     }
   }
 
@@ -41,28 +46,36 @@ public sealed interface LogEntry {
     Encoder encoder = new Encoder(4096).writeByte(VERSION);
     switch (this) {
       case Upload upload ->
-          encoder.writeByte(1).writeVarint(upload.timeMillis()).writeList(upload.objects(), StoredObject::writeTo);
+          encoder
+              .writeByte(1)
+              .writeVarint(upload.timeMillis())
+              .writeList(upload.objects(), StoredObject::writeTo);
       case Draft draft -> {
         draft.changeset().writeTo(encoder.writeByte(2));
         encoder.writeList(draft.objects(), StoredObject::writeTo);
       }
       case Advance advance ->
-          encoder.writeByte(3).writeDigest(advance.expectedTip().digest()).writeList(advance.lands(), Land::writeTo);
+          encoder
+              .writeByte(3)
+              .writeDigest(advance.expectedTip().digest())
+              .writeList(advance.lands(), Land::writeTo);
     }
     return encoder.toByteArray();
   }
 
   static LogEntry decode(byte[] data) {
-    return Decoder.decodeAll(data, decoder -> {
-      decoder.readVersion("log entry", VERSION);
-      int type = decoder.readByte();
-      return switch (type) {
-        case 1 -> new Upload(decoder.readVarint(), readObjects(decoder));
-        case 2 -> new Draft(StoredObject.readFrom(decoder), readObjects(decoder));
-        case 3 -> new Advance(decoder.readChangesetId(), decoder.readList(Land::readFrom));
-        default -> throw new CorruptDataException("log entry type=" + type + " is unknown");
-      };
-    });
+    return Decoder.decodeAll(
+        data,
+        decoder -> {
+          decoder.readVersion("log entry", VERSION);
+          int type = decoder.readByte();
+          return switch (type) {
+            case 1 -> new Upload(decoder.readVarint(), readObjects(decoder));
+            case 2 -> new Draft(StoredObject.readFrom(decoder), readObjects(decoder));
+            case 3 -> new Advance(decoder.readChangesetId(), decoder.readList(Land::readFrom));
+            default -> throw new CorruptDataException("log entry type=" + type + " is unknown");
+          };
+        });
   }
 
   private static List<StoredObject> readObjects(Decoder decoder) {

@@ -2,6 +2,7 @@ package dev.piton.store.replication;
 
 import dev.piton.store.storage.DerivedTrees;
 import org.jspecify.annotations.Nullable;
+
 /** Passes what the leader computed to its own state machine, and the outcome back. */
 final class Proposal {
   private final LogEntry entry;

@@ -1,24 +1,27 @@
 package dev.piton.store.replication;
 
-import java.util.concurrent.CompletableFuture;
+import dev.piton.api.Tip;
 import dev.piton.consensus.ConsensusException;
+import dev.piton.consensus.LogStatus;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
 import dev.piton.store.storage.DerivedTrees;
 import java.time.Duration;
-import dev.piton.model.ErrorCode;
-import java.util.concurrent.Future;
-import dev.piton.consensus.LogStatus;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.OptionalLong;
-import dev.piton.model.PitonException;
-import dev.piton.consensus.ReplicatedLog;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
-import dev.piton.api.Tip;
+import org.jspecify.annotations.Nullable;
+
 /** The store's use of its log: proposals, and reads confirmed by a quorum. Thread-safe. */
 public final class Quorum {
   /** Covers an election, and leaves the caller time to try another store. */
   public static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
+
   public static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
+
   /** A leader without a quorum steps down much sooner, so this only bounds a stalled disk. */
   public static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
 
@@ -90,7 +93,8 @@ public final class Quorum {
       }
       if (deadline.isExpired() || log.getStatus().role() == LogStatus.Role.STOPPED) {
         throw PitonException.unavailable(
-            "no quorum of stores confirmed the read: " + (isDone ? readIndex.exceptionNow().getMessage() : "timeout=" + LEADER_TIMEOUT));
+            "no quorum of stores confirmed the read: "
+                + (isDone ? readIndex.exceptionNow().getMessage() : "timeout=" + LEADER_TIMEOUT));
       }
       if (isDone) {
         Deadline.after(RETRY_INTERVAL).sleepUntilExpired();

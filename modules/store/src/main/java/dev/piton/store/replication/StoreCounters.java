@@ -1,7 +1,8 @@
 package dev.piton.store.replication;
 
-import java.util.concurrent.atomic.LongAdder;
 import dev.piton.model.PitonException;
+import java.util.concurrent.atomic.LongAdder;
+
 /** The counters of one store since its start. Thread-safe. */
 public final class StoreCounters {
   public final LongAdder batches = new LongAdder();

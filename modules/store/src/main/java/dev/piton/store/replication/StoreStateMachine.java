@@ -1,29 +1,31 @@
 package dev.piton.store.replication;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayDeque;
+
+import dev.piton.api.Tip;
+import dev.piton.consensus.CommittedEntry;
+import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.consensus.CommittedEntry;
-import java.util.function.Consumer;
-import java.util.Deque;
-import dev.piton.store.storage.DerivedTrees;
 import dev.piton.model.FileChange;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeId;
+import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.MainTable;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import dev.piton.store.storage.MainTable;
-import org.jspecify.annotations.Nullable;
 import java.util.OptionalLong;
-import java.nio.file.Path;
-import dev.piton.model.PitonException;
-import dev.piton.consensus.ReplicatedStateMachine;
 import java.util.Set;
-import dev.piton.store.storage.Storage;
-import dev.piton.model.StoredObject;
-import dev.piton.api.Tip;
-import dev.piton.model.TreeId;
-import dev.piton.store.storage.WriteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Applies each log entry as one atomic write that includes its index. Only trees and history
  * records of a large entry are written earlier; a replay writes the same ones again.
@@ -41,7 +43,8 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   private final Deque<Set<TreeId>> replacedTreeIds = new ArrayDeque<>();
   private volatile OptionalLong leaderTerm = OptionalLong.empty();
 
-  public StoreStateMachine(Storage storage, StoreCounters counters, Consumer<Throwable> fatalErrorHandler) {
+  public StoreStateMachine(
+      Storage storage, StoreCounters counters, Consumer<Throwable> fatalErrorHandler) {
     this.storage = storage;
     this.counters = counters;
     this.fatalErrorHandler = fatalErrorHandler;
@@ -68,13 +71,17 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   private void applyEntry(CommittedEntry committed) {
     Proposal proposal =
-        committed.attachment() instanceof Proposal own ? own : new Proposal(LogEntry.decode(committed.data()), null);
+        committed.attachment() instanceof Proposal own
+            ? own
+            : new Proposal(LogEntry.decode(committed.data()), null);
     WriteBuffer buffer = storage.createBuffer();
     Tip oldTip = tips.getTip();
     Tip newTip = oldTip;
     switch (proposal.getEntry()) {
       case LogEntry.Upload upload ->
-          upload.objects().forEach(object -> storage.objects().addUpload(buffer, object, upload.timeMillis()));
+          upload
+              .objects()
+              .forEach(object -> storage.objects().addUpload(buffer, object, upload.timeMillis()));
       case LogEntry.Draft draft -> addDraft(buffer, draft, proposal.getTrees());
       case LogEntry.Advance advance -> {
         counters.compareAndSwaps.increment();
@@ -96,11 +103,13 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     }
   }
 
-  private void addDraft(WriteBuffer buffer, LogEntry.Draft draft, @Nullable DerivedTrees leaderTrees) {
+  private void addDraft(
+      WriteBuffer buffer, LogEntry.Draft draft, @Nullable DerivedTrees leaderTrees) {
     DerivedTrees trees = leaderTrees != null ? leaderTrees : new DerivedTrees(storage);
     if (leaderTrees == null) {
       Changeset changeset = Changeset.decode(draft.changeset());
-      TreeId parentRoot = storage.objects().readChangeset(requireNonNull(changeset.parent())).root();
+      TreeId parentRoot =
+          storage.objects().readChangeset(requireNonNull(changeset.parent())).root();
       deriveTrees(trees, parentRoot, changeset, draft.objects());
     }
     trees.addTo(buffer);
@@ -108,20 +117,27 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     storage.objects().addObject(buffer, draft.changeset());
   }
 
-  private Tip addBatch(WriteBuffer buffer, Tip oldTip, LogEntry.Advance advance, @Nullable DerivedTrees leaderTrees) {
+  private Tip addBatch(
+      WriteBuffer buffer,
+      Tip oldTip,
+      LogEntry.Advance advance,
+      @Nullable DerivedTrees leaderTrees) {
     DerivedTrees trees = leaderTrees != null ? leaderTrees : new DerivedTrees(storage);
     Tip tip = oldTip;
     for (LogEntry.Land land : advance.lands()) {
       for (StoredObject object : land.changesets()) {
         Changeset changeset = Changeset.decode(object);
-        if (!tip.changeset().equals(changeset.parent()) || changeset.getLandedSequence() != tip.sequence() + 1) {
+        if (!tip.changeset().equals(changeset.parent())
+            || changeset.getLandedSequence() != tip.sequence() + 1) {
           throw new IllegalStateException(object.id().describe() + " does not follow tip=" + tip);
         }
         if (leaderTrees == null) {
           deriveTrees(trees, tip.root(), changeset, land.objects());
         }
         tip = Tip.of((ChangesetId) object.id(), changeset);
-        storage.history().addChangeset(buffer, tip.sequence(), iterateFiles(changeset, land.objects()));
+        storage
+            .history()
+            .addChangeset(buffer, tip.sequence(), iterateFiles(changeset, land.objects()));
       }
     }
     // The buffer does not spill from here on, so these records appear together with the tip.
@@ -143,15 +159,24 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         storage.objects().addObject(buffer, changeset);
         storage.main().addSequence(buffer, ++sequence, (ChangesetId) changeset.id());
       }
-      storage.main().addKeyRecord(buffer, land.key(), new MainTable.KeyRecord(land.fingerprint(), sequence));
+      storage
+          .main()
+          .addKeyRecord(buffer, land.key(), new MainTable.KeyRecord(land.fingerprint(), sequence));
     }
   }
 
-  private void deriveTrees(DerivedTrees trees, TreeId parentRoot, Changeset changeset, List<StoredObject> entryObjects) {
-    TreeId root = trees.applyChanges(storage.objects(), parentRoot, iterateFiles(changeset, entryObjects));
+  private void deriveTrees(
+      DerivedTrees trees, TreeId parentRoot, Changeset changeset, List<StoredObject> entryObjects) {
+    TreeId root =
+        trees.applyChanges(storage.objects(), parentRoot, iterateFiles(changeset, entryObjects));
     if (!root.equals(changeset.root())) {
       throw new IllegalStateException(
-          "derived root=" + root + " differs from the leader's root=" + changeset.root() + " at sequence=" + changeset.sequence());
+          "derived root="
+              + root
+              + " differs from the leader's root="
+              + changeset.root()
+              + " at sequence="
+              + changeset.sequence());
     }
   }
 

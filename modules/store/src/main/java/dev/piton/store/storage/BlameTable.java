@@ -1,11 +1,11 @@
 package dev.piton.store.storage;
 
+import dev.piton.history.blame.BlameStorage;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import dev.piton.model.RepositoryPath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.piton.model.RepositoryPath;
-import dev.piton.history.blame.BlameStorage;
 
 /** This replica's derived blame. A lost record is derived again. Thread-safe. */
 public final class BlameTable implements BlameStorage {

@@ -1,6 +1,7 @@
 package dev.piton.store.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** The column families. docs/storage.md specifies their keys and values. */
 enum Column {
   /** The format version, the applied index, the tip and the sequence table. */

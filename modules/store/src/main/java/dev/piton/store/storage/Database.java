@@ -1,14 +1,14 @@
 package dev.piton.store.storage;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.piton.model.PitonException;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
@@ -16,7 +16,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
-
 
 /**
  * A RocksDB instance that a snapshot can replace while it is being read. Writes are atomic and
@@ -44,6 +43,7 @@ final class Database implements AutoCloseable {
   private final DatabaseOptions options = new DatabaseOptions();
   private final StampedLock lock = new StampedLock();
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+
   /** Cleared before the exclusive lock is requested, so that readers cannot starve it. */
   private volatile @Nullable RocksDB openRocks;
 
@@ -135,7 +135,8 @@ final class Database implements AutoCloseable {
     Path path = directory.prepareCurrent();
     try {
       openRocks =
-          RocksDB.open(options.getDatabaseOptions(), path.toString(), options.getFamilies(), handles);
+          RocksDB.open(
+              options.getDatabaseOptions(), path.toString(), options.getFamilies(), handles);
     } catch (RocksDBException e) {
       String message = "cannot open the database in directory=" + path + ": " + e.getMessage();
       boolean isFileMissing = message.contains("No such file");

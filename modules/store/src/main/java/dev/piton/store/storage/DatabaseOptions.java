@@ -17,12 +17,13 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteOptions;
 
-
 /** Owns the native option objects, which must outlive the database. */
 final class DatabaseOptions implements AutoCloseable {
   private static final long BLOCK_CACHE_BYTES = 256L << 20;
+
   /** A snapshot flushes every write buffer while applying waits, so they are small. */
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
+
   private static final int MIN_BLOB_FILE_VALUE_BYTES = 128;
 
   static {
@@ -34,7 +35,8 @@ final class DatabaseOptions implements AutoCloseable {
   private final List<ColumnFamilyDescriptor> families =
       Stream.of(Column.values()).map(this::createFamily).toList();
 
-  // Without a write-ahead log, an atomic flush makes the state after a crash a prefix of the writes.
+  // Without a write-ahead log, an atomic flush makes the state after a crash a prefix of the
+  // writes.
   private final DBOptions databaseOptions =
       addResource(new DBOptions())
           .setCreateIfMissing(true)

@@ -1,15 +1,17 @@
 package dev.piton.store.storage;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import dev.piton.model.Digest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
 /** The key of every record except objects, whose key is {@link ObjectId#toKey}. */
 final class Keys {
   static final byte[] VERSION = {'v'};
   static final byte[] APPLIED_INDEX = {'a'};
   static final byte[] TIP = {'t'};
+
   /** Shorter than every key of {@link #encodePathAtSequence}. */
   static final byte[] BLAME_CURSOR = {'c'};
 
@@ -44,7 +46,8 @@ final class Keys {
   /** Returns the sequence of {@code key}, or -1 if its path is not that of {@code referenceKey}. */
   static long decodeSequence(byte[] key, byte[] referenceKey) {
     int offset = referenceKey.length - Long.BYTES;
-    return key.length == referenceKey.length && Arrays.equals(key, 0, offset, referenceKey, 0, offset)
+    return key.length == referenceKey.length
+            && Arrays.equals(key, 0, offset, referenceKey, 0, offset)
         ? ~ByteBuffer.wrap(key).getLong(offset)
         : -1;
   }

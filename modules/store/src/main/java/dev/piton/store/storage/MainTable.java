@@ -1,13 +1,14 @@
 package dev.piton.store.storage;
 
+import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
+import dev.piton.model.PitonException;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
-import dev.piton.model.PitonException;
-import dev.piton.api.Tip;
+
 /** Main's tip, its sequence table, the idempotency keys and the applied index. Thread-safe. */
 public final class MainTable {
   /** The outcome of a land: the fingerprint of its request, and its top changeset's sequence. */
@@ -40,7 +41,8 @@ public final class MainTable {
   }
 
   public void setAppliedIndex(WriteBuffer buffer, long index) {
-    buffer.addRecord(Column.MAIN, Keys.APPLIED_INDEX, new Encoder().writeVarint(index).toByteArray());
+    buffer.addRecord(
+        Column.MAIN, Keys.APPLIED_INDEX, new Encoder().writeVarint(index).toByteArray());
   }
 
   public void setTip(WriteBuffer buffer, Tip tip) {
@@ -54,7 +56,8 @@ public final class MainTable {
   }
 
   public void addKeyRecord(WriteBuffer buffer, Digest key, KeyRecord keyRecord) {
-    Encoder value = new Encoder(48).writeDigest(keyRecord.fingerprint()).writeVarint(keyRecord.sequence());
+    Encoder value =
+        new Encoder(48).writeDigest(keyRecord.fingerprint()).writeVarint(keyRecord.sequence());
     buffer.addRecord(Column.LOOKUPS, Keys.encodeIdempotencyKey(key), value.toByteArray());
   }
 

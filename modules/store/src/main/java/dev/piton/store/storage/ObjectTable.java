@@ -1,17 +1,16 @@
 package dev.piton.store.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
-import java.io.ByteArrayOutputStream;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import java.util.Collection;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
-import java.util.function.Function;
-import java.util.List;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
@@ -21,8 +20,10 @@ import dev.piton.model.Text;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.ByteArrayOutputStream;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * The objects of this replica, verified on every read. NOT_FOUND here only means that the replica
@@ -48,10 +49,12 @@ public final class ObjectTable implements TreeSource {
   }
 
   public StoredObject readObject(ObjectId id) {
-    return readVerified(id, object -> {
-      object.decode();
-      return object;
-    });
+    return readVerified(
+        id,
+        object -> {
+          object.decode();
+          return object;
+        });
   }
 
   public Changeset readChangeset(ChangesetId id) {

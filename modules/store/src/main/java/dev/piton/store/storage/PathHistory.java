@@ -1,24 +1,24 @@
 package dev.piton.store.storage;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryQuery;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.FileChange;
+import dev.piton.model.RepositoryPath;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
-import dev.piton.api.HistoryEntry;
-import dev.piton.api.HistoryQuery;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import dev.piton.model.RepositoryPath;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -49,8 +49,11 @@ public final class PathHistory {
       RepositoryPath path = files.next().path();
       buffer.addRecord(Column.LOOKUPS, Keys.encodeFileTouch(path), encodedSequence);
       buffer.addRecord(Column.HISTORY, Keys.encodePathAtSequence(path, sequence), FILE_TOUCH);
-      for (RepositoryPath parent = path.getParent(); !previous.isWithin(parent); parent = parent.getParent()) {
-        buffer.addRecord(Column.HISTORY, Keys.encodePathAtSequence(parent, sequence), DIRECTORY_TOUCH);
+      for (RepositoryPath parent = path.getParent();
+          !previous.isWithin(parent);
+          parent = parent.getParent()) {
+        buffer.addRecord(
+            Column.HISTORY, Keys.encodePathAtSequence(parent, sequence), DIRECTORY_TOUCH);
       }
       previous = path;
       buffer.spillIfLarge();
@@ -59,25 +62,28 @@ public final class PathHistory {
 
   /**
    * Applies the conflict rule. Returns those of the sorted {@code paths} at or under which, or at a
-   * file above which, a changeset in {@code (afterSequence, throughSequence]} made a change. The cost
-   * does not depend on the length of that range.
+   * file above which, a changeset in {@code (afterSequence, throughSequence]} made a change. The
+   * cost does not depend on the length of that range.
    */
-  public List<RepositoryPath> findConflicts(List<RepositoryPath> paths, long afterSequence, long throughSequence) {
+  public List<RepositoryPath> findConflicts(
+      List<RepositoryPath> paths, long afterSequence, long throughSequence) {
     if (afterSequence >= throughSequence) {
       return List.of();
     }
     Set<RepositoryPath> touchedPaths =
-        database.scanColumn(Column.HISTORY, iterator -> {
-          Set<RepositoryPath> touched = new HashSet<>();
-          for (RepositoryPath path : paths) {
-            byte[] key = Keys.encodePathAtSequence(path, throughSequence);
-            iterator.seek(key);
-            if (readSequence(iterator, key) > afterSequence) {
-              touched.add(path);
-            }
-          }
-          return touched;
-        });
+        database.scanColumn(
+            Column.HISTORY,
+            iterator -> {
+              Set<RepositoryPath> touched = new HashSet<>();
+              for (RepositoryPath path : paths) {
+                byte[] key = Keys.encodePathAtSequence(path, throughSequence);
+                iterator.seek(key);
+                if (readSequence(iterator, key) > afterSequence) {
+                  touched.add(path);
+                }
+              }
+              return touched;
+            });
     List<RepositoryPath> conflicts = new ArrayList<>();
     RepositoryPath previous = RepositoryPath.ROOT;
     RepositoryPath touchedFile = null;
@@ -85,7 +91,8 @@ public final class PathHistory {
       if (touchedFile == null || !path.isBelow(touchedFile)) {
         touchedFile = findTouchedFileAbove(path, previous, afterSequence, throughSequence);
       }
-      if (touchedFile != null || touchedPaths.contains(path)
+      if (touchedFile != null
+          || touchedPaths.contains(path)
           || (path.isRoot() && isAnyFileTouched(afterSequence, throughSequence))) {
         conflicts.add(path);
       }
@@ -94,11 +101,15 @@ public final class PathHistory {
     return conflicts;
   }
 
-  /** Returns the highest touched file above {@code path}, skipping ancestors of {@code previous}. */
+  /**
+   * Returns the highest touched file above {@code path}, skipping ancestors of {@code previous}.
+   */
   private @Nullable RepositoryPath findTouchedFileAbove(
       RepositoryPath path, RepositoryPath previous, long afterSequence, long throughSequence) {
     RepositoryPath touchedFile = null;
-    for (RepositoryPath parent = path.getParent(); !parent.isRoot() && !previous.isBelow(parent); parent = parent.getParent()) {
+    for (RepositoryPath parent = path.getParent();
+        !parent.isRoot() && !previous.isBelow(parent);
+        parent = parent.getParent()) {
       if (isFileTouched(parent, afterSequence, throughSequence)) {
         touchedFile = parent;
       }
@@ -114,20 +125,23 @@ public final class PathHistory {
     }
     // A touch past the range has overwritten the record.
     byte[] key = Keys.encodePathAtSequence(path, throughSequence);
-    return database.scanColumn(Column.HISTORY, iterator -> {
-      for (iterator.seek(key); readSequence(iterator, key) > afterSequence; iterator.next()) {
-        if (Arrays.equals(iterator.value(), FILE_TOUCH)) {
-          return true;
-        }
-      }
-      return false;
-    });
+    return database.scanColumn(
+        Column.HISTORY,
+        iterator -> {
+          for (iterator.seek(key); readSequence(iterator, key) > afterSequence; iterator.next()) {
+            if (Arrays.equals(iterator.value(), FILE_TOUCH)) {
+              return true;
+            }
+          }
+          return false;
+        });
   }
 
   /** Only an imported changeset can be empty, so the first one nearly always decides. */
   private boolean isAnyFileTouched(long afterSequence, long throughSequence) {
     LongPredicate hasFiles =
-        sequence -> objects.readChangeset(main.readChangesetId(sequence)).files().getFileCount() > 0;
+        sequence ->
+            objects.readChangeset(main.readChangesetId(sequence)).files().getFileCount() > 0;
     return LongStream.rangeClosed(afterSequence + 1, throughSequence).anyMatch(hasFiles);
   }
 
@@ -135,20 +149,32 @@ public final class PathHistory {
   public List<HistoryEntry> readHistory(HistoryQuery query) {
     LongStream sequences =
         query.paths().contains(RepositoryPath.ROOT)
-            ? LongStream.range(0, Math.min(query.limit(), query.throughSequence() - query.afterSequence()))
-                .map(offset -> query.isNewestFirst() ? query.throughSequence() - offset : query.afterSequence() + 1 + offset)
+            ? LongStream.range(
+                    0, Math.min(query.limit(), query.throughSequence() - query.afterSequence()))
+                .map(offset ->
+                    query.isNewestFirst()
+                        ? query.throughSequence() - offset
+                        : query.afterSequence() + 1 + offset)
             : database.scanColumn(Column.HISTORY, iterator -> mergeSequences(iterator, query));
-    return sequences.mapToObj(sequence -> new HistoryEntry(main.readChangesetId(sequence), sequence)).toList();
+    return sequences
+        .mapToObj(sequence -> new HistoryEntry(main.readChangesetId(sequence), sequence))
+        .toList();
   }
 
   /** The next sequence of one path. */
   private record Cursor(RepositoryPath path, long sequence) {}
 
-  /** Merges the paths on one iterator, which steps while one path supplies the answer and seeks otherwise. */
-  private static LongStream mergeSequences(RocksIterator iterator, HistoryQuery query) throws RocksDBException {
+  /**
+   * Merges the paths on one iterator, which steps while one path supplies the answer and seeks
+   * otherwise.
+   */
+  private static LongStream mergeSequences(RocksIterator iterator, HistoryQuery query)
+      throws RocksDBException {
     Comparator<Cursor> oldestFirst = Comparator.comparingLong(Cursor::sequence);
-    Queue<Cursor> cursors = new PriorityQueue<>(query.isNewestFirst() ? oldestFirst.reversed() : oldestFirst);
-    long startSequence = query.isNewestFirst() ? query.throughSequence() : query.afterSequence() + 1;
+    Queue<Cursor> cursors =
+        new PriorityQueue<>(query.isNewestFirst() ? oldestFirst.reversed() : oldestFirst);
+    long startSequence =
+        query.isNewestFirst() ? query.throughSequence() : query.afterSequence() + 1;
     RepositoryPath iteratorPath = RepositoryPath.ROOT;
     for (RepositoryPath path : new LinkedHashSet<>(query.paths())) {
       advanceCursor(iterator, query, new Cursor(path, startSequence), false, cursors);
@@ -160,7 +186,8 @@ public final class PathHistory {
       if (sequences.add(cursor.sequence()) && sequences.size() == query.limit()) {
         break;
       }
-      Cursor start = new Cursor(cursor.path(), cursor.sequence() + (query.isNewestFirst() ? -1 : 1));
+      Cursor start =
+          new Cursor(cursor.path(), cursor.sequence() + (query.isNewestFirst() ? -1 : 1));
       advanceCursor(iterator, query, start, cursor.path().equals(iteratorPath), cursors);
       iteratorPath = cursor.path();
     }
@@ -169,7 +196,11 @@ public final class PathHistory {
 
   /** Adds the path's first record from {@code start} on, if the query's range has one. */
   private static void advanceCursor(
-      RocksIterator iterator, HistoryQuery query, Cursor start, boolean isAtPrevious, Queue<Cursor> cursors)
+      RocksIterator iterator,
+      HistoryQuery query,
+      Cursor start,
+      boolean isAtPrevious,
+      Queue<Cursor> cursors)
       throws RocksDBException {
     byte[] key = Keys.encodePathAtSequence(start.path(), start.sequence());
     if (query.isNewestFirst() && isAtPrevious) {

@@ -1,12 +1,13 @@
 package dev.piton.store.storage;
 
-import java.util.Arrays;
+import dev.piton.api.Tip;
 import dev.piton.model.Changeset;
-import java.util.function.Consumer;
+import dev.piton.model.Tree;
 import java.io.IOException;
 import java.nio.file.Path;
-import dev.piton.api.Tip;
-import dev.piton.model.Tree;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
 /** The persistent state of one replica. Thread-safe. */
 public final class Storage implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
@@ -26,7 +27,8 @@ public final class Storage implements AutoCloseable {
   }
 
   /** Opens the state in {@code dataDirectory}, or creates that of a new repository. */
-  public static Storage open(Path dataDirectory, Consumer<Throwable> fatalErrorHandler) throws IOException {
+  public static Storage open(Path dataDirectory, Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
     Storage storage = new Storage(new Database(dataDirectory, fatalErrorHandler));
     try {
       if (storage.database.readValue(Column.MAIN, Keys.VERSION) == null) {
@@ -84,7 +86,10 @@ public final class Storage implements AutoCloseable {
     byte[] version = database.readValue(Column.MAIN, Keys.VERSION);
     if (!Arrays.equals(version, new byte[] {FORMAT_VERSION})) {
       throw new IOException(
-          "database version=" + Arrays.toString(version) + " is not the supported version " + FORMAT_VERSION);
+          "database version="
+              + Arrays.toString(version)
+              + " is not the supported version "
+              + FORMAT_VERSION);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.piton.store.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /** Collects records for one atomic write. Not thread-safe. */
 public final class WriteBuffer {
   private static final int SPILL_BYTES = 4 << 20;
