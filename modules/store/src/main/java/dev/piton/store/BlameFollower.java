@@ -22,11 +22,7 @@ final class BlameFollower implements AutoCloseable {
   private final AppliedTips tips;
   private final BlameService service;
   private final Thread thread =
-      Thread.ofPlatform()
-          .name("piton-blame")
-          .daemon()
-          .priority(Thread.MIN_PRIORITY)
-          .unstarted(this::runLoop);
+      Thread.ofPlatform().name("piton-blame").daemon().unstarted(this::runLoop);
   private volatile long derivedSequence;
 
   BlameFollower(Storage storage, AppliedTips tips, BlameService service) {

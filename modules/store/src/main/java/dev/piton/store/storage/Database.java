@@ -1,11 +1,15 @@
 package dev.piton.store.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +46,7 @@ final class Database implements AutoCloseable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final DatabaseOptions options = new DatabaseOptions();
   private final StampedLock lock = new StampedLock();
-  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  private final Map<Column, ColumnFamilyHandle> handles = new EnumMap<>(Column.class);
 
   /** Cleared before the exclusive lock is requested, so that readers cannot starve it. */
   private volatile @Nullable RocksDB openRocks;
@@ -128,15 +132,20 @@ final class Database implements AutoCloseable {
   }
 
   private ColumnFamilyHandle getHandle(Column column) {
-    return handles.get(column.ordinal());
+    return requireNonNull(handles.get(column));
   }
 
   private void openRocks() throws IOException {
     Path path = directory.prepareCurrent();
     try {
-      openRocks =
+      List<ColumnFamilyHandle> opened = new ArrayList<>();
+      RocksDB rocks =
           RocksDB.open(
-              options.getDatabaseOptions(), path.toString(), options.getFamilies(), handles);
+              options.getDatabaseOptions(), path.toString(), options.getFamilies(), opened);
+      for (Column column : Column.values()) {
+        handles.put(column, opened.removeFirst());
+      }
+      openRocks = rocks;
     } catch (RocksDBException e) {
       String message = "cannot open the database in directory=" + path + ": " + e.getMessage();
       boolean isFileMissing = message.contains("No such file");
@@ -155,7 +164,7 @@ final class Database implements AutoCloseable {
     long stamp = lock.writeLock();
     try {
       rocks.cancelAllBackgroundWork(true); // Flushes, which shortens the replay at the next start.
-      handles.forEach(ColumnFamilyHandle::close);
+      handles.values().forEach(ColumnFamilyHandle::close);
       handles.clear();
       rocks.close();
     } finally {

@@ -2,19 +2,23 @@ package dev.piton.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
+import dev.piton.model.StoredObject;
 import java.util.HexFormat;
 import java.util.List;
-import dev.piton.model.StoredObject;
 import org.junit.jupiter.api.Test;
+
 /** Pins the encoding of log entries, which every later release must read. */
 class LogEntryTest {
   private static final Digest ONES = Digest.parse("11".repeat(32));
   private static final Digest TWOS = Digest.parse("22".repeat(32));
-  private static final StoredObject BLOB = new StoredObject(new BlobId(ONES), new byte[] {0, 0, 0, 1, 'b'});
-  private static final StoredObject CHANGESET = new StoredObject(new ChangesetId(TWOS), new byte[] {0, 0, 0, 1, 'c'});
+  private static final StoredObject BLOB =
+      new StoredObject(new BlobId(ONES), new byte[] {0, 0, 0, 1, 'b'});
+  private static final StoredObject CHANGESET =
+      new StoredObject(new ChangesetId(TWOS), new byte[] {0, 0, 0, 1, 'c'});
   private static final String BLOB_HEX = "01" + ONES + "05" + "0000000162";
   private static final String CHANGESET_HEX = "03" + TWOS + "05" + "0000000163";
 
@@ -31,19 +35,23 @@ class LogEntryTest {
 
   @Test
   void encodesDraft() {
-    assertEncoding(new LogEntry.Draft(CHANGESET, List.of(BLOB)), "0102" + CHANGESET_HEX + "01" + BLOB_HEX);
+    assertEncoding(
+        new LogEntry.Draft(CHANGESET, List.of(BLOB)), "0102" + CHANGESET_HEX + "01" + BLOB_HEX);
   }
 
   @Test
   void encodesAdvance() {
     assertEncoding(
-        new LogEntry.Advance(new ChangesetId(ONES), List.of(new LogEntry.Land(TWOS, ONES, List.of(CHANGESET), List.of(BLOB)))),
+        new LogEntry.Advance(
+            new ChangesetId(ONES),
+            List.of(new LogEntry.Land(TWOS, ONES, List.of(CHANGESET), List.of(BLOB)))),
         "0103" + ONES + "01" + TWOS + ONES + "01" + CHANGESET_HEX + "01" + BLOB_HEX);
   }
 
   @Test
   void refusesUnknownVersionAndType() {
-    assertThatThrownBy(() -> LogEntry.decode(new byte[] {2, 1, 0, 0})).hasMessageContaining("version=2");
+    assertThatThrownBy(() -> LogEntry.decode(new byte[] {2, 1, 0, 0}))
+        .hasMessageContaining("version=2");
     assertThatThrownBy(() -> LogEntry.decode(new byte[] {1, 4})).hasMessageContaining("type=4");
   }
 }
