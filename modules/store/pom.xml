@@ -41,5 +41,10 @@
       <artifactId>piton-testing</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-security</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

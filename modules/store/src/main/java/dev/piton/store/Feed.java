@@ -49,13 +49,11 @@ final class Feed {
 
   void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
     long sequence = Math.max(0, afterSequence);
+    sendHeartbeat(sink);
     while (!Thread.currentThread().isInterrupted()) {
       long tipSequence = tips.awaitTip(sequence, Deadline.after(HEARTBEAT_INTERVAL)).sequence();
       if (tipSequence <= sequence) {
-        if (quorum.getLeaderId().isEmpty()) {
-          throw PitonException.unavailable("the store knows no leader, so its feed may be stale");
-        }
-        sink.accept(FeedEvent.HEARTBEAT);
+sendHeartbeat(sink);
         continue;
       }
       Range range = selectRange(sequence, tipSequence);

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FeedTest extends ClusterTestBase {
-  /** Returns the events with changesets from {@code afterSequence} through the current tip. */
+  /** Returns the events after the first heartbeat, from {@code afterSequence} through the current tip. */
   private List<FeedEvent> readEvents(long afterSequence) {
     long tipSequence = store.readMain().sequence();
     List<FeedEvent> events = new ArrayList<>();
@@ -38,12 +38,12 @@ class FeedTest extends ClusterTestBase {
                 afterSequence,
                 event -> {
                   events.add(event);
-                  if (event.changesets().isEmpty()
-                      || decodeLast(event).getLandedSequence() == tipSequence) {
+                  if (XX(event).getLandedSequence() == tipSequence) {
                     Thread.currentThread().interrupt();
                   }
                 }));
     assertThat(Thread.interrupted()).isTrue();
+    assertThat(events.removeFirst()).isEqualTo(FeedEvent.HEARTBEAT);
     return events;
   }
 

@@ -1,0 +1,86 @@
+package dev.piton.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.piton.model.Changeset;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.piton.model.ErrorCode;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.createRequest;
+import static dev.piton.store.Lands.diffWithParent;
+import static dev.piton.store.Lands.waitUntil;
+import static dev.piton.api.FileEdit.writeText;
+
+@Timeout(120)
+class RaftClusterTest {
+  @TempDir Path directory;
+
+  @Test
+  void keepsEveryLandExactlyOnceWhenLeaderLosesItsDisk() throws Exception {
+    try (RaftCluster cluster = new RaftCluster(directory, 64 << 10); ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      String leaderId = cluster.awaitLeaderId();
+      Store follower = cluster.getStore(leaderId.equals("store-0") ? "store-1" : "store-0");
+      Map<RepositoryPath, LandResult.Landed> acknowledged = new ConcurrentHashMap<>();
+      AtomicBoolean isRunning = new AtomicBoolean(true);
+      List<Future<?>> loops = new ArrayList<>();
+      for (int writerIndex = 0; writerIndex < 8; writerIndex++) {
+        String prefix = "writer" + writerIndex + "/f";
+        loops.add(writers.submit(() -> {
+          for (int index = 0; isRunning.get(); index++) {
+            acknowledged.put(RepositoryPath.of(prefix + index), landWithRetries(follower, createRequest(Changeset.GENESIS_ID, writeText(prefix + index, prefix + index))));
+          }
+        }));
+      }
+      try {
+        waitUntil(() -> acknowledged.size() >= 500);
+        cluster.stopStore(leaderId);
+        org.assertj.core.util.Files.delete(directory.resolve(leaderId).toFile());
+        int stoppedCount = acknowledged.size();
+        waitUntil(() -> acknowledged.size() >= stoppedCount + 500);
+        cluster.startStore(leaderId);
+        waitUntil(() -> cluster.getStore(leaderId).getStatus().isReady());
+      } finally {
+        isRunning.set(false);
+      }
+      for (Future<?> loop : loops) {
+        loop.get();
+      }
+
+      Store recovered = cluster.getStore(leaderId);
+      assertThat(recovered.readMain().sequence()).isEqualTo(acknowledged.size());
+      acknowledged.forEach((path, landed) -> {
+        assertThat(recovered.resolveSequence(landed.sequence())).isEqualTo(landed.changeset());
+        assertThat(diffWithParent(recovered, landed.changeset())).containsExactly(path);
+      });
+      assertThat(cluster.getFatalErrors()).isEmpty();
+    }
+  }
+
+  private static LandResult.Landed landWithRetries(Store store, LandRequest request) {
+    for (int attemptCount = 0; attemptCount < 10; attemptCount++) {
+      try {
+        LandResult result = store.land(ADMIN, request);
+        if (!(result instanceof LandResult.Unknown)) {
+          return (LandResult.Landed) result;
+        }
+      } catch (PitonException e) {
+        assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+      }
+    }
+    throw new AssertionError("the land never settled");
+  }
+}
