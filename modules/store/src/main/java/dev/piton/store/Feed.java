@@ -53,7 +53,7 @@ final class Feed {
     while (!Thread.currentThread().isInterrupted()) {
       long tipSequence = tips.awaitTip(sequence, Deadline.after(HEARTBEAT_INTERVAL)).sequence();
       if (tipSequence <= sequence) {
-sendHeartbeat(sink);
+        sendHeartbeat(sink);
         continue;
       }
       Range range = selectRange(sequence, tipSequence);
@@ -75,6 +75,13 @@ sendHeartbeat(sink);
     long nextSequence =
         Math.min(tips.findNextTipSequence(sequence).orElse(tipSequence), tipSequence);
     return new Range(sequence, Math.min(nextSequence, sequence + MAX_EVENT_CHANGESET_COUNT));
+  }
+
+  private void sendHeartbeat(Consumer<FeedEvent> sink) {
+    if (quorum.getLeaderId().isEmpty()) {
+      throw PitonException.unavailable("the store knows no leader, so its feed may be stale");
+    }
+    sink.accept(FeedEvent.HEARTBEAT);
   }
 
   private FeedEvent getEvent(Range range) {

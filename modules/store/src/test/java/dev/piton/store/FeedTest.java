@@ -27,7 +27,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FeedTest extends ClusterTestBase {
-  /** Returns the events after the first heartbeat, from {@code afterSequence} through the current tip. */
+  /**
+   * Returns the events after the first heartbeat, from {@code afterSequence} through the current
+   * tip.
+   */
   private List<FeedEvent> readEvents(long afterSequence) {
     long tipSequence = store.readMain().sequence();
     List<FeedEvent> events = new ArrayList<>();
@@ -38,7 +41,9 @@ class FeedTest extends ClusterTestBase {
                 afterSequence,
                 event -> {
                   events.add(event);
-                  if (XX(event).getLandedSequence() == tipSequence) {
+                  if (events.size() > 1
+                      && (event.changesets().isEmpty()
+                          || decodeLast(event).getLandedSequence() == tipSequence)) {
                     Thread.currentThread().interrupt();
                   }
                 }));

@@ -1,41 +1,41 @@
 package dev.piton.store;
 
+import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.assertFailsWith;
+import static dev.piton.store.Lands.landOnBase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
+
+import dev.piton.api.FileEdit;
+import dev.piton.api.ImportedCommit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Tip;
+import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import dev.piton.store.replication.Deadline;
-import java.time.Duration;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
-import dev.piton.api.FileEdit;
 import dev.piton.model.FileListWriter;
 import dev.piton.model.FileMode;
-import java.nio.file.Files;
-import dev.piton.api.ImportedCommit;
-import java.util.stream.IntStream;
-import dev.piton.api.LandRequest;
-import dev.piton.api.LandResult;
-import java.util.List;
 import dev.piton.model.ObjectKind;
-import java.nio.file.Path;
-import java.util.Queue;
-import java.util.Random;
-import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
-import java.util.stream.Stream;
-import dev.piton.api.Tip;
 import dev.piton.model.TreeValue;
-import static dev.piton.store.Lands.ADMIN;
-import static dev.piton.store.Lands.landOnBase;
-import static dev.piton.store.Lands.assertFailsWith;
-import static dev.piton.api.FileEdit.writeText;
-
+import dev.piton.store.replication.Deadline;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Measures lands per second on three stores in one process, without HTTP. Each writer replaces one
@@ -61,7 +61,8 @@ final class LandBenchmark {
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createDirectories(Path.of(arguments[0]));
     int[] numbers = Stream.of(arguments).skip(1).mapToInt(Integer::parseInt).toArray();
-    try (RaftCluster cluster = new RaftCluster(directory, ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES)) {
+    try (RaftCluster cluster =
+        new RaftCluster(directory, ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES)) {
       String leaderId = cluster.awaitLeaderId();
       LandBenchmark benchmark = new LandBenchmark(cluster.getStore(leaderId), numbers[2]);
       benchmark.importFiles();
@@ -72,7 +73,9 @@ final class LandBenchmark {
       System.out.println(benchmark.leader.getStatus());
       cluster.stopStore(leaderId);
       try (Stream<Path> files = Files.walk(directory.resolve(leaderId).resolve("database"))) {
-        System.out.println("database bytes per land: " + files.mapToLong(file -> file.toFile().length()).sum() / tip.sequence());
+        System.out.println(
+            "database bytes per land: "
+                + files.mapToLong(file -> file.toFile().length()).sum() / tip.sequence());
       }
     }
   }
@@ -101,19 +104,31 @@ final class LandBenchmark {
     Consumer<StoredObject> sink = object -> leader.putObjects(ADMIN, List.of(object));
     sink.accept(blob);
     FileListWriter writer = new FileListWriter(sink);
-    IntStream.range(0, fileCount).mapToObj(LandBenchmark::createPath).sorted().forEach(path -> writer.addFile(new FileChange(path, file, null)));
-    ImportedCommit commit = new ImportedCommit(Changeset.GENESIS.description(), writer.finishList());
+    IntStream.range(0, fileCount)
+        .mapToObj(LandBenchmark::createPath)
+        .sorted()
+        .forEach(path -> writer.addFile(new FileChange(path, file, null)));
+    ImportedCommit commit =
+        new ImportedCommit(Changeset.GENESIS.description(), writer.finishList());
     long startNanos = System.nanoTime();
-    LandResult result = leader.land(ADMIN, new LandRequest.OfImport("import", Changeset.GENESIS_ID, List.of(commit)));
+    LandResult result =
+        leader.land(
+            ADMIN, new LandRequest.OfImport("import", Changeset.GENESIS_ID, List.of(commit)));
     assertThat(result).isInstanceOf(LandResult.Landed.class);
-    System.out.printf("imported %d files in %d ms%n", fileCount, (System.nanoTime() - startNanos) / 1_000_000);
+    System.out.printf(
+        "imported %d files in %d ms%n", fileCount, (System.nanoTime() - startNanos) / 1_000_000);
   }
 
-  private void runLoad(int writerCount, int seconds, int largeFileCount) throws InterruptedException {
+  private void runLoad(int writerCount, int seconds, int largeFileCount)
+      throws InterruptedException {
     ChangesetId base = leader.readMain().changeset();
-    Thread feedReader = Thread.startVirtualThread(() -> assertFailsWith(ErrorCode.UNAVAILABLE, () -> leader.streamFeed(1, _ -> {})));
+    Thread feedReader =
+        Thread.startVirtualThread(
+            () -> assertFailsWith(ErrorCode.UNAVAILABLE, () -> leader.streamFeed(1, _ -> {})));
     List<Thread> writers = new ArrayList<>();
-    IntStream.range(0, writerCount).forEach(index -> writers.add(Thread.startVirtualThread(() -> runWriter(index, writerCount, base))));
+    IntStream.range(0, writerCount)
+        .forEach(index ->
+            writers.add(Thread.startVirtualThread(() -> runWriter(index, writerCount, base))));
     Thread.sleep(Duration.ofSeconds(WARMUP_SECONDS));
     if (largeFileCount > 0) {
       writers.add(Thread.startVirtualThread(() -> runLargeWriter(largeFileCount, base)));
@@ -124,8 +139,11 @@ final class LandBenchmark {
     long[] latencies = latenciesNanos.stream().mapToLong(Long::longValue).sorted().toArray();
     System.out.printf(
         "%d lands/s, p50 %.1f ms, p99 %.1f ms, max %.0f ms, CPU %d us per land%n",
-        latencies.length / seconds, latencies[latencies.length / 2] / 1e6, latencies[(int) (latencies.length * 0.99)] / 1e6,
-        latencies[latencies.length - 1] / 1e6, (getCpuNanos() - startCpuNanos) / 1000 / latencies.length);
+        latencies.length / seconds,
+        latencies[latencies.length / 2] / 1e6,
+        latencies[(int) (latencies.length * 0.99)] / 1e6,
+        latencies[latencies.length - 1] / 1e6,
+        (getCpuNanos() - startCpuNanos) / 1000 / latencies.length);
     isRunning = false;
     for (Thread writer : writers) {
       writer.join();
@@ -141,7 +159,10 @@ final class LandBenchmark {
     Random random = new Random(writerIndex);
     ChangesetId base = firstBase;
     while (isRunning) {
-      FileEdit edit = createEdit(createPath(random.nextInt(fileCount / writerCount) * writerCount + writerIndex), random);
+      FileEdit edit =
+          createEdit(
+              createPath(random.nextInt(fileCount / writerCount) * writerCount + writerIndex),
+              random);
       long startNanos = System.nanoTime();
       base = ((LandResult.Landed) landOnBase(leader, base, edit)).changeset();
       latenciesNanos.add(System.nanoTime() - startNanos);
@@ -151,10 +172,15 @@ final class LandBenchmark {
   private void runLargeWriter(int largeFileCount, ChangesetId base) {
     for (int round = 0; isRunning; round++) {
       String prefix = "large" + round + "/";
-      FileEdit[] edits = IntStream.range(0, largeFileCount).mapToObj(index -> writeText(prefix + "d" + index / 5 + "/f" + index, prefix + index)).toArray(FileEdit[]::new);
+      FileEdit[] edits =
+          IntStream.range(0, largeFileCount)
+              .mapToObj(index -> writeText(prefix + "d" + index / 5 + "/f" + index, prefix + index))
+              .toArray(FileEdit[]::new);
       long startNanos = System.nanoTime();
       assertThat(landOnBase(leader, base, edits)).isInstanceOf(LandResult.Landed.class);
-      System.out.printf("landed %d files in %d ms%n", largeFileCount, (System.nanoTime() - startNanos) / 1_000_000);
+      System.out.printf(
+          "landed %d files in %d ms%n",
+          largeFileCount, (System.nanoTime() - startNanos) / 1_000_000);
       Deadline.after(Duration.ofSeconds(1)).sleepUntilExpired();
     }
   }

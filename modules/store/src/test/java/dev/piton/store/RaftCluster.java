@@ -1,30 +1,31 @@
 package dev.piton.store;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.piton.security.CertificateAuthority;
-import java.util.Collection;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.time.Duration;
-import java.io.IOException;
-import java.time.Instant;
-import dev.piton.security.KeyStores;
-import java.util.List;
-import java.util.Map;
-import dev.piton.security.NodeIdentity;
-import java.nio.file.Path;
-import dev.piton.model.PitonException;
-import java.util.Queue;
+
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
-import java.util.Set;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
+import dev.piton.model.PitonException;
+import dev.piton.security.CertificateAuthority;
+import dev.piton.security.KeyStores;
+import dev.piton.security.NodeIdentity;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Three stores in this process, on real Raft with mutual TLS and fsync. */
 final class RaftCluster implements AutoCloseable {
@@ -39,10 +40,15 @@ final class RaftCluster implements AutoCloseable {
   RaftCluster(Path directory, long snapshotThresholdBytes) throws IOException {
     this.directory = directory;
     this.snapshotThresholdBytes = snapshotThresholdBytes;
-    CertificateAuthority authority = CertificateAuthority.create(directory.resolve("ca.p12"), "test");
+    CertificateAuthority authority =
+        CertificateAuthority.create(directory.resolve("ca.p12"), "test");
     authority.writeTrustStore(directory.resolve("trust.p12"));
     for (String nodeId : List.of("store-0", "store-1", "store-2")) {
-      authority.issueKeyStore(directory.resolve(nodeId + ".p12"), new NodeIdentity(nodeId, dev.piton.config.Role.STORE), List.of(HOST), Instant.now().plus(Duration.ofDays(1)));
+      authority.issueKeyStore(
+          directory.resolve(nodeId + ".p12"),
+          new NodeIdentity(nodeId, dev.piton.config.Role.STORE),
+          List.of(HOST),
+          Instant.now().plus(Duration.ofDays(1)));
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         voters.add(new Voter(nodeId, HOST, socket.getLocalPort()));
       }
@@ -63,7 +69,8 @@ final class RaftCluster implements AutoCloseable {
   String awaitLeaderId() {
     AtomicReference<String> leaderId = new AtomicReference<>("");
     Lands.waitUntil(() -> {
-      stores.forEach((id, store) -> leaderId.updateAndGet(known -> store.getStatus().isLeader() ? id : known));
+      stores.forEach(
+          (id, store) -> leaderId.updateAndGet(known -> store.getStatus().isLeader() ? id : known));
       return !"".equals(leaderId.get());
     });
     return requireNonNull(leaderId.get());
@@ -78,14 +85,31 @@ final class RaftCluster implements AutoCloseable {
   }
 
   void startStore(String nodeId) throws IOException {
-    int port = voters.stream().filter(voter -> voter.nodeId().equals(nodeId)).findFirst().orElseThrow().port();
+    int port =
+        voters.stream()
+            .filter(voter -> voter.nodeId().equals(nodeId))
+            .findFirst()
+            .orElseThrow()
+            .port();
     ReplicatedLogOptions logOptions =
         new ReplicatedLogOptions(
-            directory.resolve(nodeId).resolve("raft"), nodeId, new InetSocketAddress(InetAddress.getLoopbackAddress(), port), voters,
-            new TlsOptions(directory.resolve(nodeId + ".p12"), directory.resolve("trust.p12"), KeyStores.PASSWORD),
-            Set.of(), ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT, snapshotThresholdBytes);
-    StoreOptions options = new StoreOptions(directory.resolve(nodeId).resolve("database"), nodeId, 0, fatalErrors::add);
-    stores.put(nodeId, Store.open(options, machine -> ReplicatedLog.open(logOptions, machine), this::getStore));
+            directory.resolve(nodeId).resolve("raft"),
+            nodeId,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+            voters,
+            new TlsOptions(
+                directory.resolve(nodeId + ".p12"),
+                directory.resolve("trust.p12"),
+                KeyStores.PASSWORD),
+            Set.of(),
+            ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
+            snapshotThresholdBytes);
+    StoreOptions options =
+        new StoreOptions(
+            directory.resolve(nodeId).resolve("database"), nodeId, 0, fatalErrors::add);
+    stores.put(
+        nodeId,
+        Store.open(options, machine -> ReplicatedLog.open(logOptions, machine), this::getStore));
   }
 
   void stopStore(String nodeId) {

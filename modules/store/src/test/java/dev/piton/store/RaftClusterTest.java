@@ -1,29 +1,30 @@
 package dev.piton.store;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.piton.model.Changeset;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.piton.model.ErrorCode;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import dev.piton.api.LandRequest;
-import dev.piton.api.LandResult;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.piton.model.PitonException;
-import dev.piton.model.RepositoryPath;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.ADMIN;
 import static dev.piton.store.Lands.createRequest;
 import static dev.piton.store.Lands.diffWithParent;
 import static dev.piton.store.Lands.waitUntil;
-import static dev.piton.api.FileEdit.writeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.model.Changeset;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class RaftClusterTest {
@@ -31,7 +32,8 @@ class RaftClusterTest {
 
   @Test
   void keepsEveryLandExactlyOnceWhenLeaderLosesItsDisk() throws Exception {
-    try (RaftCluster cluster = new RaftCluster(directory, 64 << 10); ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (RaftCluster cluster = new RaftCluster(directory, 64 << 10);
+        ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
       String leaderId = cluster.awaitLeaderId();
       Store follower = cluster.getStore(leaderId.equals("store-0") ? "store-1" : "store-0");
       Map<RepositoryPath, LandResult.Landed> acknowledged = new ConcurrentHashMap<>();
@@ -39,11 +41,17 @@ class RaftClusterTest {
       List<Future<?>> loops = new ArrayList<>();
       for (int writerIndex = 0; writerIndex < 8; writerIndex++) {
         String prefix = "writer" + writerIndex + "/f";
-        loops.add(writers.submit(() -> {
-          for (int index = 0; isRunning.get(); index++) {
-            acknowledged.put(RepositoryPath.of(prefix + index), landWithRetries(follower, createRequest(Changeset.GENESIS_ID, writeText(prefix + index, prefix + index))));
-          }
-        }));
+        loops.add(
+            writers.submit(() -> {
+              for (int index = 0; isRunning.get(); index++) {
+                acknowledged.put(
+                    RepositoryPath.of(prefix + index),
+                    landWithRetries(
+                        follower,
+                        createRequest(
+                            Changeset.GENESIS_ID, writeText(prefix + index, prefix + index))));
+              }
+            }));
       }
       try {
         waitUntil(() -> acknowledged.size() >= 500);
