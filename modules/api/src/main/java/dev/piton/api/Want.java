@@ -21,7 +21,7 @@ public sealed interface Want {
     /** Also reads every blob, manifest and chunk at or beneath the path. */
     CONTENT;
 
-    boolean isRecursive() {
+    public boolean isRecursive() {
       return this == TREES || this == CONTENT;
     }
   }

@@ -1,0 +1,42 @@
+package dev.piton.cache;
+
+import java.util.function.ToIntBiFunction;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+/** Immutable answers, bounded by weight. Concurrent misses for one key share one load. Thread-safe. */
+final class AnswerCache<K, V> {
+  private final Cache<K, V> answers;
+  private final Map<K, CompletableFuture<@Nullable V>> loads = new ConcurrentHashMap<>();
+
+  AnswerCache(long maxBytes, ToIntBiFunction<K, V> sizeEstimator) {
+    answers = Caffeine.newBuilder().maximumWeight(maxBytes).<K, V>weigher(sizeEstimator::applyAsInt).executor(Runnable::run).build();
+  }
+
+  V getAnswer(K key, Supplier<V> loader) {
+    V answer = answers.getIfPresent(key);
+    if (answer != null) {
+      return answer;
+    }
+    CompletableFuture<@Nullable V> load = new CompletableFuture<>();
+    CompletableFuture<@Nullable V> running = loads.putIfAbsent(key, load);
+    answer = running != null ? Deadline.ofRequest().joinLoad(running, "an upstream answer") : answers.getIfPresent(key);
+    try {
+      if (answer == null) {
+        answer = loader.get();
+        answers.put(key, answer);
+      }
+      return answer;
+    } catch (RuntimeException e) {
+      Deadline.shareFailure(load, e);
+      throw e;
+    } finally {
+      loads.remove(key, load);
+      load.complete(answer);
+    }
+  }
+}

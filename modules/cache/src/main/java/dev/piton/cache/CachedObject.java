@@ -1,0 +1,30 @@
+package dev.piton.cache;
+
+import static java.util.Objects.requireNonNull;
+import dev.piton.model.CorruptDataException;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+/**
+ * A verified object.
+ *
+ * @param tree the parsed form, if the object is a tree
+ */
+record CachedObject(StoredObject object, @Nullable Tree tree) {
+  private static final int OVERHEAD_BYTES = 200;
+  private static final int MEMBER_OVERHEAD_BYTES = 190;
+
+  /** Throws {@link CorruptDataException} unless the content matches the id. */
+  static CachedObject verify(StoredObject object) {
+    if (object.id() instanceof TreeId) {
+      return new CachedObject(object, Tree.decode(object));
+    }
+    object.decode();
+    return new CachedObject(object, null);
+  }
+
+  Tree getTree() { return requireNonNull(tree, "the object is not a tree"); }
+
+  int estimateHeapBytes() { return OVERHEAD_BYTES + object.encoded().length + (tree == null ? 0 : MEMBER_OVERHEAD_BYTES * tree.members().size()); }
+}

@@ -1,0 +1,156 @@
+package dev.piton.cache;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.api.FeedEvent;
+import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
+import dev.piton.model.FileListId;
+import java.util.HashMap;
+import dev.piton.api.HistoryEntry;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.ObjectId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import java.util.concurrent.ThreadLocalRandom;
+import dev.piton.api.Tip;
+import dev.piton.model.TreeValue;
+/**
+ * Applies the upstream's feed to a central or region cache, so that a tip's objects are here before jobs learn of it.
+ * It reconnects for ever; nothing but latency depends on it. One thread runs it.
+ */
+final class FeedFollower implements Runnable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);
+  private static final long MAX_BACKOFF_MILLIS = 1000;
+
+  /** A larger changeset is not indexed, which restarts the recent history after it. */
+  private static final int MAX_INDEXED_FILE_COUNT = 10_000;
+
+  private final Upstream upstream;
+  private final ObjectCache objects;
+  private final TipTracker tips;
+  private final RecentHistory history;
+  private final TipWarmer warmer;
+  private final @Nullable FeedRelay relay;
+  private @Nullable Tip position;
+  private Tip tipAtLastHeartbeat = Tip.GENESIS;
+  private long backoffMillis = 1;
+
+  FeedFollower(Upstream upstream, ObjectCache objects, TipTracker tips, RecentHistory history, TipWarmer warmer, @Nullable FeedRelay relay) {
+    this.upstream = upstream;
+    this.objects = objects;
+    this.tips = tips;
+    this.history = history;
+    this.warmer = warmer;
+    this.relay = relay;
+  }
+
+  @Override public void run() {
+    try {
+      while (true) {
+        followFeed();
+        Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
+        backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 4 * backoffMillis);
+      }
+    } catch (InterruptedException _) {
+      // The cache is closed.
+    }
+  }
+
+  private void followFeed() {
+    try {
+      Tip recent = upstream.beginRequest().readRecentTip();
+      tips.observeTip(recent);
+      tipAtLastHeartbeat = Tip.GENESIS;
+      Tip start = position != null ? position : skipTo(recent);
+      upstream.beginRequest().streamFeed(start.sequence(), this::applyEvent);
+    } catch (RuntimeException e) {
+      if (backoffMillis == 1 && !Thread.currentThread().isInterrupted()) {
+        LOGGER.warn("the feed stopped and will reconnect: {}", e.toString());
+      }
+    } finally {
+      tips.setFedTip(null);
+    }
+  }
+
+  private void applyEvent(FeedEvent event) {
+    if (event.changesets().isEmpty()) {
+      applyHeartbeat();
+    } else {
+      applyChangesets(event);
+    }
+    tips.setFedTip(position);
+    backoffMillis = 1;
+  }
+
+  /** A source that is idle for two heartbeats while behind a known tip has no events for the gap. */
+  private void applyHeartbeat() {
+    if (tipAtLastHeartbeat.sequence() > requireNonNull(position).sequence()) {
+      skipTo(tipAtLastHeartbeat);
+    }
+    tipAtLastHeartbeat = tips.getNewestTip();
+  }
+
+  private void applyChangesets(FeedEvent event) {
+    // Headers come last, so a reader that finds one also finds its trees.
+    Map<ObjectId, StoredObject> pages = new HashMap<>();
+    for (StoredObject object : event.objects()) {
+      admitObject(object);
+      if (object.id() instanceof FileListId) {
+        pages.put(object.id(), object);
+      }
+    }
+    long previousSequence = requireNonNull(position).sequence();
+    for (StoredObject header : event.changesets()) {
+      admitObject(header);
+      applyChangeset((ChangesetId) header.id(), Changeset.decode(header), pages);
+    }
+    if (relay != null && position.sequence() > previousSequence) {
+      relay.publishEvent(position.sequence(), event);
+    }
+  }
+
+  private void applyChangeset(ChangesetId id, Changeset changeset, Map<ObjectId, StoredObject> pages) {
+    Tip tip = Tip.of(id, changeset);
+    long previousSequence = requireNonNull(position).sequence();
+    if (tip.sequence() <= previousSequence) {
+      return;
+    }
+    List<FileChange> files = new ArrayList<>();
+    if (tip.sequence() > previousSequence + 1 || changeset.files().getFileCount() > MAX_INDEXED_FILE_COUNT || !collectFiles(changeset.files(), pages, files)) {
+      skipTo(tip);
+      return;
+    }
+    history.addChangeset(new HistoryEntry(id, tip.sequence()), files);
+    position = tip;
+    for (FileChange file : files) {
+      if (file.value() instanceof TreeValue.File value && objects.peekObject(value.blob().getFirstObject()) == null) {
+        warmer.requestPath(file.path());
+      }
+    }
+  }
+
+  /** Returns false if the event lacks a page of {@code list}. */
+  private static boolean collectFiles(FileList list, Map<ObjectId, StoredObject> pages, List<FileChange> files) {
+    files.addAll(list.files());
+    return list.pages().stream().allMatch(page -> pages.get(page.id()) instanceof StoredObject object && collectFiles(FileList.decode(object), pages, files));
+  }
+
+  private Tip skipTo(Tip tip) {
+    position = tip;
+    history.resetAt(tip.sequence());
+    warmer.requestPath(RepositoryPath.ROOT);
+    return tip;
+  }
+
+  private void admitObject(StoredObject object) {
+    upstream.recordObject(object);
+    objects.admitObject(object);
+  }
+}

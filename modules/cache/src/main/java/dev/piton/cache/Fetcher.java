@@ -1,0 +1,116 @@
+package dev.piton.cache;
+
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.piton.model.BlobId;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.StoredObject;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+/**
+ * Answers a fetch from the cache. Hits stream straight to the sink; at a miss, the walk pauses and a {@link Window} of
+ * what follows is loaded in a few batches. Thread-safe.
+ */
+final class Fetcher {
+  private static final long INITIAL_UNKNOWN_SIZE_BYTES = 4 << 10;
+  private static final long MIN_TRANSFER_BYTES = 32 << 20;
+  private static final PathSelection NO_PATHS = PathSelection.of(List.of());
+
+  private final ObjectCache objects;
+  private final ObjectLoader loader;
+  private final TipTracker tips;
+  private final @Nullable ColdPathPredictor predictor;
+  private final AtomicLong freeTransferBytes;
+
+  Fetcher(CacheOptions options, ObjectCache objects, ObjectLoader loader, TipTracker tips) {
+    this.objects = objects;
+    this.loader = loader;
+    this.tips = tips;
+    // The other tiers hold the whole tip, so nothing is cold there.
+    this.predictor = options.tier() == Tier.HOST ? new ColdPathPredictor(objects) : null;
+    this.freeTransferBytes = new AtomicLong(Math.max(MIN_TRANSFER_BYTES, options.memoryBytes() / 4));
+  }
+
+  void fetch(List<Want> wants, Consumer<StoredObject> sink) { new Fetch(wants).streamAnswer(sink); }
+
+  /** Loads the first window of {@code want}, which bounds the cost of a wrong guess. */
+  void prefetch(Want want) {
+    Fetch fetch = new Fetch(List.of(want));
+    try (Window window = new Window(freeTransferBytes)) {
+      fetch.fillWindow(window);
+    }
+  }
+
+  CachedObject readObject(ObjectId id) {
+    CachedObject cached = objects.findObject(id);
+    if (cached != null) {
+      return cached;
+    }
+    try (Window window = new Window(freeTransferBytes)) {
+      return new Fetch(List.of(new Want.Single(id))).fillWindow(window);
+    }
+  }
+
+  private final class Fetch {
+    private final List<Want> wants;
+    private final Walker walker;
+    private @Nullable PathSelection coldPaths;
+    private @Nullable CachedObject current;
+    private long unknownSizeBytes = INITIAL_UNKNOWN_SIZE_BYTES;
+
+    Fetch(List<Want> wants) {
+      this.wants = wants;
+      this.walker = new Walker(wants, null, _ -> requireNonNull(current).getTree());
+    }
+
+    void streamAnswer(Consumer<StoredObject> sink) {
+      streamObjects(objects::findObject, sink);
+      while (walker.getNextId() != null) {
+        try (Window window = new Window(freeTransferBytes)) {
+          fillWindow(window);
+          streamObjects(window::findObject, sink);
+        }
+        streamObjects(objects::findObject, sink);
+      }
+      if (predictor != null && current != null && current.object().id() instanceof BlobId sample) {
+        predictor.recordFetch(wants, sample);
+      }
+    }
+
+    /** Streams until the answer ends or {@code source} lacks the next object. */
+    private void streamObjects(Function<ObjectId, @Nullable CachedObject> source, Consumer<StoredObject> sink) {
+      for (ObjectId id = walker.getNextId(); id != null; id = walker.getNextId()) {
+        CachedObject cached = source.apply(id);
+        if (cached == null) {
+          return;
+        }
+        current = cached;
+        walker.accept(cached.object());
+        sink.accept(cached.object());
+      }
+    }
+
+    /** Returns the walk's next object, which the window then holds. */
+    CachedObject fillWindow(Window window) {
+      ObjectId nextId = requireNonNull(walker.getNextId());
+      if (!(nextId instanceof BlobId)) {
+        tips.awaitFeed();
+      }
+      if (coldPaths == null) {
+        coldPaths = predictor == null ? NO_PATHS : predictor.predictColdPaths(wants);
+      }
+      List<ObjectLoader.Miss> misses;
+      do {
+        misses = new MissScanner(objects, window, coldPaths, unknownSizeBytes).scanSteps(walker.iteratePendingSteps());
+        loader.loadMisses(misses, window);
+        unknownSizeBytes = window.getMeanObjectBytes(unknownSizeBytes);
+      } while (!misses.isEmpty());
+      return requireNonNull(window.findObject(nextId));
+    }
+  }
+}

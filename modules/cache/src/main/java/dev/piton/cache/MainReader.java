@@ -1,0 +1,128 @@
+package dev.piton.cache;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import dev.piton.model.ChangesetId;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Condition;
+import java.util.Deque;
+import java.time.Duration;
+import dev.piton.model.ErrorCode;
+import java.util.concurrent.Future;
+import java.util.List;
+import dev.piton.api.MainUnavailableException;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.PitonException;
+import java.util.concurrent.locks.ReentrantLock;
+import dev.piton.api.Tip;
+/**
+ * Linearizable reads of main with bounded upstream load. A reader is answered only by an upstream request that started
+ * after it arrived: joining one in flight could return a tip from before an acknowledged land. Readers that arrive
+ * together share the next request, and many requests may be in flight, so a reader pays one round trip. Thread-safe.
+ */
+final class MainReader {
+  /** While a request is in flight, the next starts no sooner than this after the previous one. */
+  private static final long PACING_NANOS = Duration.ofMillis(1).toNanos();
+
+  private static final int MAX_IN_FLIGHT_COUNT = 256;
+
+  private final Upstream upstream;
+  private final TipTracker tips;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition requestEnded = lock.newCondition();
+
+  /** The batches whose requests have started, oldest first. */
+  private final Deque<CompletableFuture<Tip>> started = new ArrayDeque<>();
+
+  private @Nullable CompletableFuture<Tip> waiting;
+  private int inFlightCount;
+  private long lastStartNanos;
+  private volatile long meanLatencyNanos;
+
+  MainReader(Upstream upstream, TipTracker tips) {
+    this.upstream = upstream;
+    this.tips = tips;
+  }
+
+  /** Joins the batch whose request has not started yet. */
+  Future<Tip> startRead() {
+    lock.lock();
+    try {
+      if (waiting == null) {
+        CompletableFuture<Tip> batch = new CompletableFuture<>();
+        waiting = batch;
+        Thread.startVirtualThread(() -> runBatch(batch));
+      }
+      return waiting;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  Tip awaitRead(Future<Tip> read) {
+    try {
+      return Deadline.ofRequest().awaitResult(read, "a read of main");
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      Tip known = tips.getNewestTip();
+      ChangesetId lastKnown = known.sequence() == 0 && e instanceof MainUnavailableException above ? above.getLastKnown() : known.changeset();
+      throw new MainUnavailableException(String.valueOf(e.getMessage()), lastKnown, e);
+    }
+  }
+
+  long getMeanLatencyNanos() { return meanLatencyNanos; }
+
+  private void runBatch(CompletableFuture<Tip> batch) {
+    Tip tip = null;
+    try {
+      long startNanos = closeBatch(batch);
+      tip = upstream.beginRequest().readMain();
+      long latencyNanos = System.nanoTime() - startNanos;
+      meanLatencyNanos += (latencyNanos - meanLatencyNanos) / 8;
+      tips.observeTip(tip);
+    } catch (RuntimeException e) {
+      batch.completeExceptionally(e);
+    } finally {
+      endBatch(batch, tip);
+    }
+  }
+
+  private long closeBatch(CompletableFuture<Tip> batch) {
+    lock.lock();
+    try {
+      while (inFlightCount >= MAX_IN_FLIGHT_COUNT || (inFlightCount > 0 && System.nanoTime() - lastStartNanos < PACING_NANOS)) {
+        requestEnded.awaitNanos(inFlightCount >= MAX_IN_FLIGHT_COUNT ? Long.MAX_VALUE : lastStartNanos + PACING_NANOS - System.nanoTime());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      waiting = null;
+      started.addLast(batch);
+      inFlightCount++;
+      lastStartNanos = System.nanoTime();
+      lock.unlock();
+    }
+    return System.nanoTime();
+  }
+
+  /** An answer also serves every earlier batch, so one slow request delays nobody past the next. */
+  private void endBatch(CompletableFuture<Tip> batch, @Nullable Tip tip) {
+    List<CompletableFuture<Tip>> answered = new ArrayList<>();
+    lock.lock();
+    try {
+      inFlightCount--;
+      requestEnded.signal();
+      if (tip == null) {
+        started.remove(batch);
+      }
+      while (started.contains(batch)) {
+        answered.add(started.removeFirst());
+      }
+    } finally {
+      lock.unlock();
+    }
+    answered.forEach(earlier -> earlier.complete(tip));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.piton.cache;
+
+import static java.util.Objects.requireNonNull;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.model.CorruptDataException;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
+/** Verified objects in memory, over an optional disk. Any object may be evicted at any time. Thread-safe. */
+final class ObjectCache implements AutoCloseable {
+  final LongAdder memoryHitCount = new LongAdder();
+  final LongAdder diskHitCount = new LongAdder();
+  private final Cache<ObjectId, CachedObject> memory;
+  private final @Nullable DiskCache disk;
+
+  ObjectCache(CacheOptions options) {
+    memory = Caffeine.newBuilder().maximumWeight(options.memoryBytes()).<ObjectId, CachedObject>weigher((_, cached) -> cached.estimateHeapBytes()).executor(Runnable::run).build();
+    disk = options.hasDisk() ? new DiskCache(requireNonNull(options.diskDirectory()), options.diskBytes()) : null;
+  }
+
+  @Nullable CachedObject findObject(ObjectId id) {
+    CachedObject cached = memory.getIfPresent(id);
+    if (cached != null) {
+      memoryHitCount.increment();
+      return cached;
+    }
+    cached = disk == null ? null : disk.readObject(id);
+    if (cached != null) {
+      diskHitCount.increment();
+      memory.put(id, cached);
+    }
+    return cached;
+  }
+
+  /** Looks only in memory, and counts as neither a hit nor a use. */
+  @Nullable CachedObject peekObject(ObjectId id) { return memory.policy().getIfPresentQuietly(id); }
+
+  /** Verifies and caches {@code object}; throws {@link CorruptDataException} if it does not match its id. */
+  CachedObject admitObject(StoredObject object) {
+    CachedObject cached = peekObject(object.id());
+    if (cached == null) {
+      cached = CachedObject.verify(object);
+      memory.put(object.id(), cached);
+      if (disk != null) {
+        disk.writeObject(object);
+      }
+    }
+    return cached;
+  }
+
+  long getMemoryBytes() { return memory.policy().eviction().orElseThrow().weightedSize().orElseThrow(); }
+
+  @Override public void close() {
+    if (disk != null) {
+      disk.close();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.piton.cache;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.Condition;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import dev.piton.model.PitonException;
+import java.util.concurrent.locks.ReentrantLock;
+import dev.piton.api.Tip;
+/** The newest tip that a cache has seen, and how far its feed has come. Neither answers a read of main. Thread-safe. */
+final class TipTracker {
+  /** About the cost of asking upstream instead. */
+  private static final Duration FEED_TIMEOUT = Duration.ofMillis(100);
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition tipAdvanced = lock.newCondition();
+  private final Condition feedAdvanced = lock.newCondition();
+  private final AtomicLong landedSequence = new AtomicLong();
+  private volatile Tip newestTip = Tip.GENESIS;
+  private volatile Deadline recentUntil = Deadline.after(Duration.ZERO);
+
+  /** The newest tip whose objects the feed has delivered; null while there is no feed. */
+  private volatile @Nullable Tip fedTip;
+
+  Tip getNewestTip() { return newestTip; }
+
+  /** Returns the best tip to prefetch at, or null if none was seen lately. */
+  @Nullable Tip findRecentTip() {
+    Tip fed = fedTip;
+    return fed != null ? fed : recentUntil.getRemainingNanos() > 0 ? newestTip : null;
+  }
+
+  boolean hasFeed() { return fedTip != null; }
+
+  long getFeedLag() {
+    Tip fed = fedTip;
+    return fed == null ? 0 : Math.max(0, newestTip.sequence() - fed.sequence());
+  }
+
+  void observeTip(Tip tip) {
+    recentUntil = Deadline.after(Duration.ofSeconds(30));
+    if (tip.sequence() > newestTip.sequence()) {
+      signalAfter(() -> newestTip = tip.sequence() > newestTip.sequence() ? tip : newestTip, tipAdvanced);
+    }
+  }
+
+  /** Records a land that passed through this cache, since its author will soon read it. */
+  void observeLand(long sequence) { landedSequence.accumulateAndGet(sequence, Math::max); }
+
+  void setFedTip(@Nullable Tip tip) {
+    signalAfter(() -> fedTip = tip, feedAdvanced);
+    if (tip != null) {
+      observeTip(tip);
+    }
+  }
+
+  /** Returns the newest tip once it has passed {@code afterSequence}, or at the deadline. */
+  Tip awaitTip(long afterSequence, Deadline deadline) {
+    awaitCondition(() -> newestTip.sequence() > afterSequence, tipAdvanced, deadline);
+    return newestTip;
+  }
+
+  /** Waits briefly for objects that the feed is about to deliver, so that a new tip causes no upstream request. */
+  void awaitFeed() { awaitFeed(Math.max(newestTip.sequence(), landedSequence.get())); }
+
+  void awaitFeed(long sequence) {
+    awaitCondition(() -> {
+      Tip fed = fedTip;
+      return fed == null || fed.sequence() >= sequence;
+    }, feedAdvanced, Deadline.after(FEED_TIMEOUT));
+  }
+
+  private void signalAfter(Runnable update, Condition condition) {
+    lock.lock();
+    try {
+      update.run();
+      condition.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void awaitCondition(BooleanSupplier isMet, Condition condition, Deadline deadline) {
+    if (isMet.getAsBoolean()) {
+      return;
+    }
+    lock.lock();
+    try {
+      while (!isMet.getAsBoolean() && deadline.getRemainingNanos() > 0) {
+        condition.awaitNanos(deadline.getRemainingNanos());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw PitonException.unavailable("interrupted while waiting for main to advance", e);
+    } finally {
+      lock.unlock();
+    }
+  }
+}

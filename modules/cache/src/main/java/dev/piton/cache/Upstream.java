@@ -1,0 +1,25 @@
+package dev.piton.cache;
+
+import java.util.concurrent.atomic.LongAdder;
+import dev.piton.api.Repository;
+import dev.piton.model.StoredObject;
+/** The tier above, with counts of the traffic to it. Thread-safe. */
+final class Upstream {
+  final LongAdder requestCount = new LongAdder();
+  final LongAdder objectCount = new LongAdder();
+  final LongAdder objectBytes = new LongAdder();
+  private final Repository repository;
+
+  Upstream(Repository repository) { this.repository = repository; }
+
+  /** Counts one request, which the caller makes on the result. */
+  Repository beginRequest() {
+    requestCount.increment();
+    return repository;
+  }
+
+  void recordObject(StoredObject object) {
+    objectCount.increment();
+    objectBytes.add(object.encoded().length);
+  }
+}
