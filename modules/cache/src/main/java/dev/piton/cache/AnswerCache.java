@@ -1,20 +1,28 @@
 package dev.piton.cache;
 
-import java.util.function.ToIntBiFunction;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
-/** Immutable answers, bounded by weight. Concurrent misses for one key share one load. Thread-safe. */
+import java.util.function.ToIntBiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Immutable answers, bounded by weight. Concurrent misses for one key share one load. Thread-safe.
+ */
 final class AnswerCache<K, V> {
   private final Cache<K, V> answers;
   private final Map<K, CompletableFuture<@Nullable V>> loads = new ConcurrentHashMap<>();
 
   AnswerCache(long maxBytes, ToIntBiFunction<K, V> sizeEstimator) {
-    answers = Caffeine.newBuilder().maximumWeight(maxBytes).<K, V>weigher(sizeEstimator::applyAsInt).executor(Runnable::run).build();
+    answers =
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes)
+            .<K, V>weigher(sizeEstimator::applyAsInt)
+            .executor(Runnable::run)
+            .build();
   }
 
   V getAnswer(K key, Supplier<V> loader) {
@@ -24,7 +32,10 @@ final class AnswerCache<K, V> {
     }
     CompletableFuture<@Nullable V> load = new CompletableFuture<>();
     CompletableFuture<@Nullable V> running = loads.putIfAbsent(key, load);
-    answer = running != null ? Deadline.ofRequest().joinLoad(running, "an upstream answer") : answers.getIfPresent(key);
+    answer =
+        running != null
+            ? Deadline.ofRequest().joinLoad(running, "an upstream answer")
+            : answers.getIfPresent(key);
     try {
       if (answer == null) {
         answer = loader.get();

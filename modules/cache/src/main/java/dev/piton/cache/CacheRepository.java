@@ -1,37 +1,38 @@
 package dev.piton.cache;
 
-import java.util.ArrayList;
 import dev.piton.api.Blame;
-import dev.piton.model.BlobId;
-import dev.piton.model.BlobRef;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.model.ChangesetId;
-import java.util.function.Consumer;
-import java.time.Duration;
 import dev.piton.api.FeedEvent;
-import java.util.concurrent.Future;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
-import java.io.InputStream;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.ObjectId;
-import dev.piton.model.PitonException;
 import dev.piton.api.ReadHint;
 import dev.piton.api.Repository;
-import dev.piton.model.RepositoryPath;
-import java.util.concurrent.Semaphore;
-import dev.piton.model.StoredObject;
 import dev.piton.api.Tip;
+import dev.piton.api.Want;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
-import dev.piton.api.Want;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A cache over the tier above it. Reads at known ids go upstream only on a miss, reads of main always do, and writes
- * pass through with their caller's token. Thread-safe.
+ * A cache over the tier above it. Reads at known ids go upstream only on a miss, reads of main
+ * always do, and writes pass through with their caller's token. Thread-safe.
  */
 public final class CacheRepository implements Repository, AutoCloseable {
   /** Below this, a read of main ends before a prefetch could help. */
@@ -44,7 +45,8 @@ public final class CacheRepository implements Repository, AutoCloseable {
   private record BlameKey(ChangesetId changeset, RepositoryPath path) {}
 
   /** What only a tier with a feed has. */
-  private record FeedState(RecentHistory history, BlameTracker blames, TipWarmer warmer, @Nullable FeedRelay relay) {}
+  private record FeedState(
+      RecentHistory history, BlameTracker blames, TipWarmer warmer, @Nullable FeedRelay relay) {}
 
   private final Upstream upstream;
   private final TipTracker tips = new TipTracker();
@@ -72,31 +74,57 @@ public final class CacheRepository implements Repository, AutoCloseable {
     poller = new TipPoller(upstream, tips);
     changesetsBySequence = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
     blobRefs = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
-    histories = new AnswerCache<>(memoryBytes / 64, (query, entries) -> SMALL_ANSWER_BYTES * (query.paths().size() + entries.size()));
-    blames = new AnswerCache<>(memoryBytes / 64, (_, blame) -> BlameTracker.estimateHeapBytes(blame));
+    histories =
+        new AnswerCache<>(
+            memoryBytes / 64,
+            (query, entries) -> SMALL_ANSWER_BYTES * (query.paths().size() + entries.size()));
+    blames =
+        new AnswerCache<>(memoryBytes / 64, (_, blame) -> BlameTracker.estimateHeapBytes(blame));
     RecentHistory history = new RecentHistory(memoryBytes / 16);
-    feed = options.tier() == Tier.HOST ? null : new FeedState(history, new BlameTracker(this, upstream, history, tips, memoryBytes / 8),
-        new TipWarmer(fetcher, tips, options), options.tier() == Tier.CENTRAL ? new FeedRelay(memoryBytes / 16) : null);
+    feed =
+        options.tier() == Tier.HOST
+            ? null
+            : new FeedState(
+                history,
+                new BlameTracker(this, upstream, history, tips, memoryBytes / 8),
+                new TipWarmer(fetcher, tips, options),
+                options.tier() == Tier.CENTRAL ? new FeedRelay(memoryBytes / 16) : null);
   }
 
-  /** Starts a cache, whether or not {@code upstream} is reachable. Closing it does not close {@code upstream}. */
+  /**
+   * Starts a cache, whether or not {@code upstream} is reachable. Closing it does not close {@code
+   * upstream}.
+   */
   public static CacheRepository open(Repository upstream, CacheOptions options) {
     CacheRepository cache = new CacheRepository(upstream, options);
     FeedState feed = cache.feed;
     if (feed != null) {
-      // Platform threads, so that a flood of requests on the virtual threads' carriers cannot delay the feed.
-      FeedFollower follower = new FeedFollower(cache.upstream, cache.objects, cache.tips, feed.history(), feed.warmer(), feed.relay());
+      // Platform threads, so that a flood of requests on the virtual threads' carriers cannot delay
+      // the feed.
+      FeedFollower follower =
+          new FeedFollower(
+              cache.upstream,
+              cache.objects,
+              cache.tips,
+              feed.history(),
+              feed.warmer(),
+              feed.relay());
       cache.threads.add(Thread.ofPlatform().name("feed-follower").daemon().start(follower));
       cache.threads.add(Thread.ofPlatform().name("tip-warmer").daemon().start(feed.warmer()));
     }
     return cache;
   }
 
-  @Override public Tip readMain() { return mainReader.awaitRead(mainReader.startRead()); }
+  @Override
+  public Tip readMain() {
+    return mainReader.awaitRead(mainReader.startRead());
+  }
 
-  @Override public Tip readMain(ReadHint hint) {
+  @Override
+  public Tip readMain(ReadHint hint) {
     Future<Tip> read = mainReader.startRead();
-    if (mainReader.getMeanLatencyNanos() >= MIN_PREFETCH_LATENCY_NANOS && prefetchPermits.tryAcquire()) {
+    if (mainReader.getMeanLatencyNanos() >= MIN_PREFETCH_LATENCY_NANOS
+        && prefetchPermits.tryAcquire()) {
       Thread.startVirtualThread(() -> prefetch(hint));
     }
     return mainReader.awaitRead(read);
@@ -106,7 +134,8 @@ public final class CacheRepository implements Repository, AutoCloseable {
     try {
       ChangesetId recent = readRecentTip().changeset();
       switch (hint) {
-        case ReadHint.Files files -> fetcher.prefetch(new Want.Walk(recent, files.paths(), files.depth()));
+        case ReadHint.Files files ->
+            fetcher.prefetch(new Want.Walk(recent, files.paths(), files.depth()));
         case ReadHint.BlameOf blame -> readBlame(recent, blame.path());
       }
     } catch (PitonException _) {
@@ -116,7 +145,8 @@ public final class CacheRepository implements Repository, AutoCloseable {
     }
   }
 
-  @Override public Tip readRecentTip() {
+  @Override
+  public Tip readRecentTip() {
     Tip recent = tips.findRecentTip();
     if (recent != null) {
       return recent;
@@ -125,55 +155,97 @@ public final class CacheRepository implements Repository, AutoCloseable {
     return tips.getNewestTip();
   }
 
-  @Override public Tip awaitTip(long afterSequence, Duration timeout) {
-    return tips.hasFeed() ? tips.awaitTip(afterSequence, Deadline.after(timeout)) : poller.awaitTip(afterSequence, Deadline.after(timeout));
+  @Override
+  public Tip awaitTip(long afterSequence, Duration timeout) {
+    return tips.hasFeed()
+        ? tips.awaitTip(afterSequence, Deadline.after(timeout))
+        : poller.awaitTip(afterSequence, Deadline.after(timeout));
   }
 
-  @Override public ChangesetId resolveSequence(long sequence) {
-    return changesetsBySequence.getAnswer(sequence, () -> {
-      List<HistoryEntry> recent = feed == null || sequence < 1 ? null : feed.history().findHistory(HistoryQuery.ofLastChange(RepositoryPath.ROOT, sequence));
-      return recent != null ? recent.getFirst().changeset() : upstream.beginRequest().resolveSequence(sequence);
-    });
+  @Override
+  public ChangesetId resolveSequence(long sequence) {
+    return changesetsBySequence.getAnswer(
+        sequence,
+        () -> {
+          List<HistoryEntry> recent =
+              feed == null || sequence < 1
+                  ? null
+                  : feed.history()
+                      .findHistory(HistoryQuery.ofLastChange(RepositoryPath.ROOT, sequence));
+          return recent != null
+              ? recent.getFirst().changeset()
+              : upstream.beginRequest().resolveSequence(sequence);
+        });
   }
 
-  @Override public void fetch(List<Want> wants, Consumer<StoredObject> sink) { fetcher.fetch(wants, sink); }
+  @Override
+  public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+    fetcher.fetch(wants, sink);
+  }
 
-  @Override public StoredObject readObject(ObjectId id) { return fetcher.readObject(id).object(); }
+  @Override
+  public StoredObject readObject(ObjectId id) {
+    return fetcher.readObject(id).object();
+  }
 
-  @Override public Tree readTree(TreeId id) { return fetcher.readObject(id).getTree(); }
+  @Override
+  public Tree readTree(TreeId id) {
+    return fetcher.readObject(id).getTree();
+  }
 
-  @Override public BlobRef findBlob(BlobId id) {
+  @Override
+  public BlobRef findBlob(BlobId id) {
     CachedObject cached = objects.findObject(id);
-    return cached != null ? BlobRef.of(cached.object()) : blobRefs.getAnswer(id, () -> upstream.beginRequest().findBlob(id));
+    return cached != null
+        ? BlobRef.of(cached.object())
+        : blobRefs.getAnswer(id, () -> upstream.beginRequest().findBlob(id));
   }
 
-  @Override public List<HistoryEntry> readHistory(HistoryQuery query) {
+  @Override
+  public List<HistoryEntry> readHistory(HistoryQuery query) {
     tips.awaitFeed(query.throughSequence());
-    List<HistoryEntry> recent = feed == null || !tips.hasFeed() ? null : feed.history().findHistory(query);
-    return recent != null ? recent : histories.getAnswer(query, () -> List.copyOf(upstream.beginRequest().readHistory(query)));
+    List<HistoryEntry> recent =
+        feed == null || !tips.hasFeed() ? null : feed.history().findHistory(query);
+    return recent != null
+        ? recent
+        : histories.getAnswer(query, () -> List.copyOf(upstream.beginRequest().readHistory(query)));
   }
 
-  @Override public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
-    if (feed != null && readChangeset(changeset).sequence() instanceof Long sequence) {
+  @Override
+  public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
+    Long sequence = feed == null ? null : readChangeset(changeset).sequence();
+    if (feed != null && sequence != null) {
       return feed.blames().readBlame(changeset, sequence, path);
     }
-    return blames.getAnswer(new BlameKey(changeset, path), () -> upstream.beginRequest().readBlame(changeset, path));
+    return blames.getAnswer(
+        new BlameKey(changeset, path), () -> upstream.beginRequest().readBlame(changeset, path));
   }
 
-  @Override public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+  @Override
+  public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
     if (feed == null || feed.relay() == null) {
       throw PitonException.invalidRequest("only stores and central caches serve the feed");
     }
     feed.relay().streamFeed(afterSequence, sink);
   }
 
-  @Override public BlobRef putBlob(Caller caller, BlobId id, InputStream content) { return upstream.beginRequest().putBlob(caller, id, content); }
+  @Override
+  public BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
+    return upstream.beginRequest().putBlob(caller, id, content);
+  }
 
-  @Override public void putObjects(Caller caller, List<StoredObject> batch) { upstream.beginRequest().putObjects(caller, batch); }
+  @Override
+  public void putObjects(Caller caller, List<StoredObject> batch) {
+    upstream.beginRequest().putObjects(caller, batch);
+  }
 
-  @Override public ChangesetId createDraft(Caller caller, Change change) { return upstream.beginRequest().createDraft(caller, change); }
+  @Override
+  public ChangesetId createDraft(Caller caller, Change change) {
+    return upstream.beginRequest().createDraft(caller, change);
+  }
 
-  @Override public LandResult land(Caller caller, LandRequest request) {
+  @Override
+  public LandResult land(Caller caller, LandRequest request) {
     LandResult result = upstream.beginRequest().land(caller, request);
     if (result instanceof LandResult.Landed landed) {
       tips.observeLand(landed.sequence());
@@ -181,15 +253,24 @@ public final class CacheRepository implements Repository, AutoCloseable {
     return result;
   }
 
-  
-
   public CacheStatus getStatus() {
-    boolean isReady = feed == null || feed.warmer().hasWarmedTip() || readyDeadline.getRemainingNanos() <= 0;
-    return new CacheStatus(isReady, tips.getNewestTip().sequence(), upstream.requestCount.sum(), upstream.objectCount.sum(), upstream.objectBytes.sum(),
-        objects.memoryHitCount.sum(), objects.diskHitCount.sum(), loader.missCount.sum(), objects.getMemoryBytes(), tips.getFeedLag());
+    boolean isReady =
+        feed == null || feed.warmer().hasWarmedTip() || readyDeadline.getRemainingNanos() <= 0;
+    return new CacheStatus(
+        isReady,
+        tips.getNewestTip().sequence(),
+        upstream.requestCount.sum(),
+        upstream.objectCount.sum(),
+        upstream.objectBytes.sum(),
+        objects.memoryHitCount.sum(),
+        objects.diskHitCount.sum(),
+        loader.missCount.sum(),
+        objects.getMemoryBytes(),
+        tips.getFeedLag());
   }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     threads.forEach(Thread::interrupt);
     objects.close();
   }

@@ -1,6 +1,5 @@
 package dev.piton.cache;
 
-
 /**
  * A cache's state. Counts are since its start.
  *
@@ -10,4 +9,14 @@ package dev.piton.cache;
  * @param misses objects and walks requested upstream
  * @param feedLag how many changesets the feed is behind {@code sequence}
  */
-public record CacheStatus(boolean isReady, long sequence, long upstreamRequests, long upstreamObjects, long upstreamBytes, long memoryHits, long diskHits, long misses, long memoryBytes, long feedLag) {}
+public record CacheStatus(
+    boolean isReady,
+    long sequence,
+    long upstreamRequests,
+    long upstreamObjects,
+    long upstreamBytes,
+    long memoryHits,
+    long diskHits,
+    long misses,
+    long memoryBytes,
+    long feedLag) {}

@@ -1,11 +1,13 @@
 package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.piton.model.CorruptDataException;
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A verified object.
  *
@@ -24,7 +26,13 @@ record CachedObject(StoredObject object, @Nullable Tree tree) {
     return new CachedObject(object, null);
   }
 
-  Tree getTree() { return requireNonNull(tree, "the object is not a tree"); }
+  Tree getTree() {
+    return requireNonNull(tree, "the object is not a tree");
+  }
 
-  int estimateHeapBytes() { return OVERHEAD_BYTES + object.encoded().length + (tree == null ? 0 : MEMBER_OVERHEAD_BYTES * tree.members().size()); }
+  int estimateHeapBytes() {
+    return OVERHEAD_BYTES
+        + object.encoded().length
+        + (tree == null ? 0 : MEMBER_OVERHEAD_BYTES * tree.members().size());
+  }
 }

@@ -1,27 +1,28 @@
 package dev.piton.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import dev.piton.model.CorruptDataException;
-import java.time.Duration;
-import java.nio.file.Files;
+import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.ObjectId;
-import java.nio.file.Path;
-import java.util.Queue;
-import dev.piton.model.StoredObject;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-import org.rocksdb.RocksDBException;
 
 /**
- * The disk behind a memory cache. It never fails or delays a request: a write is queued, or dropped if the queue is
- * full, and any fault is a miss, after which the writer thread deletes the directory and starts again. Thread-safe.
+ * The disk behind a memory cache. It never fails or delays a request: a write is queued, or dropped
+ * if the queue is full, and any fault is a miss, after which the writer thread deletes the
+ * directory and starts again. Thread-safe.
  */
 final class DiskCache implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCache.class);
@@ -75,7 +76,10 @@ final class DiskCache implements AutoCloseable {
     }
   }
 
-  /** Writes in bursts, so that on one core it does not run between the objects of the job that queued them. */
+  /**
+   * Writes in bursts, so that on one core it does not run between the objects of the job that
+   * queued them.
+   */
   private void runWriter() {
     Deadline nextReset = Deadline.after(Duration.ZERO);
     while (!isClosed) {
@@ -141,9 +145,12 @@ final class DiskCache implements AutoCloseable {
     }
   }
 
-  private static long getQueuedBytes(StoredObject object) { return QUEUE_OVERHEAD_BYTES + object.encoded().length; }
+  private static long getQueuedBytes(StoredObject object) {
+    return (long) QUEUE_OVERHEAD_BYTES + object.encoded().length;
+  }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     isClosed = true;
     LockSupport.unpark(writer);
     try {

@@ -1,43 +1,45 @@
 package dev.piton.cache;
 
-import org.rocksdb.WriteOptions;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksDB;
-import org.rocksdb.Options;
-import org.rocksdb.LRUCache;
-import org.rocksdb.InfoLogLevel;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.DBOptions;
-import org.rocksdb.CompressionType;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.AbstractNativeReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.ObjectId;
-import java.nio.file.Path;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import dev.piton.model.StoredObject;
-
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
 
 /**
- * Objects in RocksDB, in a few generations of equal size. Writes go to the newest; when it is full, the oldest is
- * dropped whole, so eviction needs no index and no tombstones. Nothing is synced. Reads are thread-safe; one thread
- * writes.
+ * Objects in RocksDB, in a few generations of equal size. Writes go to the newest; when it is full,
+ * the oldest is dropped whole, so eviction needs no index and no tombstones. Nothing is synced.
+ * Reads are thread-safe; one thread writes.
  */
 final class DiskGenerations implements AutoCloseable {
   private static final int GENERATION_COUNT = 4;
   private static final int RECORD_OVERHEAD_BYTES = 64;
 
-  /** @param isOldest the object is next to be evicted */
+  /**
+   * @param isOldest the object is next to be evicted
+   */
   record Hit(byte[] encoded, boolean isOldest) {}
 
   private final long generationBytes;
@@ -60,19 +62,37 @@ final class DiskGenerations implements AutoCloseable {
     generationBytes = capacityBytes / GENERATION_COUNT;
     long bufferBytes = Math.clamp(capacityBytes / 256, 4 << 20, 64 << 20);
     try {
-      BlockBasedTableConfig table = new BlockBasedTableConfig().setFilterPolicy(addResource(new BloomFilter(10))).setBlockCache(addResource(new LRUCache(2 * bufferBytes)));
-      familyOptions = addResource(new ColumnFamilyOptions()).setTableFormatConfig(table).setCompressionType(CompressionType.NO_COMPRESSION).setWriteBufferSize(bufferBytes)
-          .setEnableBlobFiles(true).setMinBlobSize(256);
+      BlockBasedTableConfig table =
+          new BlockBasedTableConfig()
+              .setFilterPolicy(addResource(new BloomFilter(10)))
+              .setBlockCache(addResource(new LRUCache(2 * bufferBytes)));
+      familyOptions =
+          addResource(new ColumnFamilyOptions())
+              .setTableFormatConfig(table)
+              .setCompressionType(CompressionType.NO_COMPRESSION)
+              .setWriteBufferSize(bufferBytes)
+              .setEnableBlobFiles(true)
+              .setMinBlobSize(256);
       writeOptions = addResource(new WriteOptions()).setDisableWAL(true);
-      DBOptions options = addResource(new DBOptions()).setCreateIfMissing(true).setCreateMissingColumnFamilies(true).setMaxOpenFiles(2048).setInfoLogLevel(InfoLogLevel.WARN_LEVEL).setKeepLogFileNum(2);
+      DBOptions options =
+          addResource(new DBOptions())
+              .setCreateIfMissing(true)
+              .setCreateMissingColumnFamilies(true)
+              .setMaxOpenFiles(2048)
+              .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+              .setKeepLogFileNum(2);
       List<Long> numbers = listGenerations(directory);
-      List<ColumnFamilyDescriptor> families = new ArrayList<>(List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions)));
+      List<ColumnFamilyDescriptor> families =
+          new ArrayList<>(
+              List.of(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions)));
       numbers.forEach(number -> families.add(describeGeneration(number)));
       List<ColumnFamilyHandle> handles = new ArrayList<>();
       database = addResource(RocksDB.open(options, directory.toString(), families, handles));
       handles.subList(1, handles.size()).forEach(generations::addFirst);
       newestNumber = numbers.getLast();
-      newestBytes = database.getLongProperty(generations.getFirst(), "rocksdb.total-sst-files-size") + database.getLongProperty(generations.getFirst(), "rocksdb.total-blob-file-size");
+      newestBytes =
+          database.getLongProperty(generations.getFirst(), "rocksdb.total-sst-files-size")
+              + database.getLongProperty(generations.getFirst(), "rocksdb.total-blob-file-size");
     } catch (RocksDBException | RuntimeException e) {
       close();
       throw e;
@@ -81,8 +101,12 @@ final class DiskGenerations implements AutoCloseable {
 
   private static List<Long> listGenerations(Path directory) throws RocksDBException {
     try (Options options = new Options()) {
-      List<Long> numbers = RocksDB.listColumnFamilies(options, directory.toString()).stream().filter(name -> !Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY))
-          .map(name -> Long.valueOf(new String(name, UTF_8))).sorted().toList();
+      List<Long> numbers =
+          RocksDB.listColumnFamilies(options, directory.toString()).stream()
+              .filter(name -> !Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY))
+              .map(name -> Long.valueOf(new String(name, UTF_8)))
+              .sorted()
+              .toList();
       return numbers.isEmpty() ? List.of(0L) : numbers;
     }
   }
@@ -128,9 +152,14 @@ final class DiskGenerations implements AutoCloseable {
       lock.writeLock().unlock();
     }
     if (oldest != null) {
-      database.dropColumnFamily(oldest); database.destroyColumnFamilyHandle(oldest); } }
+      database.dropColumnFamily(oldest);
+      database.destroyColumnFamilyHandle(oldest);
+    }
+  }
 
-  private ColumnFamilyDescriptor describeGeneration(long number) { return new ColumnFamilyDescriptor(Long.toString(number).getBytes(UTF_8), familyOptions); }
+  private ColumnFamilyDescriptor describeGeneration(long number) {
+    return new ColumnFamilyDescriptor(Long.toString(number).getBytes(UTF_8), familyOptions);
+  }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {
     resources.addFirst(resource);
@@ -138,7 +167,8 @@ final class DiskGenerations implements AutoCloseable {
   }
 
   /** A read after this finds nothing. */
-  @Override public void close() {
+  @Override
+  public void close() {
     lock.writeLock().lock();
     try {
       generations.clear();

@@ -1,29 +1,31 @@
 package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
+import dev.piton.api.FeedEvent;
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.Tip;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.api.FeedEvent;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileList;
 import dev.piton.model.FileListId;
-import java.util.HashMap;
-import dev.piton.api.HistoryEntry;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
-import java.util.concurrent.ThreadLocalRandom;
-import dev.piton.api.Tip;
 import dev.piton.model.TreeValue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Applies the upstream's feed to a central or region cache, so that a tip's objects are here before jobs learn of it.
- * It reconnects for ever; nothing but latency depends on it. One thread runs it.
+ * Applies the upstream's feed to a central or region cache, so that a tip's objects are here before
+ * jobs learn of it. It reconnects for ever; nothing but latency depends on it. One thread runs it.
  */
 final class FeedFollower implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);
@@ -42,7 +44,13 @@ final class FeedFollower implements Runnable {
   private Tip tipAtLastHeartbeat = Tip.GENESIS;
   private long backoffMillis = 1;
 
-  FeedFollower(Upstream upstream, ObjectCache objects, TipTracker tips, RecentHistory history, TipWarmer warmer, @Nullable FeedRelay relay) {
+  FeedFollower(
+      Upstream upstream,
+      ObjectCache objects,
+      TipTracker tips,
+      RecentHistory history,
+      TipWarmer warmer,
+      @Nullable FeedRelay relay) {
     this.upstream = upstream;
     this.objects = objects;
     this.tips = tips;
@@ -51,7 +59,8 @@ final class FeedFollower implements Runnable {
     this.relay = relay;
   }
 
-  @Override public void run() {
+  @Override
+  public void run() {
     try {
       while (true) {
         followFeed();
@@ -89,7 +98,9 @@ final class FeedFollower implements Runnable {
     backoffMillis = 1;
   }
 
-  /** A source that is idle for two heartbeats while behind a known tip has no events for the gap. */
+  /**
+   * A source that is idle for two heartbeats while behind a known tip has no events for the gap.
+   */
   private void applyHeartbeat() {
     if (tipAtLastHeartbeat.sequence() > requireNonNull(position).sequence()) {
       skipTo(tipAtLastHeartbeat);
@@ -116,30 +127,38 @@ final class FeedFollower implements Runnable {
     }
   }
 
-  private void applyChangeset(ChangesetId id, Changeset changeset, Map<ObjectId, StoredObject> pages) {
+  private void applyChangeset(
+      ChangesetId id, Changeset changeset, Map<ObjectId, StoredObject> pages) {
     Tip tip = Tip.of(id, changeset);
     long previousSequence = requireNonNull(position).sequence();
     if (tip.sequence() <= previousSequence) {
       return;
     }
     List<FileChange> files = new ArrayList<>();
-    if (tip.sequence() > previousSequence + 1 || changeset.files().getFileCount() > MAX_INDEXED_FILE_COUNT || !collectFiles(changeset.files(), pages, files)) {
+    if (tip.sequence() > previousSequence + 1
+        || changeset.files().getFileCount() > MAX_INDEXED_FILE_COUNT
+        || !collectFiles(changeset.files(), pages, files)) {
       skipTo(tip);
       return;
     }
     history.addChangeset(new HistoryEntry(id, tip.sequence()), files);
     position = tip;
     for (FileChange file : files) {
-      if (file.value() instanceof TreeValue.File value && objects.peekObject(value.blob().getFirstObject()) == null) {
+      if (file.value() instanceof TreeValue.File value
+          && objects.peekObject(value.blob().getFirstObject()) == null) {
         warmer.requestPath(file.path());
       }
     }
   }
 
   /** Returns false if the event lacks a page of {@code list}. */
-  private static boolean collectFiles(FileList list, Map<ObjectId, StoredObject> pages, List<FileChange> files) {
+  private static boolean collectFiles(
+      FileList list, Map<ObjectId, StoredObject> pages, List<FileChange> files) {
     files.addAll(list.files());
-    return list.pages().stream().allMatch(page -> pages.get(page.id()) instanceof StoredObject object && collectFiles(FileList.decode(object), pages, files));
+    return list.pages().stream()
+        .allMatch(page ->
+            pages.containsKey(page.id())
+                && collectFiles(FileList.decode(pages.get(page.id())), pages, files));
   }
 
   private Tip skipTo(Tip tip) {

@@ -1,15 +1,16 @@
 package dev.piton.cache;
 
-import java.util.function.Consumer;
-import java.time.Duration;
 import dev.piton.api.FeedEvent;
+import dev.piton.model.PitonException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.PitonException;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The last events of a central cache's feed, for the region caches that follow it. Thread-safe. */
 final class FeedRelay {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
@@ -24,10 +25,15 @@ final class FeedRelay {
 
   private long sizeBytes;
 
-  FeedRelay(long maxBytes) { this.maxBytes = maxBytes; }
+  FeedRelay(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   synchronized void publishEvent(long lastSequence, FeedEvent event) {
-    long eventBytes = Stream.concat(event.changesets().stream(), event.objects().stream()).mapToLong(object -> OBJECT_OVERHEAD_BYTES + object.encoded().length).sum();
+    long eventBytes =
+        Stream.concat(event.changesets().stream(), event.objects().stream())
+            .mapToLong(object -> OBJECT_OVERHEAD_BYTES + object.encoded().length)
+            .sum();
     events.put(lastSequence, new Retained(event, eventBytes));
     sizeBytes += eventBytes;
     while (sizeBytes > maxBytes && events.size() > 1) {

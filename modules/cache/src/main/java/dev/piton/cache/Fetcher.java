@@ -1,20 +1,22 @@
 package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.atomic.AtomicLong;
+
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
 import dev.piton.model.BlobId;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
-import dev.piton.api.Walker;
-import dev.piton.api.Want;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Answers a fetch from the cache. Hits stream straight to the sink; at a miss, the walk pauses and a {@link Window} of
- * what follows is loaded in a few batches. Thread-safe.
+ * Answers a fetch from the cache. Hits stream straight to the sink; at a miss, the walk pauses and
+ * a {@link Window} of what follows is loaded in a few batches. Thread-safe.
  */
 final class Fetcher {
   private static final long INITIAL_UNKNOWN_SIZE_BYTES = 4 << 10;
@@ -33,10 +35,13 @@ final class Fetcher {
     this.tips = tips;
     // The other tiers hold the whole tip, so nothing is cold there.
     this.predictor = options.tier() == Tier.HOST ? new ColdPathPredictor(objects) : null;
-    this.freeTransferBytes = new AtomicLong(Math.max(MIN_TRANSFER_BYTES, options.memoryBytes() / 4));
+    this.freeTransferBytes =
+        new AtomicLong(Math.max(MIN_TRANSFER_BYTES, options.memoryBytes() / 4));
   }
 
-  void fetch(List<Want> wants, Consumer<StoredObject> sink) { new Fetch(wants).streamAnswer(sink); }
+  void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+    new Fetch(wants).streamAnswer(sink);
+  }
 
   /** Loads the first window of {@code want}, which bounds the cost of a wrong guess. */
   void prefetch(Want want) {
@@ -83,7 +88,8 @@ final class Fetcher {
     }
 
     /** Streams until the answer ends or {@code source} lacks the next object. */
-    private void streamObjects(Function<ObjectId, @Nullable CachedObject> source, Consumer<StoredObject> sink) {
+    private void streamObjects(
+        Function<ObjectId, @Nullable CachedObject> source, Consumer<StoredObject> sink) {
       for (ObjectId id = walker.getNextId(); id != null; id = walker.getNextId()) {
         CachedObject cached = source.apply(id);
         if (cached == null) {
@@ -106,7 +112,9 @@ final class Fetcher {
       }
       List<ObjectLoader.Miss> misses;
       do {
-        misses = new MissScanner(objects, window, coldPaths, unknownSizeBytes).scanSteps(walker.iteratePendingSteps());
+        misses =
+            new MissScanner(objects, window, coldPaths, unknownSizeBytes)
+                .scanSteps(walker.iteratePendingSteps());
         loader.loadMisses(misses, window);
         unknownSizeBytes = window.getMeanObjectBytes(unknownSizeBytes);
       } while (!misses.isEmpty());

@@ -1,24 +1,28 @@
 package dev.piton.cache;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import dev.piton.model.ChangesetId;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.Condition;
-import java.util.Deque;
-import java.time.Duration;
-import dev.piton.model.ErrorCode;
-import java.util.concurrent.Future;
-import java.util.List;
 import dev.piton.api.MainUnavailableException;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.PitonException;
-import java.util.concurrent.locks.ReentrantLock;
 import dev.piton.api.Tip;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Linearizable reads of main with bounded upstream load. A reader is answered only by an upstream request that started
- * after it arrived: joining one in flight could return a tip from before an acknowledged land. Readers that arrive
- * together share the next request, and many requests may be in flight, so a reader pays one round trip. Thread-safe.
+ * Linearizable reads of main with bounded upstream load. A reader is answered only by an upstream
+ * request that started after it arrived: joining one in flight could return a tip from before an
+ * acknowledged land. Readers that arrive together share the next request, and many requests may be
+ * in flight, so a reader pays one round trip. Thread-safe.
  */
 final class MainReader {
   /** While a request is in flight, the next starts no sooner than this after the previous one. */
@@ -31,13 +35,14 @@ final class MainReader {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition requestEnded = lock.newCondition();
 
-  /** The batches whose requests have started, oldest first. */
-  private final Deque<CompletableFuture<Tip>> started = new ArrayDeque<>();
+  /** The unanswered batches whose requests have started, by number. */
+  private final NavigableMap<Long, CompletableFuture<Tip>> started = new TreeMap<>();
 
   private @Nullable CompletableFuture<Tip> waiting;
+  private long batchCount;
   private int inFlightCount;
   private long lastStartNanos;
-  private volatile long meanLatencyNanos;
+  private final AtomicLong meanLatencyNanos = new AtomicLong();
 
   MainReader(Upstream upstream, TipTracker tips) {
     this.upstream = upstream;
@@ -51,7 +56,8 @@ final class MainReader {
       if (waiting == null) {
         CompletableFuture<Tip> batch = new CompletableFuture<>();
         waiting = batch;
-        Thread.startVirtualThread(() -> runBatch(batch));
+        long number = batchCount++;
+        Thread.startVirtualThread(() -> runBatch(number, batch));
       }
       return waiting;
     } finally {
@@ -67,39 +73,48 @@ final class MainReader {
         throw e;
       }
       Tip known = tips.getNewestTip();
-      ChangesetId lastKnown = known.sequence() == 0 && e instanceof MainUnavailableException above ? above.getLastKnown() : known.changeset();
+      ChangesetId lastKnown =
+          known.sequence() == 0 && e instanceof MainUnavailableException above
+              ? above.getLastKnown()
+              : known.changeset();
       throw new MainUnavailableException(String.valueOf(e.getMessage()), lastKnown, e);
     }
   }
 
-  long getMeanLatencyNanos() { return meanLatencyNanos; }
+  long getMeanLatencyNanos() {
+    return meanLatencyNanos.get();
+  }
 
-  private void runBatch(CompletableFuture<Tip> batch) {
+  private void runBatch(long number, CompletableFuture<Tip> batch) {
     Tip tip = null;
     try {
-      long startNanos = closeBatch(batch);
+      long startNanos = closeBatch(number, batch);
       tip = upstream.beginRequest().readMain();
       long latencyNanos = System.nanoTime() - startNanos;
-      meanLatencyNanos += (latencyNanos - meanLatencyNanos) / 8;
+      meanLatencyNanos.updateAndGet(mean -> mean + (latencyNanos - mean) / 8);
       tips.observeTip(tip);
     } catch (RuntimeException e) {
       batch.completeExceptionally(e);
     } finally {
-      endBatch(batch, tip);
+      endBatch(number, tip);
     }
   }
 
-  private long closeBatch(CompletableFuture<Tip> batch) {
+  private long closeBatch(long number, CompletableFuture<Tip> batch) {
     lock.lock();
     try {
-      while (inFlightCount >= MAX_IN_FLIGHT_COUNT || (inFlightCount > 0 && System.nanoTime() - lastStartNanos < PACING_NANOS)) {
-        requestEnded.awaitNanos(inFlightCount >= MAX_IN_FLIGHT_COUNT ? Long.MAX_VALUE : lastStartNanos + PACING_NANOS - System.nanoTime());
+      while (inFlightCount >= MAX_IN_FLIGHT_COUNT
+          || (inFlightCount > 0 && System.nanoTime() - lastStartNanos < PACING_NANOS)) {
+        requestEnded.awaitNanos(
+            inFlightCount >= MAX_IN_FLIGHT_COUNT
+                ? Long.MAX_VALUE
+                : lastStartNanos + PACING_NANOS - System.nanoTime());
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {
       waiting = null;
-      started.addLast(batch);
+      started.put(number, batch);
       inFlightCount++;
       lastStartNanos = System.nanoTime();
       lock.unlock();
@@ -108,18 +123,18 @@ final class MainReader {
   }
 
   /** An answer also serves every earlier batch, so one slow request delays nobody past the next. */
-  private void endBatch(CompletableFuture<Tip> batch, @Nullable Tip tip) {
+  private void endBatch(long number, @Nullable Tip tip) {
     List<CompletableFuture<Tip>> answered = new ArrayList<>();
     lock.lock();
     try {
       inFlightCount--;
       requestEnded.signal();
       if (tip == null) {
-        started.remove(batch);
+        started.remove(number);
       }
-      while (started.contains(batch)) {
-        answered.add(started.removeFirst());
-      }
+      Map<Long, CompletableFuture<Tip>> served = started.headMap(tip == null ? 0 : number + 1);
+      answered.addAll(served.values());
+      served.clear();
     } finally {
       lock.unlock();
     }

@@ -1,26 +1,28 @@
 package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.WalkStep;
+import dev.piton.api.Want;
+import dev.piton.api.Want.Depth;
+import dev.piton.model.Manifest;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Tree;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.piton.model.Manifest;
 import java.util.Map;
-import dev.piton.model.ObjectId;
-import dev.piton.model.PathSelection;
-import dev.piton.model.RepositoryPath;
-import dev.piton.model.Tree;
-import dev.piton.api.WalkStep;
-import dev.piton.api.Want;
-import dev.piton.api.Want.Depth;
 
 /**
- * One pass ahead of a walk: gathers what is local into a window, and lists what is missing until that would fill it.
- * A missing tree becomes a want for the rest of its walk, so the number of passes does not depend on depth: at most
- * one for the paths, one for the subtrees and one for the blobs. Not thread-safe.
+ * One pass ahead of a walk: gathers what is local into a window, and lists what is missing until
+ * that would fill it. A missing tree becomes a want for the rest of its walk, so the number of
+ * passes does not depend on depth: at most one for the paths, one for the subtrees and one for the
+ * blobs. Not thread-safe.
  */
 final class MissScanner {
   /** The heap that a file adds to a window in its directory's tree, and as an object. */
@@ -34,7 +36,8 @@ final class MissScanner {
   private long missingBytes;
 
   /**
-   * @param coldPaths paths of which little is expected to be local, so that their content is requested with their trees
+   * @param coldPaths paths of which little is expected to be local, so that their content is
+   *     requested with their trees
    * @param unknownSizeBytes the estimate for an object of unknown size
    */
   MissScanner(ObjectCache objects, Window window, PathSelection coldPaths, long unknownSizeBytes) {
@@ -49,7 +52,8 @@ final class MissScanner {
     while (!stack.isEmpty() && getFreeBytes() > 0) {
       if (!stack.getFirst().hasNext()) {
         stack.removeFirst();
-      } else if (stack.getFirst().next() instanceof WalkStep.Read step && !misses.containsKey(step.id())) {
+      } else if (stack.getFirst().next() instanceof WalkStep.Read step
+          && !misses.containsKey(step.id())) {
         CachedObject cached = window.findObject(step.id());
         cached = cached != null ? cached : objects.findObject(step.id());
         if (cached == null) {
@@ -57,7 +61,8 @@ final class MissScanner {
         } else {
           window.addIfPresent(cached);
           Tree tree = cached.tree();
-          stack.addFirst(WalkStep.expand(step, cached.object(), _ -> requireNonNull(tree)).iterator());
+          stack.addFirst(
+              WalkStep.expand(step, cached.object(), _ -> requireNonNull(tree)).iterator());
         }
       }
     }
@@ -66,11 +71,19 @@ final class MissScanner {
 
   private List<Want> planWants(WalkStep.Read step) {
     return switch (step) {
-      case WalkStep.Leaf leaf -> planSingle(leaf.id(), leaf.sizeBytes() < 0 ? unknownSizeBytes : FILE_OVERHEAD_BYTES + leaf.sizeBytes());
+      case WalkStep.Leaf leaf ->
+          planSingle(
+              leaf.id(),
+              leaf.sizeBytes() < 0 ? unknownSizeBytes : FILE_OVERHEAD_BYTES + leaf.sizeBytes());
       case WalkStep.Chunks chunks -> planSingle(chunks.id(), Manifest.CHUNK_BYTES);
-      case WalkStep.Header header -> planPaths(header.id(), RepositoryPath.ROOT, header.paths(), header.depth());
-      case WalkStep.Directory directory -> directory.paths().isSelected() && directory.fileCount() != Long.MAX_VALUE && directory.depth().isRecursive()
-          ? planSubtree(directory) : planPaths(directory.id(), directory.path(), directory.paths(), directory.depth());
+      case WalkStep.Header header ->
+          planPaths(header.id(), RepositoryPath.ROOT, header.paths(), header.depth());
+      case WalkStep.Directory directory ->
+          directory.paths().isSelected()
+                  && directory.fileCount() != Long.MAX_VALUE
+                  && directory.depth().isRecursive()
+              ? planSubtree(directory)
+              : planPaths(directory.id(), directory.path(), directory.paths(), directory.depth());
     };
   }
 
@@ -79,15 +92,21 @@ final class MissScanner {
     return List.of(new Want.Single(id));
   }
 
-  /** The size of what is selected is not known yet, so a path that is not cold stops at its own tree. */
-  private List<Want> planPaths(ObjectId root, RepositoryPath directory, PathSelection paths, Depth depth) {
+  /**
+   * The size of what is selected is not known yet, so a path that is not cold stops at its own
+   * tree.
+   */
+  private List<Want> planPaths(
+      ObjectId root, RepositoryPath directory, PathSelection paths, Depth depth) {
     missingBytes += unknownSizeBytes;
     if (!depth.isRecursive()) {
       return List.of(new Want.Walk(root, paths, depth));
     }
     List<RepositoryPath> cold = new ArrayList<>();
     List<RepositoryPath> warm = new ArrayList<>();
-    paths.toPaths().forEach(path -> (coldPaths.contains(directory.resolve(path)) ? cold : warm).add(path));
+    paths
+        .toPaths()
+        .forEach(path -> (coldPaths.contains(directory.resolve(path)) ? cold : warm).add(path));
     List<Want> wants = new ArrayList<>();
     if (!warm.isEmpty() || cold.isEmpty()) {
       wants.add(new Want.Walk(root, PathSelection.of(warm), Depth.CHILDREN));
@@ -102,10 +121,17 @@ final class MissScanner {
   private List<Want> planSubtree(WalkStep.Directory directory) {
     long treeBytes = FILE_OVERHEAD_BYTES * directory.fileCount();
     long contentBytes = directory.depth() == Depth.CONTENT ? directory.sizeBytes() : 0;
-    Depth depth = treeBytes > getFreeBytes() ? Depth.CHILDREN : treeBytes + contentBytes <= getFreeBytes() && coldPaths.contains(directory.path()) ? directory.depth() : Depth.TREES;
+    Depth depth =
+        treeBytes > getFreeBytes()
+            ? Depth.CHILDREN
+            : treeBytes + contentBytes <= getFreeBytes() && coldPaths.contains(directory.path())
+                ? directory.depth()
+                : Depth.TREES;
     missingBytes += treeBytes + contentBytes;
     return List.of(new Want.Walk(directory.id(), PathSelection.ALL, depth));
   }
 
-  private long getFreeBytes() { return window.getFreeBytes() - missingBytes; }
+  private long getFreeBytes() {
+    return window.getFreeBytes() - missingBytes;
+  }
 }

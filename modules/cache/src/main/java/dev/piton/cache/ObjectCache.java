@@ -1,14 +1,19 @@
 package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.model.CorruptDataException;
-import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
-/** Verified objects in memory, over an optional disk. Any object may be evicted at any time. Thread-safe. */
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verified objects in memory, over an optional disk. Any object may be evicted at any time.
+ * Thread-safe.
+ */
 final class ObjectCache implements AutoCloseable {
   final LongAdder memoryHitCount = new LongAdder();
   final LongAdder diskHitCount = new LongAdder();
@@ -16,8 +21,16 @@ final class ObjectCache implements AutoCloseable {
   private final @Nullable DiskCache disk;
 
   ObjectCache(CacheOptions options) {
-    memory = Caffeine.newBuilder().maximumWeight(options.memoryBytes()).<ObjectId, CachedObject>weigher((_, cached) -> cached.estimateHeapBytes()).executor(Runnable::run).build();
-    disk = options.hasDisk() ? new DiskCache(requireNonNull(options.diskDirectory()), options.diskBytes()) : null;
+    memory =
+        Caffeine.newBuilder()
+            .maximumWeight(options.memoryBytes())
+            .<ObjectId, CachedObject>weigher((_, cached) -> cached.estimateHeapBytes())
+            .executor(Runnable::run)
+            .build();
+    disk =
+        options.hasDisk()
+            ? new DiskCache(requireNonNull(options.diskDirectory()), options.diskBytes())
+            : null;
   }
 
   @Nullable CachedObject findObject(ObjectId id) {
@@ -35,9 +48,14 @@ final class ObjectCache implements AutoCloseable {
   }
 
   /** Looks only in memory, and counts as neither a hit nor a use. */
-  @Nullable CachedObject peekObject(ObjectId id) { return memory.policy().getIfPresentQuietly(id); }
+  @Nullable CachedObject peekObject(ObjectId id) {
+    return memory.policy().getIfPresentQuietly(id);
+  }
 
-  /** Verifies and caches {@code object}; throws {@link CorruptDataException} if it does not match its id. */
+  /**
+   * Verifies and caches {@code object}; throws {@link CorruptDataException} if it does not match
+   * its id.
+   */
   CachedObject admitObject(StoredObject object) {
     CachedObject cached = peekObject(object.id());
     if (cached == null) {
@@ -50,9 +68,12 @@ final class ObjectCache implements AutoCloseable {
     return cached;
   }
 
-  long getMemoryBytes() { return memory.policy().eviction().orElseThrow().weightedSize().orElseThrow(); }
+  long getMemoryBytes() {
+    return memory.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     if (disk != null) {
       disk.close();
     }

@@ -1,21 +1,23 @@
 package dev.piton.cache;
 
-import java.util.ArrayList;
+import dev.piton.api.Want;
 import dev.piton.model.BlobId;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
+import dev.piton.model.ObjectId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import dev.piton.model.ObjectId;
-import dev.piton.api.Want;
+
 /**
- * Loads a batch of misses in one upstream request, with single flight per object across overlapping batches. A request
- * first runs its own load and only then waits for others, so loads cannot wait for each other. Thread-safe.
+ * Loads a batch of misses in one upstream request, with single flight per object across overlapping
+ * batches. A request first runs its own load and only then waits for others, so loads cannot wait
+ * for each other. Thread-safe.
  */
 final class ObjectLoader {
   /** An absent object, and the wants whose answer starts with it. */
@@ -25,20 +27,26 @@ final class ObjectLoader {
   private static final class WindowFullException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    WindowFullException() { super(null, null, false, false); }
+    WindowFullException() {
+      super(null, null, false, false);
+    }
   }
 
   final LongAdder missCount = new LongAdder();
   private final Upstream upstream;
   private final ObjectCache objects;
-  private final Map<ObjectId, CompletableFuture<@Nullable CachedObject>> loads = new ConcurrentHashMap<>();
+  private final Map<ObjectId, CompletableFuture<@Nullable CachedObject>> loads =
+      new ConcurrentHashMap<>();
 
   ObjectLoader(Upstream upstream, ObjectCache objects) {
     this.upstream = upstream;
     this.objects = objects;
   }
 
-  /** Adds {@code misses}, whose ids are distinct, to {@code window}: the first for certain, and the others while it has room. */
+  /**
+   * Adds {@code misses}, whose ids are distinct, to {@code window}: the first for certain, and the
+   * others while it has room.
+   */
   void loadMisses(List<Miss> misses, Window window) {
     Deadline deadline = Deadline.ofRequest();
     Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned = new HashMap<>();
@@ -67,14 +75,19 @@ final class ObjectLoader {
     List<Miss> unresolved = new ArrayList<>();
     for (Miss miss : misses) {
       CompletableFuture<@Nullable CachedObject> load = joined.get(miss.id());
-      if (load != null && (!window.isFull() || miss.equals(misses.getFirst())) && !window.addIfPresent(deadline.joinLoad(load, "an upstream fetch"))) {
+      if (load != null
+          && (!window.isFull() || miss.equals(misses.getFirst()))
+          && !window.addIfPresent(deadline.joinLoad(load, "an upstream fetch"))) {
         unresolved.add(miss);
       }
     }
     fetchMisses(unresolved, window, Map.of());
   }
 
-  private void fetchMisses(List<Miss> misses, Window window, Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
+  private void fetchMisses(
+      List<Miss> misses,
+      Window window,
+      Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
     if (misses.isEmpty()) {
       return;
     }
@@ -87,25 +100,36 @@ final class ObjectLoader {
     }
   }
 
-  private void fetchOnce(List<Miss> misses, Window window, Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
+  private void fetchOnce(
+      List<Miss> misses,
+      Window window,
+      Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
     List<Want> wants = misses.stream().flatMap(miss -> miss.wants().stream()).toList();
     try {
-      upstream.beginRequest().fetch(wants, object -> {
-        upstream.recordObject(object);
-        CachedObject cached = objects.admitObject(object);
-        window.addIfPresent(cached);
-        // Those who wait for the start of a walk wake at its end, so that they do not request the rest again.
-        CompletableFuture<@Nullable CachedObject> load = object.id() instanceof BlobId ? owned.get(object.id()) : null;
-        if (load != null) {
-          load.complete(cached);
-        }
-        if (window.isOverflowing()) {
-          throw new WindowFullException();
-        }
-      });
+      upstream
+          .beginRequest()
+          .fetch(
+              wants,
+              object -> {
+                upstream.recordObject(object);
+                CachedObject cached = objects.admitObject(object);
+                window.addIfPresent(cached);
+                // Those who wait for the start of a walk wake at its end, so that they do not
+                // request the rest again.
+                CompletableFuture<@Nullable CachedObject> load =
+                    object.id() instanceof BlobId ? owned.get(object.id()) : null;
+                if (load != null) {
+                  load.complete(cached);
+                }
+                if (window.isOverflowing()) {
+                  throw new WindowFullException();
+                }
+              });
     } catch (WindowFullException _) {
       // The next window requests the rest.
     }
-    Decoder.check(window.findObject(misses.getFirst().id()) != null, "an upstream answer lacks its first object");
+    Decoder.check(
+        window.findObject(misses.getFirst().id()) != null,
+        "an upstream answer lacks its first object");
   }
 }

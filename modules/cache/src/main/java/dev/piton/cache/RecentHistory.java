@@ -1,23 +1,26 @@
 package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryQuery;
+import dev.piton.model.FileChange;
+import dev.piton.model.RepositoryPath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import dev.piton.model.FileChange;
 import java.util.HashMap;
-import dev.piton.api.HistoryEntry;
-import dev.piton.api.HistoryQuery;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.RepositoryPath;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The path history index of the changesets that the feed delivered last. It is complete for the sequences in {@code
- * (floor, through]}, and answers only the queries that this range decides. Thread-safe.
+ * The path history index of the changesets that the feed delivered last. It is complete for the
+ * sequences in {@code (floor, through]}, and answers only the queries that this range decides.
+ * Thread-safe.
  */
 final class RecentHistory {
   private static final int ENTRY_BYTES = 200;
@@ -34,7 +37,9 @@ final class RecentHistory {
   private long floor;
   private long through;
 
-  RecentHistory(long maxBytes) { maxEntryCount = maxBytes / ENTRY_BYTES; }
+  RecentHistory(long maxBytes) {
+    maxEntryCount = maxBytes / ENTRY_BYTES;
+  }
 
   /** Forgets everything, and continues after {@code sequence}. */
   synchronized void resetAt(long sequence) {
@@ -90,17 +95,22 @@ final class RecentHistory {
     if (query.throughSequence() > through || (!isCovered && !query.isNewestFirst())) {
       return null;
     }
-    NavigableSet<HistoryEntry> matches = new TreeSet<>(Comparator.comparingLong(HistoryEntry::sequence));
+    NavigableSet<HistoryEntry> matches =
+        new TreeSet<>(Comparator.comparingLong(HistoryEntry::sequence));
     for (RepositoryPath path : query.paths()) {
       Deque<HistoryEntry> entries = entriesByPath.get(path);
       if (entries != null) {
-        entries.reversed().stream().takeWhile(entry -> entry.sequence() > query.afterSequence()).filter(entry -> entry.sequence() <= query.throughSequence())
-            .limit(query.isNewestFirst() ? query.limit() : Long.MAX_VALUE).forEach(matches::add);
+        entries.reversed().stream()
+            .takeWhile(entry -> entry.sequence() > query.afterSequence())
+            .filter(entry -> entry.sequence() <= query.throughSequence())
+            .limit(query.isNewestFirst() ? query.limit() : Long.MAX_VALUE)
+            .forEach(matches::add);
       }
     }
     if (!isCovered && matches.size() < query.limit()) {
       return null;
     }
-    return (query.isNewestFirst() ? matches.reversed() : matches).stream().limit(query.limit()).toList();
+    return (query.isNewestFirst() ? matches.reversed() : matches)
+        .stream().limit(query.limit()).toList();
   }
 }

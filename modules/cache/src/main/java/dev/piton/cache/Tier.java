@@ -1,6 +1,5 @@
 package dev.piton.cache;
 
-
 /** The position of a cache between the stores and the jobs. */
 public enum Tier {
   /** Follows the stores' feed, relays it, and keeps the tip warm. */

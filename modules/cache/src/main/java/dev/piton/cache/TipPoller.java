@@ -1,12 +1,16 @@
 package dev.piton.cache;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.PitonException;
 import dev.piton.api.Tip;
-/** Advances a host's tip while anyone waits for it, with one upstream long poll however many wait. Thread-safe. */
+import dev.piton.model.PitonException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances a host's tip while anyone waits for it, with one upstream long poll however many wait.
+ * Thread-safe.
+ */
 final class TipPoller {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(4);
 
@@ -41,7 +45,8 @@ final class TipPoller {
     }
     Thread.startVirtualThread(() -> {
       try {
-        tips.observeTip(upstream.beginRequest().awaitTip(tips.getNewestTip().sequence(), POLL_TIMEOUT));
+        tips.observeTip(
+            upstream.beginRequest().awaitTip(tips.getNewestTip().sequence(), POLL_TIMEOUT));
         poll.set(null);
         next.complete(tips.getNewestTip());
       } catch (RuntimeException e) {

@@ -1,14 +1,18 @@
 package dev.piton.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.locks.Condition;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.PitonException;
-import java.util.concurrent.locks.ReentrantLock;
 import dev.piton.api.Tip;
-/** The newest tip that a cache has seen, and how far its feed has come. Neither answers a read of main. Thread-safe. */
+import dev.piton.model.PitonException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest tip that a cache has seen, and how far its feed has come. Neither answers a read of
+ * main. Thread-safe.
+ */
 final class TipTracker {
   /** About the cost of asking upstream instead. */
   private static final Duration FEED_TIMEOUT = Duration.ofMillis(100);
@@ -23,7 +27,9 @@ final class TipTracker {
   /** The newest tip whose objects the feed has delivered; null while there is no feed. */
   private volatile @Nullable Tip fedTip;
 
-  Tip getNewestTip() { return newestTip; }
+  Tip getNewestTip() {
+    return newestTip;
+  }
 
   /** Returns the best tip to prefetch at, or null if none was seen lately. */
   @Nullable Tip findRecentTip() {
@@ -31,7 +37,9 @@ final class TipTracker {
     return fed != null ? fed : recentUntil.getRemainingNanos() > 0 ? newestTip : null;
   }
 
-  boolean hasFeed() { return fedTip != null; }
+  boolean hasFeed() {
+    return fedTip != null;
+  }
 
   long getFeedLag() {
     Tip fed = fedTip;
@@ -41,12 +49,15 @@ final class TipTracker {
   void observeTip(Tip tip) {
     recentUntil = Deadline.after(Duration.ofSeconds(30));
     if (tip.sequence() > newestTip.sequence()) {
-      signalAfter(() -> newestTip = tip.sequence() > newestTip.sequence() ? tip : newestTip, tipAdvanced);
+      signalAfter(
+          () -> newestTip = tip.sequence() > newestTip.sequence() ? tip : newestTip, tipAdvanced);
     }
   }
 
   /** Records a land that passed through this cache, since its author will soon read it. */
-  void observeLand(long sequence) { landedSequence.accumulateAndGet(sequence, Math::max); }
+  void observeLand(long sequence) {
+    landedSequence.accumulateAndGet(sequence, Math::max);
+  }
 
   void setFedTip(@Nullable Tip tip) {
     signalAfter(() -> fedTip = tip, feedAdvanced);
@@ -61,14 +72,22 @@ final class TipTracker {
     return newestTip;
   }
 
-  /** Waits briefly for objects that the feed is about to deliver, so that a new tip causes no upstream request. */
-  void awaitFeed() { awaitFeed(Math.max(newestTip.sequence(), landedSequence.get())); }
+  /**
+   * Waits briefly for objects that the feed is about to deliver, so that a new tip causes no
+   * upstream request.
+   */
+  void awaitFeed() {
+    awaitFeed(Math.max(newestTip.sequence(), landedSequence.get()));
+  }
 
   void awaitFeed(long sequence) {
-    awaitCondition(() -> {
-      Tip fed = fedTip;
-      return fed == null || fed.sequence() >= sequence;
-    }, feedAdvanced, Deadline.after(FEED_TIMEOUT));
+    awaitCondition(
+        () -> {
+          Tip fed = fedTip;
+          return fed == null || fed.sequence() >= sequence;
+        },
+        feedAdvanced,
+        Deadline.after(FEED_TIMEOUT));
   }
 
   private void signalAfter(Runnable update, Condition condition) {

@@ -1,17 +1,19 @@
 package dev.piton.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
+import dev.piton.api.Want;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import dev.piton.api.Want;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
- * Loads the parts of the tip that the feed did not deliver, as far as the capacity allows. It has one request upstream
- * at a time, so a region that restarts cold does not flood the tier above. One thread runs it; the rest is thread-safe.
+ * Loads the parts of the tip that the feed did not deliver, as far as the capacity allows. It has
+ * one request upstream at a time, so a region that restarts cold does not flood the tier above. One
+ * thread runs it; the rest is thread-safe.
  */
 final class TipWarmer implements Runnable {
   private static final int MAX_PATH_COUNT = 4096;
@@ -32,7 +34,8 @@ final class TipWarmer implements Runnable {
   TipWarmer(Fetcher fetcher, TipTracker tips, CacheOptions options) {
     this.fetcher = fetcher;
     this.tips = tips;
-    this.capacityBytes = Math.max(options.memoryBytes(), options.hasDisk() ? options.diskBytes() : 0) * 3 / 4;
+    this.capacityBytes =
+        Math.max(options.memoryBytes(), options.hasDisk() ? options.diskBytes() : 0) * 3 / 4;
   }
 
   synchronized void requestPath(RepositoryPath path) {
@@ -40,28 +43,38 @@ final class TipWarmer implements Runnable {
     notifyAll();
   }
 
-  boolean hasWarmedTip() { return hasWarmedTip; }
+  boolean hasWarmedTip() {
+    return hasWarmedTip;
+  }
 
-  @Override public void run() {
+  @Override
+  public void run() {
     try {
       while (true) {
+        awaitRequest();
+        // A path is requested just before its tip is published.
+        Thread.sleep(MIN_PAUSE);
         List<RepositoryPath> paths = takePaths();
         long startNanos = System.nanoTime();
         warmPaths(paths);
-        // An import requests the whole tip again and again; the pause leaves most of the time to jobs.
-        Thread.sleep(Duration.ofNanos(Math.clamp(2 * (System.nanoTime() - startNanos), MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos())));
+        // An import requests the whole tip again and again; the pause leaves most of the time to
+        // jobs.
+        Thread.sleep(
+            Duration.ofNanos(
+                Math.clamp(2 * (System.nanoTime() - startNanos), 0, MAX_PAUSE.toNanos())));
       }
     } catch (InterruptedException _) {
       // The cache is closed.
     }
   }
 
-  private synchronized List<RepositoryPath> takePaths() throws InterruptedException {
+  private synchronized void awaitRequest() throws InterruptedException {
     while (requestedPaths.isEmpty()) {
       wait();
     }
-    // A path is requested just before its tip is published.
-    wait(MIN_PAUSE.toMillis());
+  }
+
+  private synchronized List<RepositoryPath> takePaths() {
     List<RepositoryPath> paths = List.copyOf(requestedPaths);
     requestedPaths.clear();
     return paths;
@@ -70,11 +83,15 @@ final class TipWarmer implements Runnable {
   private void warmPaths(List<RepositoryPath> paths) {
     AtomicLong sizeBytes = new AtomicLong();
     try {
-      fetcher.fetch(List.of(new Want.Walk(tips.getNewestTip().changeset(), PathSelection.of(paths), Want.Depth.CONTENT)), object -> {
-        if (sizeBytes.addAndGet(object.encoded().length) > capacityBytes) {
-          throw new CapacityReachedException();
-        }
-      });
+      fetcher.fetch(
+          List.of(
+              new Want.Walk(
+                  tips.getNewestTip().changeset(), PathSelection.of(paths), Want.Depth.CONTENT)),
+          object -> {
+            if (sizeBytes.addAndGet(object.encoded().length) > capacityBytes) {
+              throw new CapacityReachedException();
+            }
+          });
       hasWarmedTip = true;
     } catch (CapacityReachedException _) {
       hasWarmedTip = true;

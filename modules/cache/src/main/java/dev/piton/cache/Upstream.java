@@ -1,8 +1,9 @@
 package dev.piton.cache;
 
-import java.util.concurrent.atomic.LongAdder;
 import dev.piton.api.Repository;
 import dev.piton.model.StoredObject;
+import java.util.concurrent.atomic.LongAdder;
+
 /** The tier above, with counts of the traffic to it. Thread-safe. */
 final class Upstream {
   final LongAdder requestCount = new LongAdder();
@@ -10,7 +11,9 @@ final class Upstream {
   final LongAdder objectBytes = new LongAdder();
   private final Repository repository;
 
-  Upstream(Repository repository) { this.repository = repository; }
+  Upstream(Repository repository) {
+    this.repository = repository;
+  }
 
   /** Counts one request, which the caller makes on the result. */
   Repository beginRequest() {

@@ -1,13 +1,14 @@
 package dev.piton.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
+import dev.piton.model.ObjectId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import dev.piton.model.ObjectId;
+
 /**
- * The objects that one fetch has gathered ahead of its answer. It holds them by reference, so the fetch progresses
- * whatever the cache evicts. Not thread-safe.
+ * The objects that one fetch has gathered ahead of its answer. It holds them by reference, so the
+ * fetch progresses whatever the cache evicts. Not thread-safe.
  */
 final class Window implements AutoCloseable {
   private static final long MIN_BYTES = 1 << 20;
@@ -17,14 +18,19 @@ final class Window implements AutoCloseable {
   private final long capacityBytes;
   private long sizeBytes;
 
-  /** Takes a share of {@code sharedFreeBytes}, so windows shrink, and never block, as concurrent fetches multiply. */
+  /**
+   * Takes a share of {@code sharedFreeBytes}, so windows shrink, and never block, as concurrent
+   * fetches multiply.
+   */
   Window(AtomicLong sharedFreeBytes) {
     this.sharedFreeBytes = sharedFreeBytes;
     this.capacityBytes = Math.max(MIN_BYTES, sharedFreeBytes.get() / 4);
     sharedFreeBytes.addAndGet(-capacityBytes / 2);
   }
 
-  @Nullable CachedObject findObject(ObjectId id) { return objects.get(id); }
+  @Nullable CachedObject findObject(ObjectId id) {
+    return objects.get(id);
+  }
 
   boolean addIfPresent(@Nullable CachedObject cached) {
     if (cached != null && objects.put(cached.object().id(), cached) == null) {
@@ -33,15 +39,29 @@ final class Window implements AutoCloseable {
     return cached != null;
   }
 
-  long getFreeBytes() { return capacityBytes - sizeBytes; }
+  long getFreeBytes() {
+    return capacityBytes - sizeBytes;
+  }
 
-  boolean isFull() { return sizeBytes >= capacityBytes; }
+  boolean isFull() {
+    return sizeBytes >= capacityBytes;
+  }
 
-  /** Sizes are not always known before a request, so an answer may pass the capacity by half before it is cut. */
-  boolean isOverflowing() { return sizeBytes >= capacityBytes + capacityBytes / 2; }
+  /**
+   * Sizes are not always known before a request, so an answer may pass the capacity by half before
+   * it is cut.
+   */
+  boolean isOverflowing() {
+    return sizeBytes >= capacityBytes + capacityBytes / 2;
+  }
 
   /** Returns the mean size of the objects so far, or {@code fallback} if there is none. */
-  long getMeanObjectBytes(long fallback) { return objects.isEmpty() ? fallback : sizeBytes / objects.size(); }
+  long getMeanObjectBytes(long fallback) {
+    return objects.isEmpty() ? fallback : sizeBytes / objects.size();
+  }
 
-  @Override public void close() { sharedFreeBytes.addAndGet(capacityBytes / 2); }
+  @Override
+  public void close() {
+    sharedFreeBytes.addAndGet(capacityBytes / 2);
+  }
 }
