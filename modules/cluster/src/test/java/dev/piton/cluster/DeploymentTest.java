@@ -35,6 +35,13 @@ class DeploymentTest {
   @TempDir private Path directory;
 
   @Test
+  void deploysTheExampleTopology() throws IOException {
+    Deployment.write(Path.of("../../examples/topology.toml"), directory.resolve("output"), false);
+    assertThat(readConfig("store-4").getRaft().stores()).hasSize(5);
+    assertThat(readConfig("host-3").getCacheDiskBytes()).isEqualTo(20L << 30);
+  }
+
+  @Test
   void connectsEachNodeToTheTierAbove() throws IOException {
     deployNodes(NODES, false);
     assertThat(readConfig("host-0").upstreams())
