@@ -74,13 +74,9 @@ final class Administration {
   CompletableFuture<Void> addVoter(Voter voter) {
     return startOperation(() -> {
       boolean member = raftNode.listVoterIds().contains(voter.nodeId());
-      if (!member) {
-        addressBook.putAddress(voter);
-      }
-      Voter known = addressBook.findAddress(voter.nodeId()).orElse(voter);
-      if (!known.equals(voter)) {
+      if (!addressBook.putAddress(voter)) {
         throw new ConsensusException(
-            Reason.INVALID_REQUEST, voter + " conflicts with the known address " + known);
+            Reason.INVALID_REQUEST, voter + " differs from that node's configured address");
       }
       PeerId peerId = Membership.toPeerId(voter.nodeId());
       changeMembership(member ? null : done -> raftNode.node.addPeer(peerId, done), voter);

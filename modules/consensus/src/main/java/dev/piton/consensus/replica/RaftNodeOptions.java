@@ -1,6 +1,7 @@
 package dev.piton.consensus.replica;
 
 import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.ElectionPriority;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
@@ -15,6 +16,7 @@ import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.consensus.storage.SegmentedLog;
 import dev.piton.consensus.transport.TransportClient;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** SOFAJRaft's settings. They also carry the transport to its process-wide RPC factory. */
 final class RaftNodeOptions extends NodeOptions {
@@ -22,6 +24,9 @@ final class RaftNodeOptions extends NodeOptions {
 
   final TransportClient client;
   final CommitNotifier commitNotifier;
+
+  /** Set by {@link RaftRpcClient} while the node starts. */
+  volatile @Nullable ReplicatorGroup replicatorGroup;
 
   RaftNodeOptions(
       ReplicatedLogOptions options,

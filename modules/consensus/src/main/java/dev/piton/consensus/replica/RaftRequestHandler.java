@@ -131,10 +131,10 @@ final class RaftRequestHandler implements RequestHandler {
         request.toBuilder()
             .setUri(RaftSnapshotStorage.createDownloadUri(request.getServerId(), request.getUri()))
             .build();
-    return CompletableFuture.supplyAsync(
-            () -> callNode(done -> node.handleInstallSnapshot(addressed, done)),
-            task -> Thread.ofPlatform().daemon().name("raft-snapshot-install").start(task))
-        .thenCompose(response -> response);
+    return CompletableFuture.completedFuture(addressed)
+        .thenComposeAsync(
+            install -> callNode(done -> node.handleInstallSnapshot(install, done)),
+            task -> Thread.ofPlatform().daemon().name("raft-snapshot-install").start(task));
   }
 
   private byte[] readSnapshot(byte[] body) throws IOException {

@@ -40,10 +40,12 @@ final class RaftRpcClient implements RpcClient {
   private record CallType(MessageType type, Message responsePrototype) {}
 
   private volatile @Nullable RaftNodeOptions options;
+  private @Nullable ReplicatorGroup replicatorGroup;
 
   @Override
   public boolean init(RpcOptions rpcOptions) {
     options = (RaftNodeOptions) rpcOptions;
+    options.replicatorGroup = replicatorGroup;
     return true;
   }
 
@@ -125,7 +127,8 @@ final class RaftRpcClient implements RpcClient {
 
   @Override
   public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {
-    // The listener restarts replicators that failed to connect, which cannot happen here.
+    // No replicator fails to connect, so none needs a listener. It is the only access to the group.
+    this.replicatorGroup = replicatorGroup;
   }
 
   @Override

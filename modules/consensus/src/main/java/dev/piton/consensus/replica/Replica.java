@@ -1,6 +1,9 @@
 package dev.piton.consensus.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.StalledReplicators;
 import com.alipay.sofa.jraft.core.State;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.ConsensusException.Reason;
@@ -164,6 +167,7 @@ public final class Replica implements ReplicatedLog {
       reads.expireReads();
       if (!lifecycle.isStopped()) {
         startSnapshotIfDue();
+        StalledReplicators.resumeReplicators(requireNonNull(nodeOptions.replicatorGroup));
       }
     } catch (RuntimeException | Error e) {
       lifecycle.reportFatalError(e);

@@ -8,6 +8,7 @@ import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -57,9 +58,9 @@ public final class Binary {
     return List.copyOf(values);
   }
 
-  static int computeChecksum(byte[] bytes, int offset, int length) {
+  static int computeChecksum(ByteBuffer bytes, int offset, int length) {
     var checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
+    checksum.update(bytes.slice(offset, length));
     return (int) checksum.getValue();
   }
 }

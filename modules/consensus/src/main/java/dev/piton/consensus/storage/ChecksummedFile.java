@@ -31,11 +31,11 @@ public final class ChecksummedFile {
     }
   }
 
-  static byte[] verifyChecksum(byte[] bytes, Path file) throws CorruptLogException {
+  private static byte[] verifyChecksum(byte[] bytes, Path file) throws CorruptLogException {
     int sizeBytes = bytes.length - Integer.BYTES;
     if (sizeBytes < 1
         || ByteBuffer.wrap(bytes).getInt(sizeBytes)
-            != Binary.computeChecksum(bytes, 0, sizeBytes)) {
+            != Binary.computeChecksum(ByteBuffer.wrap(bytes), 0, sizeBytes)) {
       throw new CorruptLogException("file=" + file + " fails its checksum");
     }
     return Arrays.copyOf(bytes, sizeBytes);
@@ -44,7 +44,7 @@ public final class ChecksummedFile {
   static byte[] appendChecksum(byte[] content) {
     return ByteBuffer.allocate(content.length + Integer.BYTES)
         .put(content)
-        .putInt(Binary.computeChecksum(content, 0, content.length))
+        .putInt(Binary.computeChecksum(ByteBuffer.wrap(content), 0, content.length))
         .array();
   }
 }

@@ -79,7 +79,7 @@ final class LogSegment implements AutoCloseable {
   private static boolean isValidHeader(ByteBuffer bytes, int offset) {
     return bytes.limit() - offset >= HEADER_BYTES
         && bytes.getInt(offset + HEADER_CHECKSUM_OFFSET)
-            == Binary.computeChecksum(bytes.array(), offset, HEADER_CHECKSUM_OFFSET);
+            == Binary.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET);
   }
 
   private static boolean isValidRecord(ByteBuffer bytes, int offset, long expectedIndex) {
@@ -89,7 +89,7 @@ final class LogSegment implements AutoCloseable {
     int sizeBytes = bytes.getInt(offset);
     return sizeBytes <= bytes.limit() - offset - HEADER_BYTES
         && bytes.getInt(offset + PAYLOAD_CHECKSUM_OFFSET)
-            == Binary.computeChecksum(bytes.array(), offset + HEADER_BYTES, sizeBytes);
+            == Binary.computeChecksum(bytes, offset + HEADER_BYTES, sizeBytes);
   }
 
   /** Appends {@code payloads} with one write and one sync. */
@@ -101,8 +101,8 @@ final class LogSegment implements AutoCloseable {
     for (byte[] payload : payloads) {
       int offset = bytes.position();
       bytes.putInt(payload.length).putLong(index++).putLong(writeIndex);
-      bytes.putInt(Binary.computeChecksum(payload, 0, payload.length));
-      bytes.putInt(Binary.computeChecksum(bytes.array(), offset, HEADER_CHECKSUM_OFFSET));
+      bytes.putInt(Binary.computeChecksum(ByteBuffer.wrap(payload), 0, payload.length));
+      bytes.putInt(Binary.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET));
       bytes.put(payload);
     }
     writer.seek(getSizeBytes());

@@ -39,9 +39,10 @@ public final class AddressBook {
     return Optional.ofNullable(addresses.get(nodeId));
   }
 
-  /** Records {@code voter}, unless its address is configured. */
-  public void putAddress(Voter voter) throws IOException {
+  /** Records {@code voter}. Returns false if another address is configured for its node id. */
+  public synchronized boolean putAddress(Voter voter) throws IOException {
     mergeAddresses(voter.nodeId(), List.of(voter));
+    return voter.equals(addresses.get(voter.nodeId()));
   }
 
   List<Voter> listAddresses() {

@@ -1,0 +1,115 @@
+package dev.piton.consensus;
+
+import static dev.piton.consensus.TestCluster.awaitFailure;
+import static dev.piton.consensus.TestCluster.readValues;
+import static dev.piton.consensus.TestCluster.waitForLeader;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.consensus.ConsensusException.Reason;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+  @TempDir Path directory;
+
+  private static TestNode joinCluster(TestCluster cluster, String nodeId) throws IOException {
+    List<String> voterIds = new ArrayList<>(List.of(nodeId));
+    cluster.nodes.forEach(node -> voterIds.add(node.id));
+    TestNode node = cluster.addNode(nodeId, voterIds);
+    cluster.startNode(node);
+    TestNode leader = cluster.waitForLeader();
+    leader.log.addVoter(cluster.getAddress(leader, node)).join();
+    return node;
+  }
+
+  private static List<String> listVoterIds(TestNode node) {
+    return node.log.getStatus().voters().stream().map(Voter::nodeId).toList();
+  }
+
+  @Test
+  void transfersLeadership() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      TestNode first = cluster.startAll();
+      TestNode second = cluster.listOthers(first).getLast();
+      cluster.commitValue("value");
+      assertThat(awaitFailure(first.log.transferLeadership("absent")))
+          .isEqualTo(Reason.INVALID_REQUEST);
+      assertThat(awaitFailure(second.log.transferLeadership(null))).isEqualTo(Reason.NOT_LEADER);
+
+      first.log.transferLeadership(second.id).join();
+      assertThat(first.log.getLeaderId()).contains(second.id);
+      waitForLeader(List.of(second)).log.transferLeadership(null).join();
+
+      assertThat(readValues(waitForLeader(cluster.listOthers(second)))).containsExactly("value");
+    }
+  }
+
+  @Test
+  void keepsLeadingAfterTransferToDeadVoter() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      TestNode leader = cluster.startAll();
+      TestNode dead = cluster.listOthers(leader).getLast();
+      cluster.stopNode(dead);
+
+      assertThat(awaitFailure(leader.log.transferLeadership(dead.id)))
+          .isEqualTo(Reason.OUTCOME_UNKNOWN);
+
+      cluster.commitValue("value");
+      assertThat(readValues(leader)).containsExactly("value");
+    }
+  }
+
+  @Test
+  void replacesDeadVoterAndRestartsWithOutdatedConfiguration() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      TestNode leader = cluster.startAll();
+      TestNode dead = cluster.listOthers(leader).get(0);
+      TestNode follower = cluster.listOthers(leader).get(1);
+      cluster.commitValue("value");
+      cluster.stopNode(dead);
+
+      TestNode added = joinCluster(cluster, "store-3");
+      leader.log.addVoter(cluster.getAddress(leader, added)).join();
+      leader.log.removeVoter(dead.id).join();
+      leader.log.removeVoter(dead.id).join();
+      assertThat(awaitFailure(leader.log.removeVoter(leader.id))).isEqualTo(Reason.INVALID_REQUEST);
+
+      List<TestNode> voters = cluster.listOthers(dead);
+      voters.forEach(cluster::stopNode);
+      follower.wipeDisk();
+      for (TestNode node : voters) {
+        cluster.startNode(node);
+      }
+      for (TestNode node : voters) {
+        assertThat(readValues(node)).containsExactly("value");
+        assertThat(listVoterIds(node)).containsExactlyInAnyOrder(leader.id, follower.id, added.id);
+      }
+    }
+  }
+
+  @Test
+  void growsFromOneVoterAndRefusesItsOldDisk() throws Exception {
+    try (var cluster = new TestCluster(directory, 1)) {
+      TestNode first = cluster.startAll();
+      cluster.stopNode(first);
+      Path oldDisk = first.copyDisk();
+      cluster.startAll();
+      joinCluster(cluster, "store-1");
+      first.voterIds = joinCluster(cluster, "store-2").voterIds;
+      cluster.commitValue("value");
+
+      cluster.stopNode(first);
+      first.restoreDisk(oldDisk);
+      assertThatThrownBy(() -> cluster.startNode(first)).hasMessageContaining("only voter");
+      first.wipeDisk();
+      cluster.startNode(first);
+
+      assertThat(readValues(first)).containsExactly("value");
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package dev.piton.consensus;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.config.Role;
+import dev.piton.security.CertificateAuthority;
+import dev.piton.security.KeyStores;
+import dev.piton.security.NodeIdentity;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Replicas in this process, with real disks and TLS, connected through one {@link Link} a pair. */
+final class TestCluster implements AutoCloseable {
+  static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
+  private static final Duration TIMEOUT = Duration.ofSeconds(40);
+
+  final List<TestNode> nodes = new ArrayList<>();
+  long snapshotThresholdBytes = ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
+
+  private final Path directory;
+  private final TlsOptions tls;
+  private final Map<List<TestNode>, Link> links = new HashMap<>();
+
+  /** Creates the nodes without starting them. */
+  TestCluster(Path directory, int voterCount) throws IOException {
+    this.directory = directory;
+    tls = createTlsOptions(directory.resolve("keys"));
+    List<String> voterIds = IntStream.range(0, voterCount).mapToObj(i -> "store-" + i).toList();
+    for (String nodeId : voterIds) {
+      addNode(nodeId, voterIds);
+    }
+  }
+
+  static TlsOptions createTlsOptions(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    var authority = CertificateAuthority.create(directory.resolve("authority.p12"), "raft");
+    var options =
+        new TlsOptions(
+            directory.resolve("key.p12"), directory.resolve("trust.p12"), KeyStores.PASSWORD);
+    authority.writeTrustStore(options.trustStore());
+    authority.issueKeyStore(
+        options.keyStore(),
+        new NodeIdentity("store", Role.STORE),
+        List.of("127.0.0.1"),
+        Instant.now().plus(Duration.ofDays(1)));
+    return options;
+  }
+
+  TestNode addNode(String nodeId, List<String> voterIds) throws IOException {
+    var node = new TestNode(nodeId, directory.resolve(nodeId), voterIds, tls);
+    nodes.add(node);
+    for (TestNode other : nodes) {
+      links.put(List.of(other, node), new Link(() -> node.port));
+      if (other != node) {
+        links.put(List.of(node, other), new Link(() -> other.port));
+      }
+    }
+    return node;
+  }
+
+  Link getLink(TestNode source, TestNode target) {
+    return links.get(List.of(source, target));
+  }
+
+  Voter getAddress(TestNode source, TestNode target) {
+    return new Voter(target.id, "127.0.0.1", getLink(source, target).getPort());
+  }
+
+  ReplicatedLogOptions createOptions(TestNode node) throws IOException {
+    int port;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    return new ReplicatedLogOptions(
+        node.directory,
+        node.id,
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        nodes.stream()
+            .filter(other -> node.voterIds.contains(other.id))
+            .map(other -> getAddress(node, other))
+            .toList(),
+        node.tls,
+        node.lostPeerIds,
+        ELECTION_TIMEOUT,
+        snapshotThresholdBytes);
+  }
+
+  void startNode(TestNode node) throws IOException {
+    for (int attempt = 0; node.port == 0; attempt++) {
+      ReplicatedLogOptions options = createOptions(node);
+      try {
+        node.log = ReplicatedLog.open(options, node.machine);
+        node.port = options.bindAddress().getPort();
+      } catch (IOException e) {
+        // Another process may take the port between its selection and the bind.
+        if (!(e.getCause() instanceof BindException) || attempt == 3) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Starts every node that is down, waits for their recovery, and returns the leader. */
+  TestNode startAll() throws IOException {
+    for (TestNode node : nodes) {
+      startNode(node);
+    }
+    nodes.forEach(TestCluster::waitUntilRecovered);
+    return waitForLeader();
+  }
+
+  void stopNode(TestNode node) {
+    node.port = 0;
+    if (node.log != null) {
+      node.log.close();
+    }
+  }
+
+  void setStalled(TestNode first, TestNode second, boolean stalled) {
+    getLink(first, second).stalled = stalled;
+    getLink(second, first).stalled = stalled;
+  }
+
+  void isolateNode(TestNode node) {
+    nodes.forEach(other -> setStalled(node, other, true));
+  }
+
+  void healPartitions() {
+    links.values().forEach(link -> link.stalled = false);
+  }
+
+  List<TestNode> listOthers(TestNode excluded) {
+    return nodes.stream().filter(node -> node != excluded).toList();
+  }
+
+  static Optional<TestNode> findLeader(List<TestNode> candidates) {
+    return candidates.stream()
+        .filter(node -> node.port != 0 && node.machine.leaderTerm > 0)
+        .max(Comparator.comparingLong(node -> node.machine.leaderTerm));
+  }
+
+  TestNode waitForLeader() {
+    return waitForLeader(nodes);
+  }
+
+  static TestNode waitForLeader(List<TestNode> candidates) {
+    List<TestNode> leaders = new ArrayList<>();
+    waitUntil("a leader", () -> findLeader(candidates).map(leaders::add).isPresent());
+    return leaders.getFirst();
+  }
+
+  /** Commits {@code value} on whichever node leads. A retry may commit it twice. */
+  void commitValue(String value) {
+    waitUntil("the commit of a value", () -> succeeds(waitForLeader().proposeValue(value)));
+  }
+
+  /** Returns the values of a linearizable read on {@code node}, without duplicates. */
+  static List<String> readValues(TestNode node) {
+    waitUntil("a read on " + node.id, () -> succeeds(node.log.readIndex()));
+    return node.machine.getValues().stream().distinct().toList();
+  }
+
+  /** Checks that none of {@code candidates} leads during several election timeouts. */
+  static void assertNoLeader(TestNode... candidates) throws InterruptedException {
+    long endNanos = System.nanoTime() + ELECTION_TIMEOUT.multipliedBy(4).toNanos();
+    while (System.nanoTime() - endNanos < 0) {
+      assertThat(Stream.of(candidates).map(TestNode::getRole))
+          .doesNotContain(LogStatus.Role.LEADER);
+      Thread.sleep(10);
+    }
+  }
+
+  static boolean succeeds(CompletableFuture<?> future) {
+    return awaitFailure(future) == null;
+  }
+
+  /** Returns the reason of the failure, or null after a success. */
+  static ConsensusException.Reason awaitFailure(CompletableFuture<?> future) {
+    try {
+      future.get(TIMEOUT.toSeconds(), SECONDS);
+      return null;
+    } catch (ExecutionException e) {
+      return ((ConsensusException) e.getCause()).getReason();
+    } catch (InterruptedException | TimeoutException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  static void waitUntilRecovered(TestNode node) {
+    waitUntil("the recovery of " + node.id, () -> node.getRole() != LogStatus.Role.RECOVERING);
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    long endNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - endNanos)
+          .as("timeout waiting for " + description)
+          .isNegative();
+      try {
+        Thread.sleep(5);
+      } catch (InterruptedException e) {
+        throw new AssertionError(e);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    healPartitions();
+    nodes.forEach(this::stopNode);
+    for (Link link : links.values()) {
+      link.close();
+    }
+  }
+}

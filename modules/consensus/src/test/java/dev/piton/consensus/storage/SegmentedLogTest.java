@@ -1,0 +1,127 @@
+package dev.piton.consensus.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import dev.piton.consensus.CorruptLogException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentedLogTest {
+  private final List<Throwable> failures = new ArrayList<>();
+
+  private SegmentedLog openLog(Path directory, long segmentBytes) throws IOException {
+    return new SegmentedLog(directory, segmentBytes, failures::add);
+  }
+
+  private static LogEntry createEntry(long term, long index) {
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(index, term));
+    entry.setData(ByteBuffer.allocate(16).putLong(0, term).putLong(8, index));
+    return entry;
+  }
+
+  @Property(seed = "1", tries = 20)
+  void matchesModelAcrossTruncationsAndRestarts(@ForAll long seed) throws IOException {
+    var random = new Random(seed);
+    Path directory = Files.createTempDirectory("segmented-log");
+    var expected = new TreeMap<Long, LogEntry>();
+    long firstIndex = 1;
+    SegmentedLog log = openLog(directory, 300);
+    for (long term = 1; term <= 40; term++) {
+      long nextIndex = firstIndex + expected.size();
+      switch (random.nextInt(7)) {
+        case 0 -> {
+          firstIndex += random.nextInt(expected.size() + 3);
+          assertThat(log.truncatePrefix(firstIndex)).isTrue();
+          expected.headMap(firstIndex).clear();
+        }
+        case 1 -> {
+          long lastIndexKept = nextIndex - 1 - random.nextInt(expected.size() + 1);
+          assertThat(log.truncateSuffix(lastIndexKept)).isTrue();
+          expected.tailMap(lastIndexKept, false).clear();
+        }
+        case 2 -> {
+          log.close();
+          log = openLog(directory, 300);
+        }
+        default -> {
+          List<LogEntry> entries = new ArrayList<>();
+          for (int count = 1 + random.nextInt(5); count > 0; count--, nextIndex++) {
+            entries.add(createEntry(term, nextIndex));
+            expected.put(nextIndex, entries.getLast());
+          }
+          assertThat(log.appendEntries(entries)).isEqualTo(entries.size());
+        }
+      }
+      for (long index = firstIndex; index <= firstIndex + expected.size(); index++) {
+        assertThat(log.getEntry(index)).isEqualTo(expected.get(index));
+      }
+      assertThat(log.getFirstLogIndex()).isLessThanOrEqualTo(firstIndex);
+    }
+    log.close();
+    FileOperations.deleteRecursively(directory);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void dropsDamageInLastWriteAndReportsAnyEarlierDamage(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve(FileOperations.formatIndex(1));
+    long lastWriteOffset;
+    try (SegmentedLog log = openLog(directory, 1 << 20)) {
+      log.appendEntries(List.of(createEntry(1, 1), createEntry(1, 2)));
+      lastWriteOffset = Files.size(file);
+      log.appendEntries(List.of(createEntry(1, 3), createEntry(1, 4)));
+    }
+    byte[] intact = Files.readAllBytes(file);
+
+    for (int offset = 0; offset < intact.length; offset++) {
+      byte[] flipped = intact.clone();
+      flipped[offset] ^= 0x40;
+      if (offset < lastWriteOffset) {
+        Files.write(file, flipped);
+        assertThatThrownBy(() -> openLog(directory, 1 << 20))
+            .isInstanceOf(CorruptLogException.class);
+        continue;
+      }
+      for (byte[] torn : List.of(flipped, Arrays.copyOf(intact, offset))) {
+        Files.write(file, torn);
+        try (SegmentedLog log = openLog(directory, 1 << 20)) {
+          assertThat(log.getLastLogIndex()).isBetween(2L, 3L);
+          assertThat(log.appendEntry(createEntry(2, log.getLastLogIndex() + 1))).isTrue();
+        }
+      }
+    }
+  }
+
+  @Test
+  void reportsMissingSegmentAndDamageFoundOnRead(@TempDir Path directory) throws IOException {
+    Path secondFile = directory.resolve(FileOperations.formatIndex(2));
+    try (SegmentedLog log = openLog(directory, 1)) {
+      for (long index = 1; index <= 20; index++) {
+        log.appendEntry(createEntry(1, index));
+      }
+      Files.write(secondFile, new byte[(int) Files.size(secondFile)]);
+
+      assertThat(log.getEntry(2)).isNull();
+      assertThat(failures).singleElement().isInstanceOf(CorruptLogException.class);
+    }
+    Files.delete(secondFile);
+    assertThatThrownBy(() -> openLog(directory, 1)).isInstanceOf(CorruptLogException.class);
+  }
+}
