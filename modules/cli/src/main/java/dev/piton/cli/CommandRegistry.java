@@ -12,6 +12,8 @@ import dev.piton.cli.read.ListCommand;
 import dev.piton.cli.read.LogCommand;
 import dev.piton.cli.read.ShowCommand;
 import dev.piton.cli.read.WatchCommand;
+import dev.piton.cli.sim.DemoCommand;
+import dev.piton.cli.sim.SimCommand;
 import dev.piton.cli.workspace.CheckoutCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -51,6 +53,8 @@ final class CommandRegistry {
     FACTORIES.put("token", () -> new TokenCommand());
 
     // Simulation
+    FACTORIES.put("demo", () -> new DemoCommand());
+    FACTORIES.put("sim", () -> new SimCommand());
 
     // Shell
     FACTORIES.put("completion", () -> new CompletionCommand());

@@ -16,14 +16,14 @@ import java.util.Optional;
  * name. The escaped form is {@code %%} and then the name, with '%' and every non-ASCII byte
  * percent-encoded. Every other name maps to itself.
  */
-final class GitNames {
+public final class GitNames {
   private static final String PREFIX = "%%";
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
   private GitNames() {}
 
   /** The result may still be illegal: too long, or empty or with a slash in a corrupt tree. */
-  static String escapeName(byte[] gitName) {
+  public static String escapeName(byte[] gitName) {
     return needsEscaping(gitName) ? encodeName(gitName) : new String(gitName, UTF_8);
   }
 

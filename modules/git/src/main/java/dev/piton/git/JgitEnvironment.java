@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * configuration, and measures timestamp resolution by writing files into the repository and the
  * user's home directory.
  */
-final class JgitEnvironment extends SystemReader.Delegate {
+public final class JgitEnvironment extends SystemReader.Delegate {
   private static boolean isInstalled;
 
   private JgitEnvironment() {
     super(SystemReader.getInstance());
   }
 
-  static synchronized void install(int readerCount) {
+  public static synchronized void install(int readerCount) {
     if (isInstalled) {
       return;
     }

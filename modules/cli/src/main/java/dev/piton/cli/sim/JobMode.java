@@ -1,0 +1,7 @@
+package dev.piton.cli.sim;
+
+/** How a simulation runs its reads. */
+enum JobMode {
+  SDK,
+  PROCESS
+}

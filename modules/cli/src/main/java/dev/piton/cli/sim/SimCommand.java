@@ -1,0 +1,15 @@
+package dev.piton.cli.sim;
+
+import picocli.CommandLine.Command;
+
+/** The group of simulator commands. */
+@Command(
+    name = "sim",
+    description = "Generate load, replay it against a cluster, and check every answer.",
+    subcommands = {
+      GenerateCommand.class,
+      RunCommand.class,
+      ReplayCommand.class,
+      CheckCommand.class
+    })
+public final class SimCommand {}

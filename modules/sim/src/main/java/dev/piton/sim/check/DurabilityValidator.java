@@ -1,0 +1,57 @@
+package dev.piton.sim.check;
+
+import dev.piton.sim.history.HistoryRecord.Audit;
+import dev.piton.sim.history.HistoryRecord.Job;
+import dev.piton.sim.history.HistoryRecord.MainEntry;
+import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.Position;
+import dev.piton.sim.history.HistoryRecord.Read;
+
+/**
+ * {@link Promise#DURABILITY}: every changeset that a merge acknowledged or a read returned is still
+ * on main, at its sequence, after all faults.
+ */
+record DurabilityValidator(HistoryIndex index, long clockErrorMicros, Violations violations)
+    implements Validator {
+  @Override
+  public void checkRead(Read read, TipWindow window) {
+    checkStillOnMain(read);
+  }
+
+  @Override
+  public void checkMerge(Merge merge, TipWindow window) {
+    checkStillOnMain(merge);
+  }
+
+  private void checkStillOnMain(Job job) {
+    Position position = job.position();
+    Audit audit = index.getLastAudit();
+    if (position == null || audit == null) {
+      return;
+    }
+    if (position.sequence() > audit.tipSequence()) {
+      if (job.call().endMicros() + clockErrorMicros < audit.startMicros()) {
+        violations.add(
+            Promise.DURABILITY,
+            job,
+            "got sequence=%d, but main later ends at sequence=%d"
+                .formatted(position.sequence(), audit.tipSequence()));
+      }
+      return;
+    }
+    MainEntry entry = index.getAuditedMain().get(position.sequence());
+    if (entry == null) {
+      return;
+    }
+    boolean replaced =
+        (position.changeset() != null && !position.changeset().equals(entry.changeset()))
+            || (job instanceof Merge merge && !merge.equals(index.findMerge(entry)));
+    if (replaced) {
+      violations.add(
+          Promise.DURABILITY,
+          job,
+          "got changeset=%s at sequence=%d, but main later has changeset=%s there"
+              .formatted(position.changeset(), position.sequence(), entry.changeset()));
+    }
+  }
+}

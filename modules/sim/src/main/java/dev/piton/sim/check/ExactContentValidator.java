@@ -1,0 +1,49 @@
+package dev.piton.sim.check;
+
+import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.Position;
+import dev.piton.sim.history.HistoryRecord.Read;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@link Promise#EXACT_CONTENT}: every checkout, file and blame is that of exactly one changeset,
+ * namely the one asked for or named in the answer. A "not found" is an answer too.
+ */
+record ExactContentValidator(MainModel model, ReadModel reads, Violations violations)
+    implements Validator {
+  @Override
+  public void checkRead(Read read, TipWindow window) {
+    String error = read.call().outcome().isAnswer() ? findError(read, window) : null;
+    if (error != null) {
+      violations.add(Promise.EXACT_CONTENT, read, error);
+    }
+  }
+
+  private @Nullable String findError(Read read, TipWindow window) {
+    Position answered = read.position();
+    Long pinned = read.pinnedSequence();
+    if (answered != null && pinned != null && answered.sequence() != pinned) {
+      return "got sequence=%d; expected %d".formatted(answered.sequence(), pinned);
+    }
+    Long sequence = answered == null ? pinned : Long.valueOf(answered.sequence());
+    if (sequence != null) {
+      String difference = reads.findError(read, sequence);
+      return difference == null ? null : "at sequence=" + sequence + ", " + difference;
+    }
+    // An answer that is right only at an older sequence is stale, which breaks another promise.
+    return reads.isRightBetween(read, window.min(), window.max())
+            || reads.isRightBetween(read, model.getImportedCount(), window.min())
+        ? null
+        : "it matches no changeset; at sequence=%d, %s"
+            .formatted(window.min(), reads.findError(read, window.min()));
+  }
+
+  @Override
+  public void checkMerge(Merge merge, TipWindow window) {
+    Long expected = model.findContentDigest(merge);
+    if (expected != null && expected != merge.contentDigest()) {
+      violations.add(
+          Promise.EXACT_CONTENT, merge, "the files that it read at its base were not the base's");
+    }
+  }
+}

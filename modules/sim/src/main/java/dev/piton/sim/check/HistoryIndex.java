@@ -1,0 +1,102 @@
+package dev.piton.sim.check;
+
+import dev.piton.sim.history.HistoryRecord;
+import dev.piton.sim.history.HistoryRecord.Audit;
+import dev.piton.sim.history.HistoryRecord.Fault;
+import dev.piton.sim.history.HistoryRecord.Job;
+import dev.piton.sim.history.HistoryRecord.MainEntry;
+import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.Read;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the first pass over the histories keeps: the merges, and nothing per read. */
+final class HistoryIndex {
+  private final Map<String, Merge> mergesByKey = new HashMap<>();
+  private final Map<String, Integer> historyIndexByKey = new HashMap<>();
+  private final NavigableMap<Long, MainEntry> auditedMain = new TreeMap<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private final ObservedTips allObservations = new ObservedTips();
+  private final Map<Integer, ObservedTips> observationsByHistory = new HashMap<>();
+  private @Nullable Audit lastAudit;
+  private long lowestSequence = Long.MAX_VALUE;
+
+  void addRecord(int historyIndex, HistoryRecord record) {
+    if (record instanceof Job job && job.position() != null) {
+      long sequence = job.position().sequence();
+      lowestSequence = Math.min(lowestSequence, sequence);
+      allObservations.addObservation(job.call().endMicros(), sequence);
+      getObservations(historyIndex).addObservation(job.call().endMicros(), sequence);
+    }
+    switch (record) {
+      case Read read when read.pinnedSequence() != null ->
+          lowestSequence = Math.min(lowestSequence, read.pinnedSequence());
+      case Merge merge -> {
+        lowestSequence = Math.min(lowestSequence, merge.baseSequence());
+        mergesByKey.put(merge.key(), merge);
+        historyIndexByKey.put(merge.key(), historyIndex);
+      }
+      case MainEntry entry -> auditedMain.put(entry.sequence(), entry);
+      case Audit audit when lastAudit == null || audit.startMicros() > lastAudit.startMicros() ->
+          lastAudit = audit;
+      case Fault fault -> faults.add(fault);
+      default -> {}
+    }
+  }
+
+  /**
+   * Returns the merge at each sequence after the import, from the audit and from acknowledgements.
+   * Where they disagree the audit wins, and a validator reports the difference.
+   */
+  NavigableMap<Long, Merge> findLandedMerges(long importedCount) {
+    NavigableMap<Long, Merge> landed = new TreeMap<>();
+    for (Merge merge : mergesByKey.values()) {
+      if (merge.position() != null) {
+        landed.put(merge.position().sequence(), merge);
+      }
+    }
+    for (MainEntry entry : auditedMain.values()) {
+      landed.compute(entry.sequence(), (_, _) -> findMerge(entry));
+    }
+    landed.headMap(importedCount, true).clear();
+    return landed;
+  }
+
+  @Nullable Merge findMerge(MainEntry entry) {
+    return mergesByKey.get(entry.message().strip());
+  }
+
+  boolean isInHistory(Merge merge, int historyIndex) {
+    return historyIndexByKey.getOrDefault(merge.key(), -1) == historyIndex;
+  }
+
+  ObservedTips getObservations(int historyIndex) {
+    return observationsByHistory.computeIfAbsent(historyIndex, _ -> new ObservedTips());
+  }
+
+  ObservedTips getAllObservations() {
+    return allObservations;
+  }
+
+  NavigableMap<Long, MainEntry> getAuditedMain() {
+    return auditedMain;
+  }
+
+  @Nullable Audit getLastAudit() {
+    return lastAudit;
+  }
+
+  List<Fault> getFaults() {
+    return faults;
+  }
+
+  /** Returns the lowest sequence that any job named. */
+  long getLowestSequence() {
+    return lowestSequence;
+  }
+}

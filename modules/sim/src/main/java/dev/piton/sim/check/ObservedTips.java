@@ -1,0 +1,30 @@
+package dev.piton.sim.check;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The highest sequence seen, as a function of time. It keeps only the steps of that function, so
+ * its size is bounded by the number of changesets rather than jobs.
+ */
+final class ObservedTips {
+  private final TreeMap<Long, Long> sequenceByMicros = new TreeMap<>();
+
+  void addObservation(long atMicros, long sequence) {
+    if (getHighestBefore(atMicros + 1) >= sequence) {
+      return;
+    }
+    sequenceByMicros.put(atMicros, sequence);
+    for (Map.Entry<Long, Long> later = sequenceByMicros.higherEntry(atMicros);
+        later != null && later.getValue() <= sequence;
+        later = sequenceByMicros.higherEntry(atMicros)) {
+      sequenceByMicros.remove(later.getKey());
+    }
+  }
+
+  /** Returns -1 if nothing was seen strictly before {@code atMicros}. */
+  long getHighestBefore(long atMicros) {
+    Map.Entry<Long, Long> step = sequenceByMicros.lowerEntry(atMicros);
+    return step == null ? -1 : step.getValue();
+  }
+}

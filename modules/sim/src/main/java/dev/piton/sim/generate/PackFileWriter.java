@@ -1,0 +1,133 @@
+package dev.piton.sim.generate;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32;
+import java.util.zip.Deflater;
+import org.eclipse.jgit.internal.storage.file.BasePackIndexWriter;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.transport.PackedObjectInfo;
+
+/**
+ * Writes Git objects straight into pack files, without deltas. Thread-safe: callers hash and
+ * compress in parallel, and hold the lock only to append. JGit's inserter does all of that on one
+ * thread.
+ */
+final class PackFileWriter implements AutoCloseable {
+  /** Bounds the index entries held in memory. */
+  private static final int MAX_PACK_OBJECT_COUNT = 4_000_000;
+
+  private static final int HEADER_SIZE_BYTES = 12;
+  private static final int BUFFER_SIZE_BYTES = 1 << 20;
+  private static final ThreadLocal<Deflater> FAST_DEFLATER =
+      ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED));
+  private static final ThreadLocal<Deflater> STORING_DEFLATER =
+      ThreadLocal.withInitial(() -> new Deflater(Deflater.NO_COMPRESSION));
+
+  private final Path partialPack;
+  private final List<PackedObjectInfo> entries = new ArrayList<>();
+  private OutputStream output = OutputStream.nullOutputStream();
+  private long offset;
+
+  PackFileWriter(Path packDirectory) {
+    partialPack = packDirectory.resolve("tmp_pack");
+  }
+
+  ObjectId writeObject(int type, byte[] content, boolean compressible) {
+    MessageDigest digest = Constants.newMessageDigest();
+    digest.update((Constants.typeString(type) + " " + content.length + "\0").getBytes(US_ASCII));
+    ObjectId id = ObjectId.fromRaw(digest.digest(content));
+    byte[] encoded = encodeEntry(type, content, compressible);
+    CRC32 checksum = new CRC32();
+    checksum.update(encoded);
+    PackedObjectInfo entry = new PackedObjectInfo(id);
+    entry.setCRC((int) checksum.getValue());
+    try {
+      appendEntry(entry, encoded);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return id;
+  }
+
+  private static byte[] encodeEntry(int type, byte[] content, boolean compressible) {
+    ByteArrayOutputStream encoded = new ByteArrayOutputStream(content.length + 32);
+    int headerByte = type << 4 | (content.length & 0xf);
+    for (int rest = content.length >>> 4; rest > 0; rest >>>= 7) {
+      encoded.write(headerByte | 0x80);
+      headerByte = rest & 0x7f;
+    }
+    encoded.write(headerByte);
+    Deflater deflater = (compressible ? FAST_DEFLATER : STORING_DEFLATER).get();
+    deflater.reset();
+    deflater.setInput(content);
+    deflater.finish();
+    byte[] buffer = new byte[content.length + 32];
+    while (!deflater.finished()) {
+      encoded.write(buffer, 0, deflater.deflate(buffer));
+    }
+    return encoded.toByteArray();
+  }
+
+  private synchronized void appendEntry(PackedObjectInfo entry, byte[] encoded) throws IOException {
+    if (entries.isEmpty()) {
+      output = new BufferedOutputStream(Files.newOutputStream(partialPack), BUFFER_SIZE_BYTES);
+      output.write(new byte[HEADER_SIZE_BYTES]);
+      offset = HEADER_SIZE_BYTES;
+    }
+    entry.setOffset(offset);
+    entries.add(entry);
+    output.write(encoded);
+    offset += encoded.length;
+    if (entries.size() == MAX_PACK_OBJECT_COUNT) {
+      finishPack();
+    }
+  }
+
+  /** The header holds the object count, so the checksum needs a second pass over the file. */
+  private void finishPack() throws IOException {
+    output.close();
+    MessageDigest digest = Constants.newMessageDigest();
+    byte[] checksum;
+    try (FileChannel pack = FileChannel.open(partialPack, READ, WRITE)) {
+      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_SIZE_BYTES);
+      pack.write(buffer.put(Constants.PACK_SIGNATURE).putInt(2).putInt(entries.size()).flip(), 0);
+      while (pack.read(buffer.clear()) >= 0) {
+        digest.update(buffer.flip());
+      }
+      checksum = digest.digest();
+      pack.write(ByteBuffer.wrap(checksum));
+    }
+    String name = "pack-" + ObjectId.fromRaw(checksum).name();
+    Files.move(partialPack, partialPack.resolveSibling(name + ".pack"));
+    PackedObjectInfo[] sorted = entries.toArray(PackedObjectInfo[]::new);
+    Arrays.parallelSort(sorted);
+    try (OutputStream index = Files.newOutputStream(partialPack.resolveSibling(name + ".idx"))) {
+      BasePackIndexWriter.createVersion(index, 2).write(Arrays.asList(sorted), checksum);
+    }
+    entries.clear();
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (!entries.isEmpty()) {
+      finishPack();
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.piton.sim.generate;
+
+import dev.piton.sim.trace.FaultTarget;
+import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.ScriptedEdit;
+import dev.piton.sim.trace.TraceEvent;
+import dev.piton.sim.trace.TraceEvent.Direction;
+import dev.piton.sim.trace.TraceEvent.FaultAction;
+import dev.piton.sim.trace.TraceWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a seeded trace one second at a time. Arrivals are Poisson, and hosts are uniform. */
+public final class TraceGenerator {
+  private static final int STAMPEDE_PERIOD_SECONDS = 10;
+  private static final int STAMPEDE_OFFSET_SECONDS = 5;
+
+  /** A stampede follows its merge by about the time that the merge takes to land. */
+  private static final int STAMPEDE_DELAY_MILLIS = 150;
+
+  private static final int FAULT_PERIOD_SECONDS = 12;
+  private static final int CHECKOUT_KIND_COUNT = 2000;
+  private static final double PINNED_READ_FRACTION = 0.05;
+
+  /** A file that the trace added can be deleted once this many newer ones follow it. */
+  private static final int MIN_ADDED_FILE_COUNT = 50;
+
+  private final PathCatalog catalog;
+  private final Workload workload;
+  private final TraceShape shape;
+  private final SplittableRandom random;
+  private final List<List<String>> checkoutKinds;
+  private final Deque<String> addedFiles = new ArrayDeque<>();
+
+  private TraceGenerator(PathCatalog catalog, Workload workload, TraceShape shape) {
+    this.catalog = catalog;
+    this.workload = workload;
+    this.shape = shape;
+    random = new SplittableRandom(shape.seed() * 31 + workload.name().hashCode());
+    checkoutKinds = Stream.generate(this::drawCheckoutPaths).limit(CHECKOUT_KIND_COUNT).toList();
+  }
+
+  public static void generate(Path file, PathCatalog catalog, Workload workload, TraceShape shape)
+      throws IOException {
+    TraceGenerator generator = new TraceGenerator(catalog, workload, shape);
+    try (TraceWriter writer = new TraceWriter(file)) {
+      for (int second = 0; second < shape.durationSeconds(); second++) {
+        for (TraceEvent event : generator.drawSecond(second)) {
+          writer.writeEvent(event);
+        }
+      }
+    }
+  }
+
+  private List<TraceEvent> drawSecond(int second) {
+    List<TraceEvent> events = new ArrayList<>();
+    double fleetFactor = shape.jobRateFactor() * shape.hostCount() / 1000;
+    for (long atMicros : drawArrivals(second, workload.jobsPerSecond * fleetFactor)) {
+      events.add(drawRead(atMicros));
+    }
+    double mergeRate =
+        Objects.requireNonNullElse(shape.mergesPerSecond(), workload.mergesPerSecond);
+    for (long atMicros : drawArrivals(second, mergeRate)) {
+      events.add(drawMerge(atMicros));
+    }
+    if (workload.stampedeJobCount > 0
+        && second % STAMPEDE_PERIOD_SECONDS == STAMPEDE_OFFSET_SECONDS) {
+      addStampede(events, second, Math.round(workload.stampedeJobCount * fleetFactor));
+    }
+    if (workload == Workload.FAULTS
+        && second % FAULT_PERIOD_SECONDS == 3
+        && second + FAULT_PERIOD_SECONDS / 2 < shape.durationSeconds()) {
+      events.add(drawFault(second * 1_000_000L));
+    }
+    events.sort(Comparator.comparingLong(TraceEvent::atMicros));
+    return events;
+  }
+
+  private List<Long> drawArrivals(int second, double perSecond) {
+    List<Long> arrivals = new ArrayList<>();
+    for (double offset = random.nextExponential() / perSecond;
+        offset < 1;
+        offset += random.nextExponential() / perSecond) {
+      arrivals.add((second * 1000L + (long) (offset * 1000)) * 1000);
+    }
+    return arrivals;
+  }
+
+  private TraceEvent drawRead(long atMicros) {
+    Integer lag = random.nextDouble() < PINNED_READ_FRACTION ? random.nextInt(10) : null;
+    if (workload == Workload.DEEP) {
+      String file = pickUniform(catalog.getDeepFiles());
+      String parent = PathCatalog.getParent(file);
+      return createRead(atMicros, List.of(parent.isEmpty() ? file : parent), file, lag, null);
+    }
+    return createRead(atMicros, pickZipf(checkoutKinds), pickZipf(catalog.getFiles()), lag, null);
+  }
+
+  /** Creates a checkout of {@code paths} (60%), or a cat (30%) or blame (10%) of {@code file}. */
+  private TraceEvent createRead(
+      long atMicros,
+      List<String> paths,
+      String file,
+      @Nullable Integer lag,
+      @Nullable String label) {
+    int percentile = random.nextInt(100);
+    Operation operation =
+        percentile < 60 ? Operation.CHECKOUT : percentile < 90 ? Operation.CAT : Operation.BLAME;
+    List<String> selected = operation == Operation.CHECKOUT ? paths : List.of(file);
+    return new TraceEvent.Read(atMicros, drawHost(), operation, selected, lag, label);
+  }
+
+  private List<String> drawCheckoutPaths() {
+    return Stream.generate(() -> pickUniform(catalog.getJobDirectories()))
+        .limit(random.nextInt(2, 5))
+        .distinct()
+        .toList();
+  }
+
+  private TraceEvent drawMerge(long atMicros) {
+    List<ScriptedEdit> files =
+        workload == Workload.DEEP
+            ? new ArrayList<>(List.of(createEdit(pickUniform(catalog.getDeepFiles()))))
+            : drawEdits();
+    if (random.nextInt(5) == 0) {
+      boolean binary = random.nextInt(10) == 0;
+      String path =
+          "%s.%08x%s"
+              .formatted(files.getFirst().path(), random.nextInt(), binary ? ".bin" : ".txt");
+      int size = Distributions.drawLogNormal(random, binary ? 30_000 : 3000, 1.3, 60, 2_000_000);
+      files.add(new ScriptedEdit(path, ScriptedEdit.Action.ADD, size, random.nextInt(1 << 30)));
+      addedFiles.add(path);
+    } else if (addedFiles.size() > MIN_ADDED_FILE_COUNT && random.nextInt(10) == 0) {
+      files.add(new ScriptedEdit(addedFiles.remove(), ScriptedEdit.Action.DELETE, 0, 0));
+    }
+    int medianLag = workload == Workload.CONTENTION ? 30 : 8;
+    int baseLag = Distributions.drawLogNormal(random, medianLag, 1.5, 0, 500);
+    return new TraceEvent.Merge(atMicros, drawHost(), baseLag, files, null);
+  }
+
+  private List<ScriptedEdit> drawEdits() {
+    List<String> files = catalog.getFiles();
+    return new ArrayList<>(
+        Arrays.stream(Distributions.drawChangedFiles(random, files.size()))
+            .mapToObj(index -> createEdit(files.get(index)))
+            .toList());
+  }
+
+  private ScriptedEdit createEdit(String path) {
+    return new ScriptedEdit(
+        path,
+        ScriptedEdit.Action.EDIT,
+        Distributions.drawEditSize(random),
+        random.nextInt(1 << 30));
+  }
+
+  private void addStampede(List<TraceEvent> events, int second, long jobCount) {
+    // Uniformly drawn files on a fresh base rarely conflict, so the stampede has new objects.
+    List<String> files =
+        Stream.generate(() -> pickUniform(catalog.getFiles())).limit(3).distinct().toList();
+    List<ScriptedEdit> edits = files.stream().map(this::createEdit).toList();
+    events.add(new TraceEvent.Merge(second * 1_000_000L, drawHost(), 0, edits, "stampede"));
+    List<String> paths = files.stream().map(catalog::findJobPath).distinct().toList();
+    for (long job = 0; job < jobCount; job++) {
+      long atMicros = (second * 1000L + random.nextInt(STAMPEDE_DELAY_MILLIS, 1000)) * 1000;
+      events.add(createRead(atMicros, paths, pickUniform(files), null, "stampede"));
+    }
+  }
+
+  private TraceEvent drawFault(long atMicros) {
+    FaultAction action = pickUniform(List.of(FaultAction.values()));
+    FaultTarget.Kind kind = pickUniform(List.of(FaultTarget.Kind.values()));
+    // Region 0 holds every store, and no system survives the loss of all its disks.
+    int index =
+        switch (kind) {
+          case HOST -> drawHost();
+          case REGION -> random.nextInt(1, TraceEvent.REGION_COUNT);
+          case REGION_CACHE -> random.nextInt(TraceEvent.REGION_COUNT);
+          case STORE_LEADER, STORE_FOLLOWER, CENTRAL_CACHE -> 0;
+        };
+    Direction direction =
+        action == FaultAction.PARTITION ? pickUniform(List.of(Direction.values())) : Direction.BOTH;
+    return new TraceEvent.Fault(
+        atMicros, action, new FaultTarget(kind, index), random.nextInt(1000, 5000), direction);
+  }
+
+  private int drawHost() {
+    return random.nextInt(shape.hostCount());
+  }
+
+  private <T> T pickUniform(List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+
+  private <T> T pickZipf(List<T> items) {
+    int rank = Distributions.drawZipf(random, items.size());
+    return items.get(Distributions.scatterRank(rank, items.size()));
+  }
+}

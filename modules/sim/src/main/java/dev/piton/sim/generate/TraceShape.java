@@ -1,0 +1,33 @@
+package dev.piton.sim.generate;
+
+import dev.piton.model.PitonException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The size of a generated trace.
+ *
+ * @param jobRateFactor multiplies the jobs per host, stampedes included
+ * @param mergesPerSecond null keeps the workload's rate, which does not depend on the host count
+ */
+public record TraceShape(
+    long seed,
+    int hostCount,
+    int durationSeconds,
+    double jobRateFactor,
+    @Nullable Double mergesPerSecond) {
+  public TraceShape {
+    checkRange("hosts", hostCount, 1, 100_000);
+    checkRange("duration", durationSeconds, 1, 86_400);
+    checkRange("job-rate", jobRateFactor, 0, 1000);
+    if (mergesPerSecond != null) {
+      checkRange("merge-rate", mergesPerSecond, 0, 100_000);
+    }
+  }
+
+  private static void checkRange(String name, Number value, int min, int max) {
+    if (!(value.doubleValue() >= min && value.doubleValue() <= max)) {
+      throw PitonException.invalidRequest(
+          name + "=" + value + " is not between " + min + " and " + max);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.piton.sim.history;
+
+import dev.piton.model.PitonException;
+import dev.piton.sim.SimJson;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.ObjectReader;
+
+/** Streams a history that {@link HistoryWriter} wrote. */
+public final class HistoryReader {
+  private static final int BUFFER_SIZE_BYTES = 1 << 16;
+  private static final ObjectReader JSON =
+      SimJson.MAPPER
+          .readerFor(HistoryRecord.class)
+          .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private HistoryReader() {}
+
+  /**
+   * Passes each record to {@code consumer}.
+   *
+   * @throws PitonException if the file is not a whole history of this format version
+   */
+  public static void readRecords(Path file, Consumer<HistoryRecord> consumer) throws IOException {
+    boolean ended = false;
+    try (InputStream compressed = Files.newInputStream(file);
+        InputStream input = new GZIPInputStream(compressed, BUFFER_SIZE_BYTES);
+        MappingIterator<HistoryRecord> records = JSON.readValues(input)) {
+      while (records.hasNextValue()) {
+        HistoryRecord record = records.nextValue();
+        if (record instanceof HistoryRecord.Header header
+            && header.version() != HistoryRecord.FORMAT_VERSION) {
+          throw PitonException.invalidRequest(
+              "history=%s has version=%d; expected %d"
+                  .formatted(file, header.version(), HistoryRecord.FORMAT_VERSION));
+        }
+        ended |= record instanceof HistoryRecord.End;
+        consumer.accept(record);
+      }
+    } catch (ZipException | EOFException | JacksonException e) {
+      throw PitonException.invalidRequest(
+          "history=" + file + " is truncated or is not a history: " + e.getMessage());
+    }
+    if (!ended) {
+      throw PitonException.invalidRequest(
+          "history=" + file + " has no end record: its run was aborted");
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.piton.sim.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.ScriptedEdit;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a history: what one machine's clients sent and received. Times are microseconds since
+ * the Unix epoch, and monotonic within a history.
+ *
+ * <p>A new kind of operation is a new {@link Job} type here, and a case in each validator.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(name = "header", value = HistoryRecord.Header.class),
+  @JsonSubTypes.Type(name = "read", value = HistoryRecord.Read.class),
+  @JsonSubTypes.Type(name = "merge", value = HistoryRecord.Merge.class),
+  @JsonSubTypes.Type(name = "fault", value = HistoryRecord.Fault.class),
+  @JsonSubTypes.Type(name = "sample", value = HistoryRecord.Sample.class),
+  @JsonSubTypes.Type(name = "main", value = HistoryRecord.MainEntry.class),
+  @JsonSubTypes.Type(name = "audit", value = HistoryRecord.Audit.class),
+  @JsonSubTypes.Type(name = "end", value = HistoryRecord.End.class)
+})
+public sealed interface HistoryRecord {
+  int FORMAT_VERSION = 1;
+
+  /** The first record. */
+  record Header(int version, String machine) implements HistoryRecord {}
+
+  /** Only jobs of the replay count for latency. The checker judges all of them. */
+  enum Phase {
+    WARM_UP,
+    REPLAY,
+    AUDIT
+  }
+
+  /**
+   * When and where a job ran, and how it ended.
+   *
+   * @param cold whether no checkout had yet finished on the host since it started
+   */
+  record Call(
+      int host,
+      Phase phase,
+      @Nullable String label,
+      boolean cold,
+      long dueMicros,
+      long startMicros,
+      long endMicros,
+      Outcome outcome,
+      @Nullable String error) {}
+
+  /** A changeset of main. The id is null if only the sequence is known. */
+  record Position(long sequence, @Nullable String changeset) {}
+
+  /** An operation of a client. */
+  sealed interface Job extends HistoryRecord {
+    Call call();
+
+    Operation operation();
+
+    /** The changeset that the answer named, if any. */
+    @Nullable Position position();
+  }
+
+  /**
+   * A checkout, cat or blame.
+   *
+   * @param pinnedSequence the changeset that was asked for; null for a read of main
+   * @param digest the {@link ContentDigest} sum for a checkout, and the content hash for a cat
+   * @param blameRanges a line count and a sequence for each range, in turn
+   */
+  record Read(
+      Call call,
+      Operation operation,
+      List<String> paths,
+      @Nullable Long pinnedSequence,
+      @Nullable Position position,
+      long digest,
+      long fileCount,
+      long sizeBytes,
+      long @Nullable [] blameRanges)
+      implements Job {}
+
+  /**
+   * A change, over all its attempts.
+   *
+   * @param key the idempotency key, which is also the changeset's message
+   * @param contentDigest the sum of the content hashes that were sent
+   * @param attemptCount 0 if the job ended before it sent the change
+   */
+  record Merge(
+      Call call,
+      String key,
+      long baseSequence,
+      List<ScriptedEdit> files,
+      long contentDigest,
+      int attemptCount,
+      @Nullable Position position,
+      List<String> conflictPaths)
+      implements Job {
+    @Override
+    public Operation operation() {
+      return Operation.MERGE;
+    }
+  }
+
+  /** A fault, from when it took effect until it was undone. */
+  record Fault(
+      long startMicros,
+      long endMicros,
+      String action,
+      String target,
+      List<String> nodes,
+      @Nullable String error)
+      implements HistoryRecord {}
+
+  /** A node's counters since its start. */
+  record Sample(long atMicros, String node, String tier, Map<String, Double> counters)
+      implements HistoryRecord {}
+
+  /** One changeset of main, as read after the replay. */
+  record MainEntry(long sequence, String changeset, @Nullable String parent, String message)
+      implements HistoryRecord {}
+
+  /** Follows the {@link MainEntry} records, which came from one read of main. */
+  record Audit(long startMicros, long tipSequence) implements HistoryRecord {}
+
+  /**
+   * The last record.
+   *
+   * @param startMicros time 0 of the trace; equal on all machines of one run
+   * @param traceJobCount the jobs of the whole trace, on all machines
+   * @param setup how the run was configured, for the report
+   */
+  record End(long startMicros, long durationMicros, long traceJobCount, Map<String, String> setup)
+      implements HistoryRecord {}
+}

@@ -1,0 +1,18 @@
+package dev.piton.sim.local;
+
+import dev.piton.sim.trace.TraceEvent;
+import java.io.IOException;
+
+/** A node or host to which faults can happen. */
+interface FaultSubject {
+  String getName();
+
+  void kill() throws IOException, InterruptedException;
+
+  /** Starts the killed subject, after losing its disk if {@code action} says so. */
+  void restart(TraceEvent.FaultAction action) throws IOException, InterruptedException;
+
+  void pause() throws IOException, InterruptedException;
+
+  void resume() throws IOException, InterruptedException;
+}

@@ -1,0 +1,326 @@
+package dev.piton.sim.local;
+
+import dev.piton.api.Repository;
+import dev.piton.client.PitonClient;
+import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.NodeLauncher;
+import dev.piton.config.Role;
+import dev.piton.git.GitImporter;
+import dev.piton.git.ImportProgress;
+import dev.piton.model.PitonException;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
+import dev.piton.sim.GitRepositories;
+import dev.piton.sim.history.Counters;
+import dev.piton.sim.history.HistoryRecord.End;
+import dev.piton.sim.history.HistoryWriter;
+import dev.piton.sim.network.SimulatedNetwork;
+import dev.piton.sim.run.CounterSampler;
+import dev.piton.sim.run.JobRunner;
+import dev.piton.sim.run.MainAudit;
+import dev.piton.sim.run.NodeMonitor;
+import dev.piton.sim.run.ProcessReadExecutor;
+import dev.piton.sim.run.Replay;
+import dev.piton.sim.run.RunClock;
+import dev.piton.sim.run.SdkReadExecutor;
+import dev.piton.sim.run.WarmUp;
+import dev.piton.sim.trace.TraceEvent;
+import dev.piton.sim.trace.TraceReader;
+import dev.piton.sim.trace.TraceSummary;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Starts a cluster on this machine, imports a repository, replays a trace and records a history.
+ */
+public final class LocalSimulation {
+  private static final int MAX_PACKED_JOB_COUNT = 20_000;
+  private static final int MAX_PROCESS_JOB_COUNT = 2000;
+  private static final int MAX_PROCESS_HOST_COUNT = 192;
+  private static final long START_DELAY_MICROS = 300_000;
+  private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
+  private static final double IDLE_CORES_PER_NODE = 0.1;
+
+  /** Source code compresses to about a third, and a host caches a tenth of that. */
+  private static final int TIP_BYTES_PER_HOST_CACHE_BYTE = 30;
+
+  private final SimulationOptions options;
+  private final TraceSummary summary;
+  private final Consumer<String> progress;
+  private final Map<String, String> setup = new LinkedHashMap<>();
+  private final LocalCluster cluster;
+  private final NodeLauncher launcher;
+  private final List<NodeProcess> nodes;
+
+  private LocalSimulation(
+      SimulationOptions options, TraceSummary summary, Consumer<String> progress)
+      throws IOException {
+    this.options = options;
+    this.summary = summary;
+    this.progress = progress;
+    cluster = LocalCluster.create(options.workDirectory().resolve("cluster"), createShape());
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    // The simulator's own JVM options are not the nodes'.
+    environment.remove("PITON_JAVA_OPTIONS");
+    launcher = new NodeLauncher(options.executable(), environment);
+    nodes =
+        cluster.getNodes().stream().map(node -> new NodeProcess(cluster, launcher, node)).toList();
+  }
+
+  /** Writes the history. No node is running when this returns or throws. */
+  public static void runSimulation(SimulationOptions options, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    TraceSummary summary = TraceSummary.of(options.trace());
+    String branch = GitRepositories.findBranch(options.repository());
+    LocalSimulation simulation = new LocalSimulation(options, summary, progress);
+    try (SimulatedNetwork network = new SimulatedNetwork();
+        HistoryWriter history = new HistoryWriter(options.history(), "local")) {
+      ClusterWiring wiring = new ClusterWiring(simulation.cluster, network, summary.getFaults());
+      wiring.rewireNodes();
+      try {
+        simulation.runCluster(wiring, history, branch);
+      } finally {
+        boolean interrupted = Thread.interrupted();
+        simulation.cluster.kill();
+        if (interrupted) {
+          Thread.currentThread().interrupt();
+        }
+      }
+    }
+  }
+
+  private ClusterShape createShape() {
+    int hostCount = options.useProcesses() ? summary.getHosts().last() + 1 : 0;
+    if (hostCount > MAX_PROCESS_HOST_COUNT) {
+      throw PitonException.invalidRequest(
+          "host_count=%d exceeds the %d that can run as processes on one machine"
+              .formatted(hostCount, MAX_PROCESS_HOST_COUNT));
+    }
+    int serverCount =
+        options.storeCount()
+            + options.centralCount()
+            + TraceEvent.REGION_COUNT * options.cachesPerRegion();
+    long heapBytes =
+        Math.clamp(
+            MachineResources.getMemoryBytes() / 3 / Math.max(1, serverCount), 512L << 20, 4L << 30);
+    return new ClusterShape(
+        options.storeCount(),
+        options.centralCount(),
+        TraceEvent.REGION_COUNT,
+        options.cachesPerRegion(),
+        Math.ceilDiv(hostCount, TraceEvent.REGION_COUNT),
+        ClusterShape.DEFAULT_HOST_HEAP_BYTES,
+        heapBytes);
+  }
+
+  private void runCluster(ClusterWiring wiring, HistoryWriter history, String branch)
+      throws IOException, InterruptedException {
+    progress.accept("Starting " + nodes.size() + " nodes");
+    cluster.start(launcher);
+    setup.put("machine", MachineResources.describeMachine());
+    setup.put(
+        "cluster",
+        "%d stores, %d central caches, 3 regions of %d caches, %d ms apart; TLS and fsync on"
+            .formatted(
+                options.storeCount(),
+                options.centralCount(),
+                options.cachesPerRegion(),
+                options.roundTrip().toMillis()));
+    String storeUrls =
+        cluster.getNodes(Role.STORE).stream()
+            .map(node -> node.url().toString())
+            .collect(Collectors.joining(","));
+    try (PitonClient stores = PitonClient.connect(storeUrls, cluster.getToken());
+        HostFleet fleet = new HostFleet(wiring);
+        FaultInjector faults = new FaultInjector(wiring, nodes, fleet, history);
+        ProcessReadExecutor processes =
+            new ProcessReadExecutor(
+                options.executable(),
+                cluster.getToken(),
+                options.workDirectory().resolve("jobs"))) {
+      long importedCount = importRepository(stores, branch);
+      waitUntilIdle();
+      faults.prepareRollbacks();
+      addHosts(fleet, stores);
+      JobRunner runner =
+          new JobRunner(
+              history,
+              options.useProcesses() ? processes : new SdkReadExecutor(),
+              cluster.getToken());
+      warmUp(runner, fleet);
+      runner.skipChangesets(importedCount, stores.readMain().sequence());
+      runner.prepareHosts(fleet.getHosts(), summary.getMaxLag());
+      wiring.network().setRoundTrip(options.roundTrip());
+      progress.accept(
+          "Replaying %d jobs over %d s"
+              .formatted(summary.getJobCount(), summary.getDurationMicros() / 1_000_000 + 1));
+      long startMicros = RunClock.readMicros() + START_DELAY_MICROS;
+      try (CounterSampler _ =
+          new CounterSampler(listCounterSources(fleet, wiring.network()), history, startMicros)) {
+        replayTrace(runner, fleet, faults, startMicros);
+      }
+      MainAudit.auditMain(stores, history, importedCount);
+      history.writeRecord(
+          new End(startMicros, summary.getDurationMicros(), summary.getJobCount(), setup));
+    }
+  }
+
+  private long importRepository(PitonClient stores, String branch)
+      throws IOException, InterruptedException {
+    progress.accept("Importing " + options.repository());
+    long startNanos = System.nanoTime();
+    ImportProgress result =
+        GitImporter.importBranch(options.repository(), branch, stores, stores.getCaller(), _ -> {});
+    TreeValue root = readRoot(stores);
+    setup.put(
+        "repository",
+        "%d commits; %d files and %d MB at the tip; imported in %d s"
+            .formatted(
+                result.sequence(),
+                root.fileCount(),
+                root.sizeBytes() / 1_000_000,
+                Duration.ofNanos(System.nanoTime() - startNanos).toSeconds()));
+    return result.sequence();
+  }
+
+  private static TreeValue readRoot(Repository repository) {
+    TreeId root = repository.readMain().root();
+    List<? extends Tree.Member> members = repository.readTree(root).members();
+    return new TreeValue.Directory(
+        root,
+        members.stream().mapToLong(member -> member.value().fileCount()).sum(),
+        members.stream().mapToLong(member -> member.value().sizeBytes()).sum());
+  }
+
+  /**
+   * After an import, caches load the tip and stores derive blame, which a running cluster has
+   * behind it.
+   */
+  private void waitUntilIdle() throws IOException, InterruptedException {
+    progress.accept("Waiting for the cluster to become idle");
+    long deadlineNanos = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
+    double previousSeconds = Double.NEGATIVE_INFINITY;
+    while (System.nanoTime() - deadlineNanos < 0) {
+      double cpuSeconds = 0;
+      for (NodeProcess node : nodes) {
+        cpuSeconds += node.readCpuSeconds();
+      }
+      if (cpuSeconds - previousSeconds < IDLE_CORES_PER_NODE * nodes.size()) {
+        return;
+      }
+      previousSeconds = cpuSeconds;
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+    setup.put(
+        "background",
+        "the cluster was still busy " + SETTLE_TIMEOUT.toSeconds() + " s after the import");
+  }
+
+  private void addHosts(HostFleet fleet, Repository stores) {
+    int hostCount = summary.getHosts().size();
+    if (options.useProcesses()) {
+      summary.getHosts().forEach(fleet::addProcessHost);
+      setup.put("hosts", hostCount + " host processes");
+      setup.put("jobs", "piton processes that write real files");
+      return;
+    }
+    long cacheBytes =
+        Objects.requireNonNullElseGet(
+            options.hostCacheBytes(),
+            () ->
+                Math.min(
+                    Math.max(1 << 20, readRoot(stores).sizeBytes() / TIP_BYTES_PER_HOST_CACHE_BYTE),
+                    Runtime.getRuntime().maxMemory() / 3 / hostCount));
+    summary.getHosts().forEach(host -> fleet.addPackedHost(host, cacheBytes));
+    setup.put(
+        "hosts",
+        "%d packed into one process, each with its own connections and a %d KiB cache, empty at the start"
+            .formatted(hostCount, cacheBytes >> 10));
+    setup.put("jobs", "in-process: they receive, verify and hash every file, and write none");
+  }
+
+  private void warmUp(JobRunner runner, HostFleet fleet) throws InterruptedException {
+    progress.accept("Warming up for " + options.warmUp().toSeconds() + " s");
+    setup.put(
+        "warm_up",
+        options.warmUp().toSeconds()
+            + " s of reads and merges unrelated to the trace, checked but not timed");
+    int hostCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, TraceEvent.REGION_COUNT, 12);
+    if (options.useProcesses()) {
+      WarmUp.runLoad(runner, fleet.getHosts(), options.warmUp());
+      return;
+    }
+    List<PackedHost> hosts =
+        IntStream.range(0, hostCount).mapToObj(fleet::createWarmUpHost).toList();
+    try {
+      WarmUp.runLoad(runner, hosts.stream().map(PackedHost::getHost).toList(), options.warmUp());
+    } finally {
+      hosts.forEach(PackedHost::close);
+    }
+  }
+
+  private void replayTrace(
+      JobRunner runner, HostFleet fleet, FaultInjector faults, long startMicros)
+      throws IOException, InterruptedException {
+    try (Replay replay =
+            new Replay(
+                runner,
+                startMicros,
+                options.useProcesses() ? MAX_PROCESS_JOB_COUNT : MAX_PACKED_JOB_COUNT);
+        TraceReader trace = new TraceReader(options.trace())) {
+      for (TraceEvent event = trace.readEvent(); event != null; event = trace.readEvent()) {
+        switch (event) {
+          case TraceEvent.Job job -> replay.startJob(fleet.getHost(job.host()), job);
+          case TraceEvent.Fault fault -> faults.startFault(fault, startMicros + fault.atMicros());
+        }
+      }
+      faults.waitUntilHealed();
+      replay.drain();
+      // The last second's counters are sampled at its end.
+      RunClock.sleepUntil(
+          startMicros + (summary.getDurationMicros() / 1_000_000 + 1) * 1_000_000 + 100_000);
+    }
+  }
+
+  private List<CounterSampler.Source> listCounterSources(
+      HostFleet fleet, SimulatedNetwork network) {
+    List<CounterSampler.Source> sources = new ArrayList<>();
+    for (NodeProcess node : nodes) {
+      NodeMonitor monitor = node.getMonitor();
+      sources.add(
+          new CounterSampler.Source(
+              node.getName(),
+              node.node().role().getWireName(),
+              () -> {
+                Map<String, Double> counters = monitor.readCounters();
+                counters.put(Counters.CPU_SECONDS, node.readCpuSeconds());
+                return counters;
+              }));
+    }
+    if (!options.useProcesses()) {
+      sources.add(
+          new CounterSampler.Source(
+              "packed-hosts", Role.HOST.getWireName(), fleet::readPackedCounters));
+    }
+    sources.add(
+        new CounterSampler.Source("simulator", "simulator", MachineResources::readOwnCounters));
+    sources.add(
+        new CounterSampler.Source(
+            "network",
+            "network",
+            () -> Map.of(Counters.CROSS_REGION_BYTES, (double) network.getCrossRegionBytes())));
+    return sources;
+  }
+}

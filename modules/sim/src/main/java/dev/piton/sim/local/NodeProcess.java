@@ -1,0 +1,84 @@
+package dev.piton.sim.local;
+
+import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.LocalNode;
+import dev.piton.cluster.NodeLauncher;
+import dev.piton.sim.run.FileTrees;
+import dev.piton.sim.run.NodeMonitor;
+import dev.piton.sim.trace.TraceEvent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** A node of the local cluster. The cluster tracks its process by id and start time. */
+record NodeProcess(LocalCluster cluster, NodeLauncher launcher, LocalNode node)
+    implements FaultSubject {
+  @Override
+  public String getName() {
+    return node.name();
+  }
+
+  @Override
+  public void kill() throws IOException, InterruptedException {
+    cluster.killNode(node.name());
+  }
+
+  @Override
+  public void restart(TraceEvent.FaultAction action) throws IOException {
+    if (action != TraceEvent.FaultAction.KILL) {
+      FileTrees.deleteTree(node.dataDirectory());
+    }
+    if (action == TraceEvent.FaultAction.ROLLBACK) {
+      FileTrees.copyTree(getDiskCopy(), node.dataDirectory());
+    }
+    cluster.startNode(node.name(), launcher);
+  }
+
+  @Override
+  public void pause() throws IOException, InterruptedException {
+    sendSignal("STOP");
+  }
+
+  @Override
+  public void resume() throws IOException, InterruptedException {
+    sendSignal("CONT");
+  }
+
+  /** Saves the disk that a rollback restores. The pause makes the copy that of one instant. */
+  void copyDisk() throws IOException, InterruptedException {
+    pause();
+    try {
+      FileTrees.copyTree(node.dataDirectory(), getDiskCopy());
+    } finally {
+      resume();
+    }
+  }
+
+  double readCpuSeconds() throws IOException {
+    return findProcess().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
+  }
+
+  NodeMonitor getMonitor() {
+    return new NodeMonitor(node.url(), cluster.getToken());
+  }
+
+  private Path getDiskCopy() {
+    return cluster.getDirectory().resolve(node.name() + ".copy");
+  }
+
+  private ProcessHandle findProcess() throws IOException {
+    return cluster
+        .getNode(node.name())
+        .findProcess()
+        .orElseThrow(() -> new IOException(node.name() + " is not running"));
+  }
+
+  private void sendSignal(String signal) throws IOException, InterruptedException {
+    // The shell's kill exists where the procps one does not.
+    String pid = Long.toString(findProcess().pid());
+    if (new ProcessBuilder("sh", "-c", "kill -s \"$1\" \"$2\"", "sh", signal, pid).start().waitFor()
+        != 0) {
+      throw new IOException("cannot send SIG" + signal + " to " + node.name());
+    }
+  }
+}

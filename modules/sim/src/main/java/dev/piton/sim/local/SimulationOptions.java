@@ -1,0 +1,38 @@
+package dev.piton.sim.local;
+
+import dev.piton.model.PitonException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a simulation on one machine is set up.
+ *
+ * @param executable the distribution's {@code bin/piton}
+ * @param useProcesses runs each host and each read as a process; otherwise they share this JVM
+ * @param hostCacheBytes null for a tenth of the compressed tip, as far as the heap allows
+ * @param workDirectory an empty directory for the cluster and the jobs' files
+ */
+public record SimulationOptions(
+    Path executable,
+    Path repository,
+    Path trace,
+    Path history,
+    Path workDirectory,
+    int storeCount,
+    int centralCount,
+    int cachesPerRegion,
+    Duration roundTrip,
+    Duration warmUp,
+    boolean useProcesses,
+    @Nullable Long hostCacheBytes) {
+  public SimulationOptions {
+    if (roundTrip.isNegative()
+        || warmUp.isNegative()
+        || (hostCacheBytes != null && hostCacheBytes <= 0)) {
+      throw PitonException.invalidRequest(
+          "round_trip_ms=%d, warm_up_seconds=%d and host_cache_bytes=%s must not be negative"
+              .formatted(roundTrip.toMillis(), warmUp.toSeconds(), hostCacheBytes));
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.piton.sim.machine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.client.PitonClient;
+import dev.piton.config.HostPort;
+import dev.piton.config.NodeConfig;
+import dev.piton.model.PitonException;
+import dev.piton.sim.history.Counters;
+import dev.piton.sim.history.HistoryRecord.End;
+import dev.piton.sim.history.HistoryRecord.Fault;
+import dev.piton.sim.history.HistoryWriter;
+import dev.piton.sim.run.CounterSampler;
+import dev.piton.sim.run.JobRunner;
+import dev.piton.sim.run.MainAudit;
+import dev.piton.sim.run.NodeMonitor;
+import dev.piton.sim.run.ProcessReadExecutor;
+import dev.piton.sim.run.Replay;
+import dev.piton.sim.run.RunClock;
+import dev.piton.sim.run.SdkReadExecutor;
+import dev.piton.sim.run.SimulatedHost;
+import dev.piton.sim.run.WarmUp;
+import dev.piton.sim.trace.TraceEvent;
+import dev.piton.sim.trace.TraceSummary;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Replays one machine's share of a trace against a running deployment, and records a history. It
+ * talks only to the node on its own machine. A machine that is not a host records only counters.
+ */
+public final class MachineReplay {
+  private static final int MAX_JOB_COUNT = 500;
+
+  /**
+   * The warm-up ends at least this long before the start, so that its files are inspected by then.
+   */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
+
+  /** The audit waits for the other machines' last merges. */
+  private static final long AUDIT_DELAY_MICROS = 5_000_000;
+
+  private static final double CLOCK_TICKS_PER_SECOND = 100;
+
+  private final MachineOptions options;
+  private final DeployedHosts deployment;
+  private final NodeConfig config;
+  private final List<TraceEvent.Job> jobs = new ArrayList<>();
+  private final TraceSummary summary;
+  private final long startMicros;
+
+  private MachineReplay(MachineOptions options) throws IOException {
+    this.options = options;
+    deployment = new DeployedHosts(options.deployment());
+    config = deployment.getNode(options.node());
+    startMicros = RunClock.toMicros(options.start());
+    // The share is held in memory, so that parsing other machines' jobs takes nothing from the
+    // replay.
+    summary =
+        TraceSummary.of(
+            options.trace(),
+            event -> {
+              if (event instanceof TraceEvent.Job job
+                  && deployment.getNodeName(job.host()).equals(config.name())) {
+                jobs.add(job);
+              }
+            });
+  }
+
+  /** Returns the number of jobs that this machine ran. */
+  public static int runShare(MachineOptions options) throws IOException, InterruptedException {
+    MachineReplay machine = new MachineReplay(options);
+    if (RunClock.readMicros() > machine.startMicros) {
+      throw PitonException.invalidRequest("start=" + options.start() + " has passed");
+    }
+    try (HistoryWriter history = new HistoryWriter(options.history(), options.node());
+        CounterSampler _ =
+            new CounterSampler(machine.listCounterSources(), history, machine.startMicros)) {
+      Map<String, String> setup = new LinkedHashMap<>();
+      setup.put("cluster", "deployed nodes: " + machine.deployment.describeNodes());
+      if (!machine.jobs.isEmpty()) {
+        machine.runJobs(history);
+        setup.put(
+            "jobs",
+            options.useProcesses()
+                ? "piton processes that write real files"
+                : "through the SDK and the host's node: they verify and hash every file, and write none");
+        setup.put(
+            "warm_up",
+            "up to "
+                + options.warmUp().toSeconds()
+                + " s of reads and merges unrelated to the trace, checked but not timed");
+      }
+      RunClock.sleepUntil(machine.getEndMicros() + 1_500_000);
+      history.writeRecord(
+          new End(
+              machine.startMicros,
+              machine.summary.getDurationMicros(),
+              machine.summary.getJobCount(),
+              setup));
+    }
+    return machine.jobs.size();
+  }
+
+  private long getEndMicros() {
+    return startMicros + summary.getDurationMicros();
+  }
+
+  private void runJobs(HistoryWriter history) throws IOException, InterruptedException {
+    Path socket = config.listeners().socket();
+    String url = socket == null ? getLoopbackUrl().toString() : "unix://" + socket;
+    try (PitonClient client = PitonClient.connect(url, options.token());
+        ProcessReadExecutor processes =
+            new ProcessReadExecutor(
+                options.executable(), options.token(), options.workDirectory().resolve("jobs"))) {
+      JobRunner runner =
+          new JobRunner(
+              history, options.useProcesses() ? processes : new SdkReadExecutor(), options.token());
+      Map<Integer, SimulatedHost> hosts = new TreeMap<>();
+      jobs.forEach(job ->
+          hosts.computeIfAbsent(job.host(), number -> new SimulatedHost(number, client, url)));
+      long firstSequence = client.readMain().sequence();
+      long quietMicros = startMicros - TimeUnit.MICROSECONDS.convert(QUIET_PERIOD);
+      long warmUpMicros =
+          Math.clamp(
+              quietMicros - RunClock.readMicros(),
+              0,
+              TimeUnit.MICROSECONDS.convert(options.warmUp()));
+      // Two jobs at a time keep a core busy while one of them waits for main.
+      WarmUp.runLoad(
+          runner,
+          List.of(new SimulatedHost(-1, client, url), new SimulatedHost(-2, client, url)),
+          Duration.ofNanos(warmUpMicros * 1000));
+      RunClock.sleepUntil(startMicros - 1_500_000);
+      runner.prepareHosts(hosts.values(), summary.getMaxLag());
+      try (Replay replay = new Replay(runner, startMicros, MAX_JOB_COUNT)) {
+        for (TraceEvent.Job job : jobs) {
+          replay.startJob(requireNonNull(hosts.get(job.host())), job);
+        }
+        replay.drain();
+      }
+      if (deployment.getNodeName(summary.getFirstJobHost()).equals(config.name())) {
+        recordFaultMarks(history);
+        RunClock.sleepUntil(getEndMicros() + AUDIT_DELAY_MICROS);
+        MainAudit.auditMain(client, history, firstSequence);
+      }
+    }
+  }
+
+  /** The operator carries out the trace's faults; the history only marks when they were due. */
+  private void recordFaultMarks(HistoryWriter history) {
+    for (TraceEvent.Fault fault : summary.getFaults()) {
+      long dueMicros = startMicros + fault.atMicros();
+      history.writeRecord(
+          new Fault(
+              dueMicros,
+              dueMicros + fault.durationMillis() * 1000,
+              fault.describeAction(),
+              fault.target().toString(),
+              List.of(),
+              null));
+    }
+  }
+
+  private URI getLoopbackUrl() {
+    HostPort http = config.listeners().http();
+    if (http == null) {
+      throw PitonException.invalidRequest(
+          "node=" + config.name() + " has no HTTP listener on loopback");
+    }
+    return http.toUrl("http");
+  }
+
+  private List<CounterSampler.Source> listCounterSources() {
+    List<CounterSampler.Source> sources = new ArrayList<>();
+    String tier = config.role().getWireName();
+    sources.add(
+        new CounterSampler.Source(
+            config.name() + "/machine", tier + "_machine", MachineReplay::readMachineCounters));
+    if (config.listeners().http() != null) {
+      sources.add(
+          new CounterSampler.Source(
+              config.name(),
+              tier,
+              new NodeMonitor(getLoopbackUrl(), options.token())::readCounters));
+    }
+    return sources;
+  }
+
+  /**
+   * Counts the whole machine, jobs included, but not niced work such as the inspection of files.
+   */
+  private static Map<String, Double> readMachineCounters() throws IOException {
+    // The first line is: cpu user nice system idle iowait irq softirq. See proc_stat(5).
+    String[] fields = Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
+    long ticks = IntStream.of(1, 3, 6, 7).mapToLong(index -> Long.parseLong(fields[index])).sum();
+    return Map.of(Counters.CPU_SECONDS, ticks / CLOCK_TICKS_PER_SECOND);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.piton.sim.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a run, as written to the JSON report. Maps of {@link Latency} are keyed by
+ * operation.
+ *
+ * @param failures why the run did not pass, other than violations
+ * @param groups subsets of the jobs, such as stampedes and cold hosts
+ * @param startDelay how long after its due time the load generator started each job
+ * @param counts the outcomes by operation, and under {@code errors} the kinds of error message
+ */
+public record Report(
+    boolean passed,
+    long violationCount,
+    List<String> failures,
+    List<String> warnings,
+    Map<String, PromiseResult> promises,
+    Map<String, String> setup,
+    double durationSeconds,
+    double jobsPerSecond,
+    double landsPerSecond,
+    double conflictRate,
+    Map<String, Latency> operations,
+    Map<String, Map<String, Latency>> regions,
+    Map<String, Map<String, Latency>> groups,
+    Latency startDelay,
+    Map<String, Map<String, Long>> counts,
+    List<FaultResult> faults,
+    Map<String, Map<String, Double>> tiers,
+    List<Interval> timeline) {
+
+  /** The violations of one promise. */
+  public record PromiseResult(long violationCount, List<String> examples) {}
+
+  /**
+   * Latency from the time a job was due. A job without an answer counts as {@link #INFINITE_MS};
+   * the {@code answered} figures leave those jobs out.
+   */
+  public record Latency(
+      long count,
+      long errorCount,
+      @JsonProperty("p50_ms") double p50Ms,
+      @JsonProperty("p90_ms") double p90Ms,
+      @JsonProperty("p99_ms") double p99Ms,
+      double maxMs,
+      @JsonProperty("answered_p99_ms") double answeredP99Ms,
+      double answeredMaxMs) {
+    /** JSON has no infinity. */
+    public static final double INFINITE_MS = 1e9;
+  }
+
+  /**
+   * A fault, and the jobs that were due from its start until 5 seconds after its end.
+   *
+   * @param readResumeMs until a read of main that was due after the fault was answered, in the
+   *     slowest region; null if none was
+   * @param landResumeMs until a merge that was due after the fault landed
+   * @param recoveryMs until the last job ended that failed or took over a second
+   */
+  public record FaultResult(
+      double atMs,
+      double durationMs,
+      String action,
+      String target,
+      List<String> nodes,
+      @Nullable Double readResumeMs,
+      @Nullable Double landResumeMs,
+      double recoveryMs,
+      Map<String, Latency> operations) {}
+
+  /** The jobs that were due in one interval, and each tier's counters per second. */
+  public record Interval(
+      long startSecond, Map<String, Latency> operations, Map<String, Map<String, Double>> tiers) {}
+}

@@ -1,0 +1,221 @@
+package dev.piton.sim.report;
+
+import dev.piton.sim.check.HistoryChecker;
+import dev.piton.sim.check.Promise;
+import dev.piton.sim.check.Violations;
+import dev.piton.sim.history.HistoryRecord;
+import dev.piton.sim.history.HistoryRecord.Audit;
+import dev.piton.sim.history.HistoryRecord.Call;
+import dev.piton.sim.history.HistoryRecord.End;
+import dev.piton.sim.history.HistoryRecord.Fault;
+import dev.piton.sim.history.HistoryRecord.Job;
+import dev.piton.sim.history.HistoryRecord.Phase;
+import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.HistoryRecord.Sample;
+import dev.piton.sim.history.Outcome;
+import dev.piton.sim.report.Report.Latency;
+import dev.piton.sim.report.Report.PromiseResult;
+import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.TraceEvent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Checks histories and summarizes the last run among them. */
+public final class ReportBuilder {
+  static final String ERRORS = "errors";
+  private static final int SMALL_CHECKOUT_FILE_COUNT = 500;
+  private static final long SMALL_CHECKOUT_SIZE_BYTES = 5_000_000;
+  private static final double MIN_ANSWERED_FRACTION = 0.5;
+  private static final double MAX_START_DELAY_MILLIS = 10;
+  private static final int MAX_NAME_COUNT = 30;
+
+  private final List<FaultImpact> faults = new ArrayList<>();
+  private final OperationLatencies operations = new OperationLatencies(3);
+  private final Map<String, OperationLatencies> regions = new TreeMap<>();
+  private final Map<String, OperationLatencies> groups = new TreeMap<>();
+  private final Map<String, Map<String, Long>> counts = new TreeMap<>();
+  private final LatencyRecorder startDelay = new LatencyRecorder(3);
+  private final Map<String, String> setup = new LinkedHashMap<>();
+  private End run = new End(0, 0, 0, Map.of());
+  private Timeline timeline = new Timeline(run);
+  private long lastAuditMicros;
+
+  private ReportBuilder() {}
+
+  /** See {@link HistoryChecker#checkHistories} for the parameters. */
+  public static Report buildReport(Path gitDirectory, List<Path> histories, Duration clockError)
+      throws IOException {
+    ReportBuilder builder = new ReportBuilder();
+    Violations violations =
+        HistoryChecker.checkHistories(
+            gitDirectory, histories, clockError, builder::findRun, builder::addRecord);
+    if (histories.size() > 1) {
+      builder.setup.put(
+          "histories",
+          "%d, checked with a clock error of %d ms"
+              .formatted(histories.size(), clockError.toMillis()));
+    }
+    return builder.toReport(violations);
+  }
+
+  private void findRun(HistoryRecord record) {
+    switch (record) {
+      case End end when end.startMicros() > run.startMicros() -> {
+        run = end;
+        timeline = new Timeline(end);
+        setup.clear();
+        setup.putAll(end.setup());
+      }
+      case End end when end.startMicros() == run.startMicros() ->
+          end.setup().forEach(setup::putIfAbsent);
+      case Audit audit -> lastAuditMicros = Math.max(lastAuditMicros, audit.startMicros());
+      case Fault fault -> faults.add(new FaultImpact(fault));
+      default -> {}
+    }
+  }
+
+  private void addRecord(HistoryRecord record) {
+    if (record instanceof Job job
+        && job.call().phase() == Phase.REPLAY
+        && job.call().dueMicros() >= run.startMicros()) {
+      addJob(job);
+    } else if (record instanceof Sample sample) {
+      timeline.addSample(sample);
+    }
+  }
+
+  private void addJob(Job job) {
+    Call call = job.call();
+    operations.addJob(job);
+    timeline.addJob(job);
+    addToSet(regions, String.valueOf(call.host() % TraceEvent.REGION_COUNT), job);
+    if (call.label() != null) {
+      addToSet(groups, limitName(groups, call.label()), job);
+    }
+    if (job instanceof Read read) {
+      if (call.cold()) {
+        addToSet(groups, "cold_host", job);
+      }
+      if (read.pinnedSequence() != null) {
+        addToSet(groups, "pinned", job);
+      } else if (read.operation() == Operation.CHECKOUT) {
+        boolean small =
+            read.fileCount() <= SMALL_CHECKOUT_FILE_COUNT
+                && read.sizeBytes() <= SMALL_CHECKOUT_SIZE_BYTES;
+        addToSet(groups, small ? "tip_small" : "tip_large", job);
+      }
+    }
+    faults.forEach(impact -> impact.addJob(job));
+    startDelay.addAnswer(call.startMicros() - call.dueMicros());
+    addCount(job.operation().getWireName(), call.outcome().getWireName());
+    if (!call.outcome().isAnswer() && call.error() != null) {
+      // Ids, ports and durations would make every message distinct.
+      addCount(ERRORS, call.error().replaceAll("[0-9a-f]{16,}|[0-9]+", "N"));
+    }
+  }
+
+  private static void addToSet(Map<String, OperationLatencies> sets, String name, Job job) {
+    sets.computeIfAbsent(name, _ -> new OperationLatencies(3)).addJob(job);
+  }
+
+  private void addCount(String kind, String name) {
+    Map<String, Long> byName = counts.computeIfAbsent(kind, _ -> new TreeMap<>());
+    byName.merge(limitName(byName, name), 1L, Long::sum);
+  }
+
+  private static String limitName(Map<String, ?> byName, String name) {
+    return byName.size() < MAX_NAME_COUNT || byName.containsKey(name) ? name : "other";
+  }
+
+  private long getMergeCount(Outcome outcome) {
+    return counts
+        .getOrDefault(Operation.MERGE.getWireName(), Map.of())
+        .getOrDefault(outcome.getWireName(), 0L);
+  }
+
+  private Report toReport(Violations violations) {
+    operations.includeAllOperations();
+    Map<String, Latency> latencies = operations.toMap();
+    Map<String, PromiseResult> promises = new LinkedHashMap<>();
+    for (Promise promise : Promise.values()) {
+      promises.put(
+          promise.getName(),
+          new PromiseResult(violations.getCount(promise), violations.getExamples(promise)));
+    }
+    long jobCount = latencies.values().stream().mapToLong(Latency::count).sum();
+    long errorCount = latencies.values().stream().mapToLong(Latency::errorCount).sum();
+    List<String> failures = listFailures(jobCount, jobCount - errorCount);
+    long landCount = getMergeCount(Outcome.OK);
+    long conflictCount = getMergeCount(Outcome.CONFLICT);
+    double seconds = (double) timeline.getDurationSeconds();
+    faults.removeIf(impact -> impact.getFault().startMicros() < run.startMicros());
+    faults.sort(Comparator.comparingLong(impact -> impact.getFault().startMicros()));
+    return new Report(
+        violations.getTotalCount() == 0 && failures.isEmpty(),
+        violations.getTotalCount(),
+        failures,
+        listWarnings(),
+        promises,
+        setup,
+        seconds,
+        TierCounters.round(jobCount / seconds),
+        TierCounters.round(landCount / seconds),
+        TierCounters.round((double) conflictCount / Math.max(1, landCount + conflictCount)),
+        latencies,
+        toMaps(regions),
+        toMaps(groups),
+        startDelay.toLatency(),
+        counts,
+        faults.stream().map(impact -> impact.toResult(run.startMicros())).toList(),
+        timeline.getTierRates(),
+        timeline.listIntervals());
+  }
+
+  private List<String> listFailures(long jobCount, long answerCount) {
+    List<String> failures = new ArrayList<>();
+    if (jobCount != run.traceJobCount()) {
+      failures.add(
+          "the histories hold job_count=%d, but the trace has %d"
+              .formatted(jobCount, run.traceJobCount()));
+    }
+    if (answerCount == 0 || answerCount < MIN_ANSWERED_FRACTION * jobCount) {
+      failures.add(
+          "only %d of %d jobs got an answer, too few to check the promises"
+              .formatted(answerCount, jobCount));
+    }
+    if (lastAuditMicros < run.startMicros()) {
+      failures.add("main could not be read after the replay, so durability is unchecked");
+    }
+    return failures;
+  }
+
+  private List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>();
+    double delayMillis = startDelay.toLatency().p99Ms();
+    if (delayMillis > MAX_START_DELAY_MILLIS) {
+      warnings.add(
+          "the load generator fell behind: 1%% of the jobs started %.0f ms late or more, which their latency includes"
+              .formatted(delayMillis));
+    }
+    for (FaultImpact impact : faults) {
+      Fault fault = impact.getFault();
+      if (fault.error() != null) {
+        warnings.add("fault %s %s: %s".formatted(fault.action(), fault.target(), fault.error()));
+      }
+    }
+    return warnings;
+  }
+
+  private static Map<String, Map<String, Latency>> toMaps(Map<String, OperationLatencies> sets) {
+    Map<String, Map<String, Latency>> maps = new TreeMap<>();
+    sets.forEach((name, latencies) -> maps.put(name, latencies.toMap()));
+    return maps;
+  }
+}

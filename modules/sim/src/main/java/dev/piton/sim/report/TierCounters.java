@@ -1,0 +1,46 @@
+package dev.piton.sim.report;
+
+import dev.piton.sim.history.Counters;
+import dev.piton.sim.history.HistoryRecord.Sample;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** How much each tier's counters grew during one period. Not thread-safe. */
+final class TierCounters {
+  private final Map<String, Map<String, Double>> totalsByTier = new TreeMap<>();
+
+  /** Adds the growth between two samples of one node. */
+  void addIncrease(Sample previous, Sample sample) {
+    Map<String, Double> totals = totalsByTier.computeIfAbsent(sample.tier(), _ -> new TreeMap<>());
+    sample
+        .counters()
+        .forEach((counter, value) -> {
+          double before = previous.counters().getOrDefault(counter, value);
+          // A counter that went down belongs to a restarted node.
+          totals.merge(counter, value >= before ? value - before : value, Double::sum);
+        });
+  }
+
+  /** Returns each counter as a rate, CPU time as cores, and the hit rate of cache tiers. */
+  Map<String, Map<String, Double>> toRates(double seconds) {
+    Map<String, Map<String, Double>> ratesByTier = new TreeMap<>();
+    totalsByTier.forEach((tier, totals) -> {
+      Map<String, Double> rates = new TreeMap<>();
+      totals.forEach((counter, total) ->
+          rates.put(
+              counter.equals(Counters.CPU_SECONDS) ? "cpu_cores" : counter + "_per_second",
+              round(total / seconds)));
+      double hits = totals.getOrDefault(Counters.OBJECT_HITS, 0.0);
+      double lookups = hits + totals.getOrDefault(Counters.OBJECT_MISSES, 0.0);
+      if (lookups > 0) {
+        rates.put("hit_rate", round(hits / lookups));
+      }
+      ratesByTier.put(tier, rates);
+    });
+    return ratesByTier;
+  }
+
+  static double round(double value) {
+    return Math.round(value * 10_000) / 10_000.0;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.piton.sim.run;
+
+import dev.piton.sim.history.HistoryRecord.Sample;
+import dev.piton.sim.history.HistoryWriter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Writes every source's counters to the history once a second. A source that is down is skipped.
+ */
+public final class CounterSampler implements AutoCloseable {
+  private static final long PERIOD_MICROS = 1_000_000;
+
+  /** Reads counters that never decrease while a node runs. */
+  public interface CounterReader {
+    Map<String, Double> readCounters() throws IOException;
+  }
+
+  /** One node, or anything else that is counted. */
+  public record Source(String name, String tier, CounterReader reader) {}
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  public CounterSampler(List<Source> sources, HistoryWriter history, long startMicros) {
+    for (Source source : sources) {
+      executor.execute(() -> sampleUntilInterrupted(source, history, startMicros));
+    }
+  }
+
+  private static void sampleUntilInterrupted(
+      Source source, HistoryWriter history, long startMicros) {
+    // The sample before the start only loads the classes on both sides.
+    for (long dueMicros = 0;
+        ;
+        dueMicros =
+            startMicros
+                + Math.max(0, Math.ceilDiv(RunClock.readMicros() - startMicros, PERIOD_MICROS))
+                    * PERIOD_MICROS) {
+      try {
+        RunClock.sleepUntil(dueMicros);
+        Map<String, Double> counters = source.reader().readCounters();
+        history.writeRecord(
+            new Sample(RunClock.readMicros(), source.name(), source.tier(), counters));
+      } catch (IOException nodeIsDown) {
+        if (Thread.currentThread().isInterrupted()) {
+          return;
+        }
+      } catch (InterruptedException closed) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+}

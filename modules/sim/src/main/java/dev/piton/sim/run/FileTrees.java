@@ -1,0 +1,32 @@
+package dev.piton.sim.run;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+import org.eclipse.jgit.util.FileUtils;
+
+/** Operations on whole directories. They never follow a symlink. */
+public final class FileTrees {
+  private FileTrees() {}
+
+  /** Does nothing if {@code root} is absent. */
+  public static void deleteTree(Path root) throws IOException {
+    FileUtils.delete(root.toFile(), FileUtils.RECURSIVE | FileUtils.SKIP_MISSING);
+  }
+
+  /** Copies {@code source} to {@code target}, which is absent. */
+  public static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(
+            path,
+            target.resolve(source.relativize(path)),
+            StandardCopyOption.COPY_ATTRIBUTES,
+            LinkOption.NOFOLLOW_LINKS);
+      }
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package dev.piton.sim.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.api.Repository;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.sim.SimJson;
+import dev.piton.sim.history.ContentDigest;
+import dev.piton.sim.history.ContentDigest.Mode;
+import dev.piton.sim.history.HistoryRecord.Position;
+import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.TraceEvent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Runs each read as a {@code piton} process, timed until it exits. A checkout writes real files
+ * into a new directory. They are hashed and deleted afterwards on threads of the lowest priority,
+ * so that checking takes only CPU time that no job wants.
+ */
+public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
+  private static final int EXIT_ERROR = 1;
+  private static final int EXIT_UNAVAILABLE = 4;
+  private static final String METADATA_DIRECTORY = ".piton";
+
+  /** The process exited with code 1: the path is absent, or the request is invalid. */
+  static final class RejectedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RejectedException(String message) {
+      super(message);
+    }
+  }
+
+  private final Path executable;
+  private final String token;
+  private final Path workDirectory;
+  private final AtomicLong jobCounter = new AtomicLong();
+  private final ExecutorService inspectors =
+      Executors.newFixedThreadPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
+          task ->
+              Thread.ofPlatform()
+                  .daemon()
+                  .name("inspector")
+                  .unstarted(() -> {
+                    lowerThreadPriority();
+                    task.run();
+                  }));
+
+  /** Creates {@code workDirectory}, which {@link #close} deletes. */
+  public ProcessReadExecutor(Path executable, String token, Path workDirectory) throws IOException {
+    this.executable = executable;
+    this.token = token;
+    this.workDirectory = Files.createDirectories(workDirectory);
+  }
+
+  @Override
+  public Inspection runRead(
+      SimulatedHost host, Repository repository, TraceEvent.Read read, @Nullable ChangesetId pinned)
+      throws IOException, InterruptedException {
+    Path jobDirectory =
+        Files.createDirectory(workDirectory.resolve(Long.toString(jobCounter.incrementAndGet())));
+    List<String> command =
+        new ArrayList<>(List.of(executable.toString(), read.operation().getWireName()));
+    if (read.operation() != Operation.CAT) {
+      command.add("--json");
+    }
+    if (pinned != null) {
+      command.add("--rev=" + pinned);
+    }
+    command.add("--");
+    if (read.operation() == Operation.CHECKOUT) {
+      command.add("files");
+    }
+    read.paths().forEach(path -> command.add(path.isEmpty() ? "." : path));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(jobDirectory.toFile())
+            .redirectOutput(jobDirectory.resolve("output").toFile())
+            .redirectError(jobDirectory.resolve("error").toFile());
+    builder.environment().put("PITON_URL", host.getUrl());
+    builder.environment().put("PITON_TOKEN", token);
+    // The simulator's own JVM options are not the job's.
+    builder.environment().remove("PITON_JAVA_OPTIONS");
+    int exitCode = waitForExit(builder.start());
+    if (exitCode == 0) {
+      return () -> inspectAtLowPriority(read.operation(), jobDirectory);
+    }
+    String message = new String(Files.readAllBytes(jobDirectory.resolve("error")), UTF_8).strip();
+    FileTrees.deleteTree(jobDirectory);
+    switch (exitCode) {
+      case EXIT_UNAVAILABLE -> throw PitonException.unavailable(message);
+      case EXIT_ERROR -> throw new RejectedException(message);
+      default -> {
+        // A malformed path is a usage error, which is an answer; anything else is a failure.
+        read.paths().forEach(RepositoryPath::of);
+        throw new IOException("exit_code=" + exitCode + ": " + message);
+      }
+    }
+  }
+
+  private static int waitForExit(Process process) throws IOException, InterruptedException {
+    try {
+      process.getOutputStream().close();
+      return process.waitFor();
+    } catch (InterruptedException e) {
+      process.destroyForcibly();
+      throw e;
+    }
+  }
+
+  private Answer inspectAtLowPriority(Operation operation, Path jobDirectory)
+      throws IOException, InterruptedException {
+    try {
+      return inspectors
+          .submit(() -> {
+            try {
+              return inspectJob(operation, jobDirectory);
+            } finally {
+              FileTrees.deleteTree(jobDirectory);
+            }
+          })
+          .get();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot inspect the job's output: " + e.getCause(), e);
+    }
+  }
+
+  private static Answer inspectJob(Operation operation, Path jobDirectory) throws IOException {
+    Path output = jobDirectory.resolve("output");
+    if (operation == Operation.CAT) {
+      return new Answer(null, hashFile(output, Files.size(output)), 1, Files.size(output), null);
+    }
+    JsonNode json = SimJson.MAPPER.readTree(output);
+    Position position =
+        new Position(
+            json.required("sequence").longValue(), json.required("changeset").stringValue());
+    if (operation == Operation.BLAME) {
+      long[] ranges =
+          json.required("ranges")
+              .valueStream()
+              .flatMapToLong(range ->
+                  LongStream.of(
+                      range.required("line_count").longValue(),
+                      range.required("sequence").longValue()))
+              .toArray();
+      return new Answer(position, 0, 0, 0, ranges);
+    }
+    ContentDigest digest = new ContentDigest();
+    Path root = jobDirectory.resolve("files");
+    digestDirectory(root, "", digest);
+    return new Answer(
+        position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
+  }
+
+  private static void digestDirectory(Path directory, String prefix, ContentDigest digest)
+      throws IOException {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
+      for (Path child : children) {
+        String path = prefix + child.getFileName();
+        PosixFileAttributes attributes =
+            Files.readAttributes(child, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        if (attributes.isSymbolicLink()) {
+          byte[] target = Files.readSymbolicLink(child).toString().getBytes(UTF_8);
+          digest.addFile(path, Mode.SYMLINK, ContentDigest.hashContent(target), target.length);
+        } else if (!attributes.isDirectory()) {
+          Mode mode =
+              attributes.permissions().contains(PosixFilePermission.OWNER_EXECUTE)
+                  ? Mode.EXECUTABLE
+                  : Mode.FILE;
+          digest.addFile(path, mode, hashFile(child, attributes.size()), attributes.size());
+        } else if (!path.equals(METADATA_DIRECTORY)) {
+          digestDirectory(child, path + "/", digest);
+        }
+      }
+    }
+  }
+
+  private static long hashFile(Path file, long sizeBytes) throws IOException {
+    try (InputStream content = Files.newInputStream(file)) {
+      return ContentDigest.hashContent(content, sizeBytes);
+    }
+  }
+
+  /**
+   * The JVM ignores Java's thread priorities on Linux, where a thread has a nice value of its own.
+   */
+  private static void lowerThreadPriority() {
+    try {
+      String threadId =
+          Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
+      new ProcessBuilder("renice", "-n", "19", "-p", threadId)
+          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+          .start()
+          .waitFor();
+    } catch (IOException _) {
+      // Without renice the inspection competes with jobs, which only makes the figures worse.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    inspectors.shutdownNow();
+    FileTrees.deleteTree(workDirectory);
+  }
+}

@@ -1,0 +1,167 @@
+package dev.piton.sim.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Blame;
+import dev.piton.api.ReadHint;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.Tip;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeValue;
+import dev.piton.sim.history.ContentDigest;
+import dev.piton.sim.history.ContentDigest.Mode;
+import dev.piton.sim.history.HistoryRecord.Position;
+import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.TraceEvent;
+import dev.piton.workspace.checkout.Download;
+import dev.piton.workspace.checkout.FileSink;
+import dev.piton.workspace.state.Base;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs reads in this process, through the code of {@code piton checkout}. A job receives,
+ * decompresses and verifies every file, and hashes it for the history instead of writing it; all of
+ * that is timed.
+ */
+public final class SdkReadExecutor implements ReadExecutor {
+  @Override
+  public Inspection runRead(
+      SimulatedHost host,
+      Repository repository,
+      TraceEvent.Read read,
+      @Nullable ChangesetId pinned) {
+    List<RepositoryPath> paths = read.paths().stream().map(RepositoryPath::of).toList();
+    if (read.operation() == Operation.CHECKOUT) {
+      HashingSink sink = new HashingSink();
+      Base base =
+          Download.downloadFiles(
+              repository, pinned == null ? Revision.main() : new Revision.Id(pinned), paths, sink);
+      return () ->
+          sink.toAnswer(new Position(requireNonNull(base.sequence()), base.changeset().toString()));
+    }
+    RepositoryPath path = paths.getFirst();
+    boolean isBlame = read.operation() == Operation.BLAME;
+    ReadHint hint =
+        isBlame
+            ? new ReadHint.BlameOf(path)
+            : new ReadHint.Files(PathSelection.of(paths), Want.Depth.CONTENT);
+    Tip tip = pinned == null ? repository.readMain(hint) : null;
+    ChangesetId changeset = tip == null ? requireNonNull(pinned) : tip.changeset();
+    Position position = tip == null ? null : new Position(tip.sequence(), changeset.toString());
+    if (isBlame) {
+      Blame blame = repository.readBlame(changeset, path);
+      return () ->
+          new Answer(
+              position,
+              0,
+              0,
+              0,
+              blame.ranges().stream()
+                  .flatMapToLong(range ->
+                      LongStream.of(
+                          range.lineCount(), requireNonNull(range.origin().point().sequence())))
+                  .toArray());
+    }
+    HashedFile file = readFile(repository, changeset, path);
+    return () -> new Answer(position, file.finishHash(), 1, file.sizeBytes, null);
+  }
+
+  private static HashedFile readFile(
+      Repository repository, ChangesetId changeset, RepositoryPath path) {
+    HashingSink sink = new HashingSink();
+    Walker.visitWalk(
+        repository,
+        new Want.Walk(changeset, PathSelection.of(List.of(path)), Want.Depth.CONTENT),
+        new Walker.Visitor() {
+          @Override
+          public void visitEntry(RepositoryPath entryPath, TreeValue value) {
+            if (entryPath.isWithin(path)
+                && !(entryPath.equals(path) && value instanceof TreeValue.File)) {
+              throw PitonException.invalidRequest("path=" + path + " is not a file");
+            }
+            sink.beginFile(entryPath, value);
+          }
+
+          @Override
+          public void visitContent(StoredObject content) {
+            sink.appendContent(content);
+          }
+        });
+    HashedFile file = sink.files.get(path);
+    if (file == null) {
+      throw PitonException.notFound("path=" + path + " is absent");
+    }
+    return file;
+  }
+
+  private static final class HashedFile {
+    private final Mode mode;
+    private final MessageDigest content;
+    private long sizeBytes;
+
+    HashedFile(TreeValue.File file) {
+      mode = Mode.valueOf(file.mode().name());
+      content = ContentDigest.startBlobDigest(file.sizeBytes());
+    }
+
+    long finishHash() {
+      return ContentDigest.truncateId(content.digest());
+    }
+  }
+
+  /** Hashes the bytes that a checkout would write. */
+  private static final class HashingSink implements FileSink {
+    private final Map<RepositoryPath, HashedFile> files = new HashMap<>();
+    private @Nullable HashedFile current;
+
+    @Override
+    public void beginFile(RepositoryPath path, TreeValue value) {
+      if (value instanceof TreeValue.File file) {
+        current = new HashedFile(file);
+        files.put(path, current);
+      }
+    }
+
+    @Override
+    public void appendContent(StoredObject content) {
+      byte[] bytes = content.decode();
+      HashedFile file = requireNonNull(current);
+      file.content.update(bytes);
+      file.sizeBytes += bytes.length;
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void applyDifferences(List<TreeDiff.Difference> differences) {
+      differences.forEach(difference -> files.remove(difference.path()));
+    }
+
+    @Override
+    public void clear() {
+      files.clear();
+    }
+
+    Answer toAnswer(Position position) {
+      ContentDigest digest = new ContentDigest();
+      files.forEach((path, file) ->
+          digest.addFile(path.toString(), file.mode, file.finishHash(), file.sizeBytes));
+      return new Answer(
+          position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
+    }
+  }
+}

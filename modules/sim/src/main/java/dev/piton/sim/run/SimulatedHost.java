@@ -1,0 +1,76 @@
+package dev.piton.sim.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Repository;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One host of a trace: how its jobs reach Piton, and what they have seen. Thread-safe. */
+public final class SimulatedHost {
+  private final int number;
+  private final @Nullable String url;
+  private final AtomicLong lastSeenSequence = new AtomicLong();
+  private volatile @Nullable Repository repository;
+  private volatile CountDownLatch resumed = new CountDownLatch(0);
+  private volatile boolean cold = true;
+
+  /**
+   * Creates a host that is up.
+   *
+   * @param url for jobs that are processes; null if the host's cache is in this process
+   */
+  public SimulatedHost(int number, Repository repository, @Nullable String url) {
+    this.number = number;
+    this.repository = repository;
+    this.url = url;
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  /** Replaces the host's cache, as a restart does; null while the host is down. */
+  public void replaceRepository(@Nullable Repository newRepository) {
+    repository = newRepository;
+    cold = true;
+  }
+
+  /** Makes new jobs wait until {@link #resume}. */
+  public void pause() {
+    resumed = new CountDownLatch(1);
+  }
+
+  public void resume() {
+    resumed.countDown();
+  }
+
+  public @Nullable Repository getRepository() {
+    return repository;
+  }
+
+  void waitUntilResumed() throws InterruptedException {
+    resumed.await();
+  }
+
+  String getUrl() {
+    return requireNonNull(url, "the host has no URL");
+  }
+
+  long getLastSeenSequence() {
+    return lastSeenSequence.get();
+  }
+
+  void observeSequence(long sequence) {
+    lastSeenSequence.accumulateAndGet(sequence, Math::max);
+  }
+
+  boolean isCold() {
+    return cold;
+  }
+
+  void markWarm() {
+    cold = false;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.piton.sim.run;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Runs blocking set-up work in parallel. */
+public final class Tasks {
+  private static final int MAX_CONCURRENCY = 32;
+
+  /** Work on one item. */
+  public interface Task<T> {
+    void run(T item) throws IOException, InterruptedException;
+  }
+
+  private Tasks() {}
+
+  /** Returns once {@code task} has run for every item, or throws the first failure. */
+  public static <T> void runAll(Collection<T> items, Task<T> task) throws InterruptedException {
+    ExecutorService executor =
+        Executors.newFixedThreadPool(MAX_CONCURRENCY, Thread.ofVirtual().factory());
+    try {
+      List<Callable<Void>> calls =
+          items.stream()
+              .<Callable<Void>>map(item ->
+                  () -> {
+                    task.run(item);
+                    return null;
+                  })
+              .toList();
+      for (Future<Void> result : executor.invokeAll(calls)) {
+        result.get();
+      }
+    } catch (ExecutionException e) {
+      throw switch (e.getCause()) {
+        case RuntimeException failure -> failure;
+        case IOException failure -> new UncheckedIOException(failure);
+        case null, default -> new IllegalStateException(e);
+      };
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+}

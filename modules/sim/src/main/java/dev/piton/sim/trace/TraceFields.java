@@ -1,0 +1,133 @@
+package dev.piton.sim.trace;
+
+import dev.piton.model.PitonException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Typed access to one JSON object of a trace. Every error names the line, field and value. */
+final class TraceFields {
+  private static final int MAX_QUOTED_LENGTH = 80;
+
+  private final String location;
+  private final String prefix;
+  private final Map<String, JsonNode> fields = new HashMap<>();
+
+  TraceFields(String location, String prefix, JsonNode object) {
+    this.location = location;
+    this.prefix = prefix;
+    if (!object.isObject()) {
+      throw PitonException.invalidRequest(
+          "%s: %s%s is not a JSON object".formatted(location, prefix, quote(object)));
+    }
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      if (!field.getValue().isNull()) {
+        fields.put(field.getKey().strip().toLowerCase(Locale.ROOT), field.getValue());
+      }
+    }
+  }
+
+  boolean has(String name) {
+    return fields.containsKey(name);
+  }
+
+  double getNumber(String name, long max) {
+    JsonNode value = fields.get(name);
+    if (value == null
+        || !value.isNumber()
+        || value.doubleValue() < 0
+        || value.doubleValue() > max) {
+      throw reject(name, "a number from 0 to " + max);
+    }
+    return value.doubleValue();
+  }
+
+  int getInt(String name, int max) {
+    double value = getNumber(name, max);
+    if (value != Math.rint(value)) {
+      throw reject(name, "an integer");
+    }
+    return (int) value;
+  }
+
+  /** Returns the low 64 bits, so that unsigned 64-bit seeds work. */
+  long getSeed(String name) {
+    JsonNode value = fields.get(name);
+    if (value == null || !value.canConvertToExactIntegral()) {
+      throw reject(name, "an integer");
+    }
+    return value.bigIntegerValue().longValue();
+  }
+
+  String getString(String name) {
+    JsonNode value = fields.get(name);
+    if (value == null || !value.isString()) {
+      throw reject(name, "a string");
+    }
+    return value.stringValue();
+  }
+
+  @Nullable String findString(String name) {
+    return has(name) ? getString(name) : null;
+  }
+
+  <E extends Enum<E>> E getEnum(String name, Class<E> type) {
+    String text = getString(name).strip();
+    for (E constant : type.getEnumConstants()) {
+      if (constant.name().equalsIgnoreCase(text)) {
+        return constant;
+      }
+    }
+    throw reject(
+        name, "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT));
+  }
+
+  List<String> getStrings(String name) {
+    List<String> strings = new ArrayList<>();
+    for (JsonNode element : getArray(name)) {
+      if (!element.isString()) {
+        throw reject(name, "an array of strings");
+      }
+      strings.add(element.stringValue());
+    }
+    return strings;
+  }
+
+  List<TraceFields> getObjects(String name) {
+    List<TraceFields> objects = new ArrayList<>();
+    for (JsonNode element : getArray(name)) {
+      objects.add(new TraceFields(location, name + "[" + objects.size() + "].", element));
+    }
+    return objects;
+  }
+
+  PitonException reject(String name, String expected) {
+    JsonNode value = fields.get(name);
+    return PitonException.invalidRequest(
+        "%s: %s%s%s; expected %s"
+            .formatted(
+                location,
+                prefix,
+                name,
+                value == null ? " is missing" : "=" + quote(value),
+                expected));
+  }
+
+  private JsonNode getArray(String name) {
+    JsonNode value = fields.get(name);
+    if (value == null || !value.isArray()) {
+      throw reject(name, "an array");
+    }
+    return value;
+  }
+
+  private static String quote(JsonNode value) {
+    String json = value.toString();
+    return json.length() <= MAX_QUOTED_LENGTH ? json : json.substring(0, MAX_QUOTED_LENGTH) + "...";
+  }
+}

@@ -1,0 +1,341 @@
+package dev.piton.sim.check;
+
+import static dev.piton.sim.check.Promise.DURABILITY;
+import static dev.piton.sim.check.Promise.EXACT_CONTENT;
+import static dev.piton.sim.check.Promise.EXPLICIT_FAILURE;
+import static dev.piton.sim.check.Promise.LINEAR_HISTORY;
+import static dev.piton.sim.check.Promise.MONOTONIC_MAIN;
+import static dev.piton.sim.check.ScriptedHistory.FIRST_TEXT;
+import static dev.piton.sim.check.ScriptedHistory.SECOND_TEXT;
+import static dev.piton.sim.check.ScriptedHistory.createAdd;
+import static dev.piton.sim.check.ScriptedHistory.createBlame;
+import static dev.piton.sim.check.ScriptedHistory.createCall;
+import static dev.piton.sim.check.ScriptedHistory.createCat;
+import static dev.piton.sim.check.ScriptedHistory.createCheckout;
+import static dev.piton.sim.check.ScriptedHistory.createFailedCat;
+import static dev.piton.sim.check.ScriptedHistory.createLanded;
+import static dev.piton.sim.check.ScriptedHistory.createRepository;
+import static dev.piton.sim.check.ScriptedHistory.createUnlanded;
+import static dev.piton.sim.check.ScriptedHistory.getAddedText;
+import static dev.piton.sim.check.ScriptedHistory.writeHistory;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.sim.SimJson;
+import dev.piton.sim.history.HistoryRecord;
+import dev.piton.sim.history.HistoryRecord.Fault;
+import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.Position;
+import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.Outcome;
+import dev.piton.sim.report.Report;
+import dev.piton.sim.report.Report.Latency;
+import dev.piton.sim.report.ReportBuilder;
+import dev.piton.sim.trace.ScriptedEdit;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryCheckerTest {
+  private static final ScriptedEdit WRITE_X = createAdd("a/x", 1);
+  private static final ScriptedEdit WRITE_Y = createAdd("b/y", 2);
+
+  @TempDir static Path repository;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void createGitRepository() throws Exception {
+    createRepository(repository);
+  }
+
+  @Test
+  void acceptsCorrectHistory() throws IOException {
+    assertThat(
+            findBroken(
+                4,
+                createCat(10, "a/x", 2L, SECOND_TEXT),
+                createBlame(10, "a/x", 2, 1, 1, 1, 2, 1, 1),
+                createLanded(20, 2, 3, WRITE_X),
+                createCat(25, "a/x", 2L, SECOND_TEXT),
+                createCat(25, "a/x", null, getAddedText(WRITE_X)),
+                createUnlanded(40, 2, 9, Outcome.CONFLICT, createAdd("a/x", 5)),
+                createLanded(60, 1, 4, WRITE_Y),
+                createFailedCat(80, "a/absent", null, Outcome.NOT_FOUND),
+                createFailedCat(80, "a", null, Outcome.INVALID),
+                createFailedCat(80, "a/x", null, Outcome.REFUSED),
+                createCheckout(
+                    80,
+                    List.of("a", "a/x", "b"),
+                    4,
+                    Map.of("a/x", getAddedText(WRITE_X), "b/y", getAddedText(WRITE_Y)))))
+        .isEmpty();
+  }
+
+  @Test
+  void acceptsUnknownOutcomeWhetherOrNotItLanded() throws IOException {
+    Merge unknown = createUnlanded(20, 2, 3, Outcome.UNKNOWN, WRITE_X);
+    assertThat(findBroken(2, unknown, createCat(50, "a/x", 2L, SECOND_TEXT))).isEmpty();
+    assertThat(
+            findBroken(
+                3,
+                unknown,
+                createCat(50, "a/x", 2L, SECOND_TEXT),
+                createCat(70, "a/x", 3L, getAddedText(WRITE_X))))
+        .isEmpty();
+  }
+
+  @Test
+  void rejectsAcknowledgedMergeThatIsLost() throws IOException {
+    assertThat(findBroken(2, createLanded(20, 2, 3, WRITE_X))).containsExactly(DURABILITY);
+  }
+
+  @Test
+  void rejectsAcknowledgedMergeThatIsReplaced() throws IOException {
+    Merge replaced =
+        new Merge(
+            createCall(20, Outcome.OK),
+            "replaced",
+            2,
+            List.of(WRITE_Y),
+            0,
+            1,
+            new Position(3, "other"),
+            List.of());
+    assertThat(findBroken(3, replaced, createUnlanded(15, 2, 3, Outcome.UNKNOWN, WRITE_X)))
+        .containsExactly(DURABILITY);
+  }
+
+  @Test
+  void rejectsMergeThatOverwritesChangeSinceItsBase() throws IOException {
+    assertThat(
+            findBroken(
+                4, createLanded(20, 2, 3, WRITE_X), createLanded(40, 2, 4, createAdd("a/x", 5))))
+        .containsExactly(LINEAR_HISTORY);
+  }
+
+  @Test
+  void rejectsMergeThatOverwritesImportedCommit() throws IOException {
+    assertThat(findBroken(3, createLanded(20, 1, 3, WRITE_X))).containsExactly(LINEAR_HISTORY);
+  }
+
+  @Test
+  void requiresConflictBetweenFileAndDirectoryInEitherOrder() throws IOException {
+    assertThat(
+            findBroken(
+                4,
+                createLanded(20, 2, 3, createAdd("e", 1)),
+                createLanded(40, 2, 4, createAdd("e/c", 1))))
+        .containsExactly(LINEAR_HISTORY);
+    assertThat(
+            findBroken(
+                4,
+                createLanded(20, 2, 3, createAdd("e/c", 1)),
+                createLanded(40, 2, 4, createAdd("e", 1))))
+        .containsExactly(LINEAR_HISTORY);
+    assertThat(
+            findBroken(
+                4,
+                createLanded(20, 2, 3, createAdd("e", 1)),
+                createLanded(40, 2, 4, createAdd("e-x", 1))))
+        .isEmpty();
+  }
+
+  @Test
+  void rejectsConflictWithoutCause() throws IOException {
+    assertThat(
+            findBroken(
+                3,
+                createLanded(20, 2, 3, WRITE_X),
+                createUnlanded(40, 2, 9, Outcome.CONFLICT, WRITE_Y)))
+        .containsExactly(LINEAR_HISTORY);
+  }
+
+  @Test
+  void rejectsConflictWhoseCauseWasSentLater() throws IOException {
+    assertThat(
+            findBroken(
+                3,
+                createUnlanded(20, 2, 9, Outcome.CONFLICT, createAdd("a/x", 5)),
+                createLanded(40, 2, 3, WRITE_X)))
+        .containsExactly(LINEAR_HISTORY);
+  }
+
+  @Test
+  void acceptsRejectionOnlyOfInvalidChange() throws IOException {
+    assertThat(
+            findBroken(
+                2,
+                createUnlanded(
+                    20,
+                    2,
+                    9,
+                    Outcome.INVALID,
+                    new ScriptedEdit("absent", ScriptedEdit.Action.DELETE, 0, 0)),
+                createUnlanded(20, 2, 8, Outcome.INVALID, createAdd("a", 1)),
+                createUnlanded(20, 2, 7, Outcome.INVALID, createAdd("../x", 1))))
+        .isEmpty();
+    assertThat(findBroken(2, createUnlanded(20, 2, 9, Outcome.INVALID, WRITE_X)))
+        .containsExactly(LINEAR_HISTORY);
+  }
+
+  @Test
+  void rejectsChangesetThatNoClientSent() throws IOException {
+    assertThat(findBroken(3)).containsExactly(LINEAR_HISTORY);
+  }
+
+  @Test
+  void rejectsCheckoutThatMixesTwoChangesets() throws IOException {
+    assertThat(
+            findBroken(
+                4,
+                createLanded(20, 2, 3, WRITE_X),
+                createLanded(40, 3, 4, WRITE_Y),
+                createCheckout(
+                    60,
+                    List.of("a", "b"),
+                    4,
+                    Map.of("a/x", SECOND_TEXT, "b/y", getAddedText(WRITE_Y)))))
+        .containsExactly(EXACT_CONTENT);
+  }
+
+  @Test
+  void rejectsCheckoutThatLacksFile() throws IOException {
+    assertThat(findBroken(2, createCheckout(10, List.of(), 2, Map.of("a/x", SECOND_TEXT))))
+        .containsExactly(EXACT_CONTENT);
+  }
+
+  @Test
+  void rejectsWrongBytesWithOrWithoutNamedChangeset() throws IOException {
+    assertThat(findBroken(2, createCat(10, "a/x", 2L, FIRST_TEXT))).containsExactly(EXACT_CONTENT);
+    assertThat(findBroken(2, createCat(10, "a/x", null, "corrupt"))).containsExactly(EXACT_CONTENT);
+  }
+
+  @Test
+  void rejectsNotFoundForExistingFile() throws IOException {
+    assertThat(findBroken(2, createFailedCat(10, "a/x", 2L, Outcome.NOT_FOUND)))
+        .containsExactly(EXACT_CONTENT);
+  }
+
+  @Test
+  void rejectsBlameThatIsTooOldTooNewOrTooShort() throws IOException {
+    for (long[] ranges : new long[][] {{3, 1}, {3, 2}, {1, 1, 1, 2}}) {
+      assertThat(findBroken(2, createBlame(10, "a/x", 2, ranges))).containsExactly(EXACT_CONTENT);
+    }
+  }
+
+  @Test
+  void rejectsReadOfMainThatMissesAcknowledgedMerge() throws IOException {
+    Merge landed = createLanded(20, 2, 3, createAdd("c", 1));
+    assertThat(findBroken(3, landed, createCat(31, "a/x", 2L, SECOND_TEXT)))
+        .containsExactly(MONOTONIC_MAIN);
+    assertThat(findBroken(3, landed, createFailedCat(31, "c", null, Outcome.NOT_FOUND)))
+        .containsExactly(MONOTONIC_MAIN);
+  }
+
+  @Test
+  void rejectsMainThatMovesBackward() throws IOException {
+    assertThat(
+            findBroken(
+                3,
+                createUnlanded(20, 2, 3, Outcome.UNKNOWN, WRITE_Y),
+                createCat(40, "a/x", 3L, SECOND_TEXT),
+                createCat(60, "a/x", 2L, SECOND_TEXT)))
+        .containsExactly(MONOTONIC_MAIN);
+  }
+
+  @Test
+  void allowsClockErrorOnlyBetweenMachines() throws IOException {
+    Merge landed = createLanded(20, 2, 3, WRITE_Y);
+    Read staleRead = createCat(80, "a/x", 2L, SECOND_TEXT);
+    List<Path> twoMachines =
+        List.of(
+            writeHistory(directory.resolve("one"), 3L, landed),
+            writeHistory(directory.resolve("two"), null, staleRead));
+    assertThat(findBroken(twoMachines, Duration.ofMillis(100))).isEmpty();
+    assertThat(findBroken(twoMachines, Duration.ofMillis(10))).containsExactly(MONOTONIC_MAIN);
+    assertThat(
+            findBroken(
+                List.of(writeHistory(directory.resolve("both"), 3L, landed, staleRead)),
+                Duration.ofMillis(100)))
+        .containsExactly(MONOTONIC_MAIN);
+  }
+
+  @Test
+  void rejectsRefusedMergeThatLanded() throws IOException {
+    assertThat(findBroken(3, createUnlanded(20, 2, 3, Outcome.REFUSED, WRITE_X)))
+        .containsExactly(EXPLICIT_FAILURE);
+  }
+
+  @Test
+  void rejectsJobThatNeverEnds() throws IOException {
+    assertThat(findBroken(2, createFailedCat(10, "a/x", null, Outcome.TIMEOUT)))
+        .containsExactly(EXPLICIT_FAILURE);
+  }
+
+  @Test
+  void requiresRepeatedReadOfKnownIdUnlessItsCachesFailed() throws IOException {
+    Read first = createCat(10, "a/x", 2L, SECOND_TEXT);
+    Read repeated = createFailedCat(50, "a/x", 2L, Outcome.REFUSED);
+    assertThat(
+            findBroken(
+                2,
+                first,
+                repeated,
+                new Fault(30_000, 90_000, "partition", "region:0", List.of(), null)))
+        .containsExactly(EXPLICIT_FAILURE);
+    assertThat(
+            findBroken(
+                2, first, repeated, new Fault(30_000, 90_000, "kill", "region:0", List.of(), null)))
+        .isEmpty();
+  }
+
+  @Test
+  void reportCountsErrorsAsInfiniteAndFailsRunWithTooFewAnswers() throws IOException {
+    Read refused = createFailedCat(10, "a/x", null, Outcome.REFUSED);
+    Path history =
+        writeHistory(
+            directory.resolve("history"),
+            2L,
+            refused,
+            refused,
+            createCat(10, "a/x", 2L, SECOND_TEXT));
+    Report report = ReportBuilder.buildReport(repository, List.of(history), Duration.ZERO);
+    Latency cat = report.operations().get("cat");
+    assertThat(cat.errorCount()).isEqualTo(2);
+    assertThat(cat.p50Ms()).isEqualTo(Latency.INFINITE_MS);
+    assertThat(cat.answeredMaxMs()).isBetween(10.0, 10.02);
+    assertThat(report.violationCount()).isZero();
+    assertThat(report.passed()).isFalse();
+    assertThat(SimJson.MAPPER.valueToTree(report).at("/operations/merge").propertyNames())
+        .contains("count", "error_count", "p50_ms", "p99_ms", "max_ms");
+  }
+
+  @Test
+  void refusesTruncatedHistory() throws IOException {
+    Path history = writeHistory(directory.resolve("history"), 2L);
+    byte[] bytes = Files.readAllBytes(history);
+    Files.write(history, Arrays.copyOf(bytes, bytes.length / 2));
+    assertThatThrownBy(() -> findBroken(List.of(history), Duration.ZERO))
+        .hasMessageContaining("is truncated");
+  }
+
+  private List<Promise> findBroken(long tip, HistoryRecord... records) throws IOException {
+    return findBroken(
+        List.of(writeHistory(directory.resolve("history"), tip, records)), Duration.ZERO);
+  }
+
+  private static List<Promise> findBroken(List<Path> histories, Duration clockError)
+      throws IOException {
+    Violations violations =
+        HistoryChecker.checkHistories(repository, histories, clockError, _ -> {}, _ -> {});
+    return Stream.of(Promise.values()).filter(promise -> violations.getCount(promise) > 0).toList();
+  }
+}
