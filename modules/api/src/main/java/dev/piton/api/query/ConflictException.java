@@ -16,7 +16,7 @@ public final class ConflictException extends PitonException {
    * result of the change.
    *
    * @param reason one of content, binary, add_add, modify_delete, mode, rename_rename,
-   *     rename_delete, file_directory and require_unchanged
+   *     rename_delete, file_directory and directory_rename
    */
   public record Conflict(
       RepositoryPath path,

@@ -1,0 +1,129 @@
+package dev.piton.history;
+
+import dev.piton.api.Blame;
+import dev.piton.api.Caller;
+import dev.piton.api.ReadHint;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.query.BlameResult;
+import dev.piton.api.query.DiffPage;
+import dev.piton.api.query.GrepPage;
+import dev.piton.api.query.ListPage;
+import dev.piton.api.query.LogPage;
+import dev.piton.api.query.PageRequest;
+import dev.piton.api.query.Queries;
+import dev.piton.api.query.ShowPage;
+import dev.piton.api.query.WatchListener;
+import dev.piton.history.merge.DraftRewriter;
+import dev.piton.history.read.Snapshot;
+import dev.piton.history.watch.WatchService;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@link Queries} from the primitives of a repository. A node has one instance, which its
+ * watchers share. Each call's memory is bounded; the caller bounds the number of calls.
+ */
+public final class RepositoryQueries implements Queries {
+  private final Repository repository;
+  private final TreeQueries trees;
+  private final ChangesetQueries changesets;
+  private final WatchService watches;
+  private final DraftRewriter drafts;
+
+  /** Cursors are valid within {@code epoch} only. */
+  public RepositoryQueries(Repository repository, String epoch) {
+    this.repository = repository;
+    trees = new TreeQueries(repository, epoch);
+    changesets = new ChangesetQueries(repository, epoch);
+    watches = new WatchService(repository);
+    drafts = new DraftRewriter(repository);
+  }
+
+  @Override
+  public ListPage listFiles(
+      Revision revision, RepositoryPath path, boolean isRecursive, PageRequest page) {
+    return trees.listFiles(revision, path, isRecursive, page);
+  }
+
+  @Override
+  public ShowPage showChangeset(Revision revision, PageRequest page) {
+    return changesets.showChangeset(revision, page);
+  }
+
+  @Override
+  public LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page) {
+    return changesets.readLog(revision, selectPaths(paths), page);
+  }
+
+  @Override
+  public BlameResult blameFile(Revision revision, RepositoryPath path) {
+    Snapshot snapshot = Snapshot.resolveRevision(repository, revision, new ReadHint.BlameOf(path));
+    List<BlameResult.Range> ranges = new ArrayList<>();
+    int startLine = 1;
+    for (Blame.Range range : repository.readBlame(snapshot.changeset(), path).ranges()) {
+      Blame.Origin origin = range.origin();
+      ranges.add(
+          new BlameResult.Range(
+              startLine,
+              range.lineCount(),
+              origin.point().changeset(),
+              origin.point().sequence(),
+              origin.author(),
+              origin.time()));
+      startLine += range.lineCount();
+    }
+    return new BlameResult(snapshot.changeset(), snapshot.sequence(), ranges);
+  }
+
+  @Override
+  public DiffPage diffFiles(
+      Revision from, Revision to, List<RepositoryPath> paths, PageRequest page) {
+    return trees.diffFiles(from, to, selectPaths(paths), page);
+  }
+
+  @Override
+  public void writePatch(
+      Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
+      throws IOException {
+    trees.writePatch(from, to, selectPaths(paths), output);
+  }
+
+  @Override
+  public GrepPage grepFiles(
+      Revision revision, List<RepositoryPath> paths, String pattern, PageRequest page) {
+    return trees.grepFiles(revision, selectPaths(paths), pattern, page);
+  }
+
+  @Override
+  public void watchChangesets(
+      long afterSequence, List<RepositoryPath> paths, WatchListener listener) {
+    watches.watchChangesets(afterSequence, selectPaths(paths), listener);
+  }
+
+  @Override
+  public ChangesetId rebaseDraft(Caller caller, ChangesetId draft, Revision onto) {
+    caller.checkCanWrite();
+    return drafts.rebaseDraft(caller, draft, Snapshot.resolveRevision(repository, onto));
+  }
+
+  @Override
+  public ChangesetId revertChangeset(
+      Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
+    caller.checkCanWrite();
+    return drafts.revertChangeset(
+        caller,
+        changeset,
+        Snapshot.resolveRevision(repository, onto),
+        author == null ? caller.subject() : author);
+  }
+
+  private static List<RepositoryPath> selectPaths(List<RepositoryPath> paths) {
+    return paths.isEmpty() ? List.of(RepositoryPath.ROOT) : paths;
+  }
+}

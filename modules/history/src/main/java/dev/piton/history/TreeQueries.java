@@ -1,0 +1,147 @@
+package dev.piton.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.PrefetchedTrees;
+import dev.piton.api.ReadHint;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.Want;
+import dev.piton.api.query.DiffPage;
+import dev.piton.api.query.GrepPage;
+import dev.piton.api.query.ListPage;
+import dev.piton.api.query.PageRequest;
+import dev.piton.history.CursorCodec.Cursor;
+import dev.piton.history.grep.GrepScan;
+import dev.piton.history.grep.LinePattern;
+import dev.piton.history.patch.PatchWriter;
+import dev.piton.history.read.Snapshot;
+import dev.piton.history.read.TreeScanner;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff.Difference;
+import dev.piton.model.TreeId;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The paged queries that read trees: list, diff and grep. Thread-safe. */
+final class TreeQueries {
+  private record DiffPosition(ChangesetId from, RepositoryPath after) {}
+
+  private final Repository repository;
+  private final CursorCodec<RepositoryPath> listCursors;
+  private final CursorCodec<DiffPosition> diffCursors;
+  private final CursorCodec<GrepScan.Position> grepCursors;
+
+  TreeQueries(Repository repository, String epoch) {
+    this.repository = repository;
+    listCursors = CursorCodec.ofPaths("list", epoch);
+    diffCursors =
+        new CursorCodec<>(
+            "diff",
+            epoch,
+            (position, encoder) ->
+                encoder.writeDigest(position.from.digest()).writePath(position.after),
+            decoder -> new DiffPosition(decoder.readChangesetId(), decoder.readPath()));
+    grepCursors =
+        new CursorCodec<>("grep", epoch, GrepScan.Position::writeTo, GrepScan.Position::readFrom);
+  }
+
+  ListPage listFiles(
+      Revision revision, RepositoryPath path, boolean isRecursive, PageRequest page) {
+    Cursor<RepositoryPath> cursor = listCursors.decodeCursor(page);
+    Snapshot snapshot = resolveSnapshot(revision, cursor, List.of(path));
+    RepositoryPath after = cursor == null ? RepositoryPath.ROOT : cursor.position();
+    List<Difference> files =
+        TreeScanner.listRoot(repository, snapshot.root(), List.of(path), after, isRecursive)
+            .readDifferences(page.limit() + 1);
+    // Only the root can be an empty directory.
+    if (files.isEmpty() && cursor == null && !path.isRoot()) {
+      throw PrefetchedTrees.createAbsentPathError(snapshot.changeset(), path);
+    }
+    List<ListPage.Entry> entries =
+        files.stream()
+            .limit(page.limit())
+            .map(file -> ListPage.Entry.of(file.path(), requireNonNull(file.newValue())))
+            .toList();
+    String next =
+        files.size() > page.limit()
+            ? listCursors.encodeCursor(snapshot.changeset(), entries.getLast().path())
+            : null;
+    return new ListPage(snapshot.changeset(), snapshot.sequence(), entries, next);
+  }
+
+  DiffPage diffFiles(Revision from, Revision to, List<RepositoryPath> paths, PageRequest page) {
+    Cursor<DiffPosition> cursor = diffCursors.decodeCursor(page);
+    Snapshot newSnapshot = resolveSnapshot(to, cursor, paths);
+    Snapshot oldSnapshot =
+        cursor != null
+            ? Snapshot.readSnapshot(repository, cursor.position().from)
+            : resolveOldSide(from, to, newSnapshot);
+    RepositoryPath after = cursor == null ? RepositoryPath.ROOT : cursor.position().after;
+    List<Difference> differences =
+        TreeScanner.compareRoots(repository, oldSnapshot.root(), newSnapshot.root(), paths, after)
+            .readDifferences(page.limit() + 1);
+    List<DiffPage.File> files =
+        differences.stream().limit(page.limit()).map(TreeQueries::toDiffFile).toList();
+    String next =
+        differences.size() > page.limit()
+            ? diffCursors.encodeCursor(
+                newSnapshot.changeset(),
+                new DiffPosition(oldSnapshot.changeset(), files.getLast().path()))
+            : null;
+    return new DiffPage(
+        oldSnapshot.changeset(), newSnapshot.changeset(), newSnapshot.sequence(), files, next);
+  }
+
+  void writePatch(Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
+      throws IOException {
+    Snapshot newSnapshot = resolveSnapshot(to, null, paths);
+    TreeId oldRoot = resolveOldSide(from, to, newSnapshot).root();
+    PatchWriter.writePatch(
+        repository,
+        TreeScanner.compareRoots(
+            repository, oldRoot, newSnapshot.root(), paths, RepositoryPath.ROOT),
+        output);
+  }
+
+  GrepPage grepFiles(
+      Revision revision, List<RepositoryPath> paths, String pattern, PageRequest page) {
+    LinePattern linePattern = new LinePattern(pattern);
+    Cursor<GrepScan.Position> cursor = grepCursors.decodeCursor(page);
+    Snapshot snapshot = resolveSnapshot(revision, cursor, paths);
+    GrepScan scan =
+        new GrepScan(
+            repository,
+            linePattern,
+            cursor == null ? GrepScan.Position.START : cursor.position(),
+            page.limit());
+    GrepScan.Position end = scan.scanFiles(snapshot.root(), paths);
+    String next = end == null ? null : grepCursors.encodeCursor(snapshot.changeset(), end);
+    return new GrepPage(snapshot.changeset(), snapshot.sequence(), scan.getMatches(), next);
+  }
+
+  private Snapshot resolveSnapshot(
+      Revision revision, @Nullable Cursor<?> cursor, List<RepositoryPath> paths) {
+    return cursor != null
+        ? Snapshot.readSnapshot(repository, cursor.changeset())
+        : Snapshot.resolveRevision(
+            repository, revision, new ReadHint.Files(PathSelection.of(paths), Want.Depth.PATH));
+  }
+
+  /** A request resolves main once. */
+  private Snapshot resolveOldSide(Revision from, Revision to, Snapshot newSnapshot) {
+    return from.equals(to) ? newSnapshot : Snapshot.resolveRevision(repository, from);
+  }
+
+  private static DiffPage.File toDiffFile(Difference difference) {
+    String status =
+        difference.oldValue() == null
+            ? DiffPage.File.ADDED
+            : difference.newValue() == null ? DiffPage.File.DELETED : DiffPage.File.MODIFIED;
+    return new DiffPage.File(difference.path(), status);
+  }
+}

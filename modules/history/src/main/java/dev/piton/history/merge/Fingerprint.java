@@ -1,0 +1,56 @@
+package dev.piton.history.merge;
+
+import java.util.stream.LongStream;
+
+/** The multiset of a file's lines, by hash and length, from which similarity is estimated. */
+final class Fingerprint {
+  private static final int MAX_SEGMENT_BYTES = 64;
+
+  /** Sorted; each holds a segment's hash above its length in the low byte. */
+  private final long[] segments;
+
+  private final int sizeBytes;
+
+  Fingerprint(byte[] content) {
+    LongStream.Builder builder = LongStream.builder();
+    long hash = 0;
+    int lengthBytes = 0;
+    for (int offset = 0; offset < content.length; offset++) {
+      hash = (hash ^ (content[offset] & 0xff)) * 0x100000001b3L;
+      lengthBytes++;
+      if (content[offset] == '\n'
+          || lengthBytes == MAX_SEGMENT_BYTES
+          || offset == content.length - 1) {
+        builder.add(hash << Byte.SIZE | lengthBytes);
+        hash = 0;
+        lengthBytes = 0;
+      }
+    }
+    segments = builder.build().sorted().toArray();
+    sizeBytes = content.length;
+  }
+
+  int getSegmentCount() {
+    return segments.length;
+  }
+
+  /** Returns false if the sizes alone rule out a similarity of one half. */
+  boolean hasComparableSize(Fingerprint other) {
+    return 2L * Math.min(sizeBytes, other.sizeBytes) >= Math.max(sizeBytes, other.sizeBytes);
+  }
+
+  /** Returns the fraction of the larger file's bytes that both have. */
+  double measureSimilarity(Fingerprint other) {
+    long commonBytes = 0;
+    int index = 0;
+    int otherIndex = 0;
+    while (index < segments.length && otherIndex < other.segments.length) {
+      long segment = segments[index];
+      long otherSegment = other.segments[otherIndex];
+      commonBytes += segment == otherSegment ? segment & 0xff : 0;
+      index += segment <= otherSegment ? 1 : 0;
+      otherIndex += segment >= otherSegment ? 1 : 0;
+    }
+    return (double) commonBytes / Math.max(sizeBytes, other.sizeBytes);
+  }
+}

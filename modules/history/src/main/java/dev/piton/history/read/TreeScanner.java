@@ -1,0 +1,212 @@
+package dev.piton.history.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Repository;
+import dev.piton.api.Want;
+import dev.piton.api.query.PageRequest;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeDiff.Difference;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
+import dev.piton.model.Utf8;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Yields what {@link TreeDiff} does, but reads trees a level at a time, and a subtree that only one
+ * side has in a single walk. Round trips therefore follow the depth and not the number of trees.
+ * Subtree totals keep the read-ahead close to what the caller asked for. Not thread-safe.
+ */
+public final class TreeScanner {
+  /** A batch size for callers that consume every difference. */
+  public static final int BATCH_COUNT = 2048;
+
+  private static final int MAX_WANT_COUNT = 1024;
+
+  /** An element of the frontier. */
+  sealed interface Item permits TreeSpan, Found {}
+
+  private record Found(Difference difference) implements Item {}
+
+  private final Repository repository;
+  private final RepositoryPath after;
+  private final boolean isRecursive;
+
+  /** The rest of the answer, in path order. */
+  private final Deque<Item> frontier = new ArrayDeque<>();
+
+  private TreeScanner(
+      Repository repository,
+      TreeId oldRoot,
+      TreeId newRoot,
+      List<RepositoryPath> paths,
+      RepositoryPath after,
+      boolean isRecursive) {
+    this.repository = repository;
+    this.after = after;
+    this.isRecursive = isRecursive;
+    if (!oldRoot.equals(newRoot)) {
+      TreeSpan roots =
+          TreeSpan.ofDirectories(
+              RepositoryPath.ROOT,
+              PathSelection.of(paths),
+              new TreeValue.Directory(oldRoot, 0, 0),
+              new TreeValue.Directory(newRoot, 0, 0));
+      PathSelection knownPaths =
+          PathSelection.of(Stream.concat(paths.stream(), Stream.of(after)).toList());
+      expandItems(
+          new ArrayDeque<>(List.of(roots)),
+          roots
+              .getTreeIds()
+              .<Want>map(root -> new Want.Walk(root, knownPaths, Want.Depth.PATH))
+              .toList());
+    }
+  }
+
+  /** Scans the differing files at or under {@code paths} that are greater than {@code after}. */
+  public static TreeScanner compareRoots(
+      Repository repository,
+      TreeId oldRoot,
+      TreeId newRoot,
+      List<RepositoryPath> paths,
+      RepositoryPath after) {
+    return new TreeScanner(repository, oldRoot, newRoot, paths, after, true);
+  }
+
+  /** Scans files as additions; without {@code isRecursive}, a selected directory's own entries. */
+  public static TreeScanner listRoot(
+      Repository repository,
+      TreeId root,
+      List<RepositoryPath> paths,
+      RepositoryPath after,
+      boolean isRecursive) {
+    return new TreeScanner(repository, Tree.EMPTY_ID, root, paths, after, isRecursive);
+  }
+
+  /** Returns the next differences; fewer than {@code maxCount} only at the end. */
+  public List<Difference> readDifferences(int maxCount) {
+    List<Difference> differences = new ArrayList<>();
+    while (differences.size() < maxCount && !frontier.isEmpty()) {
+      if (frontier.getFirst() instanceof Found found) {
+        differences.add(found.difference);
+        frontier.removeFirst();
+      } else {
+        advanceFrontier(Math.min(maxCount - differences.size(), PageRequest.MAX_LIMIT + 1));
+      }
+    }
+    return differences;
+  }
+
+  /** Reads the next level of the items that probably hold {@code count} differences. */
+  private void advanceFrontier(int count) {
+    Deque<Item> items = new ArrayDeque<>();
+    List<Want> wants = new ArrayList<>();
+    long remainingCount = count;
+    while (remainingCount > 0 && wants.size() < MAX_WANT_COUNT && !frontier.isEmpty()) {
+      Item item = frontier.removeFirst();
+      items.add(item);
+      remainingCount -= item instanceof TreeSpan span ? addWants(span, remainingCount, wants) : 1;
+    }
+    expandItems(items, wants);
+  }
+
+  /** Returns the number of differences to expect from {@code span}. */
+  private long addWants(TreeSpan span, long remainingCount, List<Want> wants) {
+    boolean isWhole = span.selection().isSelected() && !containsStart(span);
+    long expectedCount = isWhole ? span.estimateDifferences(isRecursive) : 1;
+    boolean isWalked =
+        isWhole && span.isOneSided() && expectedCount <= remainingCount + 4 * Tree.MAX_ENTRY_COUNT;
+    Want.Depth depth = isRecursive ? Want.Depth.TREES : Want.Depth.CHILDREN;
+    span.getTreeIds()
+        .forEach(id ->
+            wants.add(
+                isWalked ? new Want.Walk(id, PathSelection.ALL, depth) : new Want.Single(id)));
+    return expectedCount;
+  }
+
+  private boolean containsStart(TreeSpan span) {
+    String firstName = getFirstName(span.directory());
+    return !firstName.isEmpty()
+        && Stream.concat(span.oldMembers().stream(), span.newMembers().stream())
+            .anyMatch(member -> Utf8.compare(member.firstName(), firstName) <= 0);
+  }
+
+  private String getFirstName(RepositoryPath directory) {
+    return after.isBelow(directory) ? after.getComponentBelow(directory) : "";
+  }
+
+  /** Expands {@code items} as far as one fetch allows, and returns them to the frontier. */
+  private void expandItems(Deque<Item> items, List<Want> wants) {
+    Interruptions.yieldOrCancel("a tree scan");
+    Map<ObjectId, StoredObject> objects = new HashMap<>();
+    repository.fetch(wants, object -> objects.put(object.id(), object));
+    List<Item> expanded = new ArrayList<>();
+    while (!items.isEmpty()) {
+      Item item = items.removeFirst();
+      List<Item> children = item instanceof TreeSpan span ? expandSpan(span, objects) : null;
+      if (children == null) {
+        expanded.add(item);
+      } else {
+        children.reversed().forEach(items::addFirst);
+      }
+    }
+    expanded.reversed().forEach(frontier::addFirst);
+  }
+
+  private @Nullable List<Item> expandSpan(TreeSpan span, Map<ObjectId, StoredObject> objects) {
+    String firstName = getFirstName(span.directory());
+    List<TreeSpan> parts =
+        span.splitSpan(
+            id -> {
+              StoredObject object = objects.get(id);
+              return object == null ? null : Tree.decode(object);
+            },
+            member ->
+                (span.selection().isSelected() || span.selection().hasChildIn(member))
+                    && Utf8.compare(member.lastName(), firstName) >= 0);
+    if (parts == null) {
+      return null;
+    }
+    List<Item> items = new ArrayList<>(parts.size());
+    for (TreeSpan part : parts) {
+      if (part.hasShard()) {
+        items.add(part);
+      } else {
+        compareEntries(part, items);
+      }
+    }
+    return items;
+  }
+
+  private void compareEntries(TreeSpan part, List<Item> items) {
+    TreeValue oldValue = part.oldMembers().isEmpty() ? null : part.oldMembers().getFirst().value();
+    TreeValue newValue = part.newMembers().isEmpty() ? null : part.newMembers().getFirst().value();
+    String name = (oldValue != null ? part.oldMembers() : part.newMembers()).getFirst().firstName();
+    RepositoryPath path = part.directory().resolve(name);
+    PathSelection selection = requireNonNull(part.selection().getRecursiveChild(name));
+    boolean isDescended = isRecursive || !part.selection().isSelected();
+    TreeValue oldFile = isDescended && oldValue instanceof TreeValue.Directory ? null : oldValue;
+    TreeValue newFile = isDescended && newValue instanceof TreeValue.Directory ? null : newValue;
+    if (selection.isSelected()
+        && (oldFile != null || newFile != null)
+        && path.compareTo(after) > 0) {
+      items.add(new Found(new Difference(path, oldFile, newFile)));
+    }
+    if (isDescended
+        && (oldValue instanceof TreeValue.Directory || newValue instanceof TreeValue.Directory)) {
+      items.add(TreeSpan.ofDirectories(path, selection, oldValue, newValue));
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.piton.history.watch;
+
+import dev.piton.api.query.LogEntry;
+import dev.piton.history.read.Interruptions;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** The events that wait for one watcher. A watcher that falls behind is closed. Thread-safe. */
+final class Subscription {
+  private static final int MAX_QUEUED_BYTES = 2 << 20;
+  private static final int ENTRY_BYTES = 1024;
+
+  private final List<RepositoryPath> paths;
+  private final long startSequence;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition changed = lock.newCondition();
+  private final Deque<LogEntry> entries = new ArrayDeque<>();
+  private long queuedBytes;
+  private boolean hasOverflowed;
+  private @Nullable RuntimeException failure;
+
+  Subscription(List<RepositoryPath> paths, long startSequence) {
+    this.paths = paths;
+    this.startSequence = startSequence;
+  }
+
+  List<RepositoryPath> getPaths() {
+    return paths;
+  }
+
+  /** Returns the sequence after which every matching changeset is queued, until an overflow. */
+  long getStartSequence() {
+    return startSequence;
+  }
+
+  void offerEntry(LogEntry entry) {
+    lock.lock();
+    try {
+      queuedBytes += estimateBytes(entry);
+      hasOverflowed |= queuedBytes > MAX_QUEUED_BYTES;
+      if (hasOverflowed) {
+        entries.clear();
+      } else {
+        entries.add(entry);
+      }
+      changed.signal();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void failSubscription(RuntimeException cause) {
+    lock.lock();
+    try {
+      failure = cause;
+      changed.signal();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the queued entries, none after {@code timeout}, or null after an overflow. */
+  @Nullable List<LogEntry> takeEntries(Duration timeout) {
+    lock.lock();
+    try {
+      long remainingNanos = timeout.toNanos();
+      while (entries.isEmpty() && !hasOverflowed && failure == null && remainingNanos > 0) {
+        remainingNanos = changed.awaitNanos(remainingNanos);
+      }
+      if (failure != null) {
+        throw PitonException.unavailable(
+            "the watch cannot follow main: " + failure.getMessage(), failure);
+      }
+      List<LogEntry> taken = List.copyOf(entries);
+      entries.clear();
+      queuedBytes = 0;
+      return hasOverflowed ? null : taken;
+    } catch (InterruptedException e) {
+      throw Interruptions.createError("the watch", e);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static int estimateBytes(LogEntry entry) {
+    return ENTRY_BYTES + entry.message().length();
+  }
+}
