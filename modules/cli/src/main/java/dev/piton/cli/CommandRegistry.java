@@ -4,6 +4,7 @@ import dev.piton.cli.git.ExportCommand;
 import dev.piton.cli.git.ImportCommand;
 import dev.piton.cli.operations.ClusterCommand;
 import dev.piton.cli.operations.DeployCommand;
+import dev.piton.cli.operations.ServeCommand;
 import dev.piton.cli.operations.TokenCommand;
 import dev.piton.cli.read.BlameCommand;
 import dev.piton.cli.read.CatCommand;
@@ -48,6 +49,7 @@ final class CommandRegistry {
     FACTORIES.put("export", () -> new ExportCommand());
 
     // Operations
+    FACTORIES.put("serve", () -> new ServeCommand());
     FACTORIES.put("cluster", () -> new ClusterCommand());
     FACTORIES.put("deploy", () -> new DeployCommand());
     FACTORIES.put("token", () -> new TokenCommand());

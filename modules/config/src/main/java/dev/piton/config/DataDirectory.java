@@ -137,7 +137,8 @@ public final class DataDirectory implements AutoCloseable {
     return channel;
   }
 
-  private static void deleteRecursively(Path directory) throws IOException {
+  /** Deletes {@code directory} if it exists, without following symlinks. */
+  public static void deleteRecursively(Path directory) throws IOException {
     if (Files.exists(directory)) {
       try (Stream<Path> paths = Files.walk(directory)) {
         for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

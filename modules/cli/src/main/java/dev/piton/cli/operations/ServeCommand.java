@@ -1,0 +1,43 @@
+package dev.piton.cli.operations;
+
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.config.NodeConfig;
+import dev.piton.config.NodeConfigFile;
+import dev.piton.server.Node;
+import dev.piton.server.observability.LogConfigurator;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "serve",
+    description = {
+      "Run one node in the foreground.",
+      "The log goes to standard error, one JSON object per line. SIGTERM drains the node."
+    })
+public final class ServeCommand implements Subcommand {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node's configuration.")
+  private Path configFile;
+
+  @Option(
+      names = "--log-requests",
+      description =
+          "Log every request, not only writes, failures and slow requests. Also set by PITON_DEBUG.")
+  private boolean logsRequests;
+
+  @Override
+  public void run(Invocation invocation) throws IOException {
+    NodeConfig config = NodeConfigFile.read(configFile);
+    LogConfigurator.startLogging(
+        config.name(),
+        invocation.err().getStream(),
+        logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
+    Node.runNode(config);
+  }
+}

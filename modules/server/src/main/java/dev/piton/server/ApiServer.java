@@ -1,0 +1,110 @@
+package dev.piton.server;
+
+import dev.piton.api.Repository;
+import dev.piton.api.query.Queries;
+import dev.piton.config.NodeConfig;
+import dev.piton.security.TokenVerifier;
+import dev.piton.server.admission.AdmissionController;
+import dev.piton.server.admission.AdmissionLimits;
+import dev.piton.server.endpoint.NodeEndpoints;
+import dev.piton.server.endpoint.QueryEndpoints;
+import dev.piton.server.endpoint.ReadEndpoints;
+import dev.piton.server.endpoint.RpcEndpoints;
+import dev.piton.server.endpoint.WriteEndpoints;
+import dev.piton.server.http.ApiHandler;
+import dev.piton.server.http.Authenticator;
+import dev.piton.server.http.HttpServer;
+import dev.piton.server.http.Route;
+import dev.piton.server.observability.Meters;
+import dev.piton.server.observability.NodeMetrics;
+import dev.piton.server.observability.RequestObserver;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+
+/** The API of one node: the same endpoints for every role, over that role's {@link Backend}. */
+final class ApiServer implements AutoCloseable {
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Meters meters = new Meters(registry);
+  private final AdmissionController admission;
+  private final List<Route> routes;
+  private final ApiHandler handler;
+  private final HttpServer http;
+
+  /** Serves from the moment that it returns. */
+  ApiServer(NodeConfig config, SSLContext tlsContext, Backend backend, AdmissionLimits limits)
+      throws IOException {
+    Authenticator authenticator =
+        new Authenticator(new TokenVerifier(config.keys().tokenKeys()), config.epoch());
+    registry
+        .config()
+        .commonTags(
+            "node",
+            config.name(),
+            "role",
+            config.role().getWireName(),
+            "region",
+            Integer.toString(config.region()));
+    routes = createRoutes(config, backend);
+    admission = AdmissionController.start(limits);
+    NodeMetrics.addProcessMetrics(registry, meters);
+    NodeMetrics.addNodeMetrics(meters, config, backend::getStatus);
+    NodeMetrics.addAdmissionMetrics(meters, admission);
+    backend.addMetrics(meters);
+    handler =
+        new ApiHandler(
+            routes,
+            authenticator,
+            admission,
+            () -> backend.getStatus().ready(),
+            new RequestObserver(registry));
+    try {
+      http = HttpServer.start(config.listeners(), tlsContext, handler);
+    } catch (IOException | RuntimeException e) {
+      admission.close();
+      throw e;
+    }
+  }
+
+  private List<Route> createRoutes(NodeConfig config, Backend backend) {
+    Repository repository = backend.getRepository();
+    Queries queries =
+        (Queries)
+            java.lang.reflect.Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Queries.class},
+                (_, _, _) -> {
+                  throw dev.piton.model.PitonException.unavailable(
+                      "epoch=" + config.epoch() + " has no history queries yet");
+                });
+    return Stream.of(
+            new ReadEndpoints(repository).getRoutes(),
+            new QueryEndpoints(repository, queries).getRoutes(),
+            new WriteEndpoints(repository, queries).getRoutes(),
+            new RpcEndpoints(repository).getRoutes(),
+            new NodeEndpoints(backend::getStatus, registry).getRoutes(),
+            backend.getRoutes())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  List<Route> getRoutes() {
+    return routes;
+  }
+
+  void drainRequests(Duration timeout) throws InterruptedException {
+    handler.drainRequests(timeout);
+  }
+
+  @Override
+  public void close() {
+    http.close();
+    admission.close();
+    registry.close();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.piton.server;
+
+import dev.piton.api.Repository;
+import dev.piton.cache.CacheOptions;
+import dev.piton.cache.CacheRepository;
+import dev.piton.cache.CacheStatus;
+import dev.piton.cache.Tier;
+import dev.piton.client.ClientOptions;
+import dev.piton.client.HttpTransport;
+import dev.piton.client.PitonClient;
+import dev.piton.config.NodeConfig;
+import dev.piton.server.endpoint.NodeStatus;
+import dev.piton.server.observability.Meters;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** A cache of any tier over the nodes of the tier above. */
+final class CacheBackend implements Backend {
+  private final NodeConfig config;
+  private final PitonClient upstream;
+  private final CacheRepository cache;
+
+  private CacheBackend(NodeConfig config, PitonClient upstream, CacheRepository cache) {
+    this.config = config;
+    this.upstream = upstream;
+    this.cache = cache;
+  }
+
+  static CacheBackend open(NodeConfig config, Path stateDirectory, HttpTransport transport) {
+    Tier tier =
+        switch (config.role()) {
+          case CENTRAL -> Tier.CENTRAL;
+          case REGION -> Tier.REGION;
+          case HOST -> Tier.HOST;
+          case STORE -> throw new IllegalArgumentException("role=store is not a cache");
+        };
+    PitonClient upstream = new PitonClient(createUpstreamOptions(config, tier), transport);
+    CacheOptions options =
+        new CacheOptions(
+            tier, config.getCacheMemoryBytes(), stateDirectory, config.getCacheDiskBytes());
+    return new CacheBackend(config, upstream, CacheRepository.open(upstream, options));
+  }
+
+  /**
+   * Each tier waits longer than the one above it, so that the error of the tier that failed
+   * arrives.
+   */
+  private static ClientOptions createUpstreamOptions(NodeConfig config, Tier tier) {
+    Duration timeout =
+        switch (tier) {
+          case CENTRAL -> Duration.ofSeconds(6);
+          case REGION -> Duration.ofSeconds(7);
+          case HOST -> Duration.ofSeconds(8);
+        };
+    ClientOptions.RetryPolicy policy =
+        tier == Tier.CENTRAL
+            ? ClientOptions.RetryPolicy.UNAVAILABLE
+            : ClientOptions.RetryPolicy.UNANSWERED;
+    List<String> urls = config.upstreams().stream().map(Object::toString).toList();
+    return ClientOptions.ofNode(config.name(), urls, config.epoch(), policy, timeout);
+  }
+
+  @Override
+  public Repository getRepository() {
+    return cache;
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    CacheStatus status = cache.getStatus();
+    return new NodeStatus(
+        config.name(),
+        config.role().getWireName(),
+        config.region(),
+        config.epoch(),
+        status.isReady(),
+        false,
+        status.sequence(),
+        status.upstreamRequests(),
+        status.upstreamObjects(),
+        null);
+  }
+
+  @Override
+  public void addMetrics(Meters meters) {
+    String description = "Object lookups, by where the object was found";
+    meters.addCounter(
+        "cache.lookups",
+        description,
+        () -> (double) cache.getStatus().memoryHits(),
+        "result",
+        "memory");
+    meters.addCounter(
+        "cache.lookups",
+        description,
+        () -> (double) cache.getStatus().diskHits(),
+        "result",
+        "disk");
+    meters.addCounter(
+        "cache.lookups", description, () -> (double) cache.getStatus().misses(), "result", "miss");
+    meters.addCounter(
+        "upstream.bytes",
+        "Bytes of objects received from the tier above",
+        () -> (double) cache.getStatus().upstreamBytes());
+    meters.addGauge(
+        "cache.memory.bytes",
+        "Size of the objects in memory",
+        () -> cache.getStatus().memoryBytes());
+    meters.addGauge(
+        "feed.lag",
+        "Changesets between the newest known tip and the feed",
+        () -> cache.getStatus().feedLag());
+  }
+
+  @Override
+  public void close() {
+    cache.close();
+    upstream.close();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.piton.server;
+
+import dev.piton.client.HttpTransport;
+import dev.piton.config.DataDirectory;
+import dev.piton.config.NodeConfig;
+import dev.piton.config.Role;
+import dev.piton.consensus.CorruptLogException;
+import dev.piton.security.TlsContexts;
+import dev.piton.server.admission.AdmissionLimits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import javax.net.ssl.SSLContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node of any role. */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Data that is damaged again this soon points at the disk, which another copy would not cure. */
+  private static final Duration MIN_RECOVERY_INTERVAL = Duration.ofSeconds(10);
+
+  private final NodeConfig config;
+  private final Path stateDirectory;
+  private final SSLContext tlsContext;
+  private final HttpTransport transport;
+
+  private Node(
+      NodeConfig config, Path stateDirectory, SSLContext tlsContext, HttpTransport transport) {
+    this.config = config;
+    this.stateDirectory = stateDirectory;
+    this.tlsContext = tlsContext;
+    this.transport = transport;
+  }
+
+  /**
+   * Serves until the calling thread is interrupted, then drains and returns.
+   *
+   * @throws IOException if the node cannot start or cannot continue
+   */
+  public static void runNode(NodeConfig config) throws IOException {
+    SSLContext tlsContext = TlsContexts.createNodeContext(config.keys());
+    try (DataDirectory directory = DataDirectory.open(config);
+        HttpTransport transport = new HttpTransport(tlsContext)) {
+      Node node = new Node(config, directory.getStateDirectory(), tlsContext, transport);
+      if (config.role() == Role.STORE) {
+        node.runStore();
+      } else {
+        node.runCache();
+      }
+    } catch (InterruptedException e) {
+      LOG.info("interrupted before the node had started or drained");
+    }
+    LOG.info("stopped");
+  }
+
+  private void runCache() throws IOException, InterruptedException {
+    try (Backend backend = CacheBackend.open(config, stateDirectory, transport)) {
+      serveUntilStopped(backend, new CompletableFuture<>());
+    }
+  }
+
+  private void runStore() throws IOException, InterruptedException {
+    Instant lastRecovery = Instant.MIN;
+    while (true) {
+      CompletableFuture<Throwable> failure = new CompletableFuture<>();
+      try (Backend backend =
+          StoreBackend.open(config, stateDirectory, transport, failure::complete)) {
+        serveUntilStopped(backend, failure);
+        return;
+      } catch (CorruptLogException e) {
+        if (lastRecovery.plus(MIN_RECOVERY_INTERVAL).isAfter(Instant.now())) {
+          throw e;
+        }
+        StoreRecovery.discardState(config, stateDirectory, transport, e);
+        lastRecovery = Instant.now();
+      }
+    }
+  }
+
+  private void serveUntilStopped(Backend backend, CompletableFuture<Throwable> failure)
+      throws IOException, InterruptedException {
+    try (ApiServer server =
+        new ApiServer(config, tlsContext, backend, AdmissionLimits.ofThisMachine())) {
+      LOG.info("serving role={} {}", config.role().getWireName(), config.listeners());
+      Throwable cause;
+      try {
+        cause = failure.get();
+      } catch (ExecutionException e) {
+        cause = e;
+      } catch (InterruptedException e) {
+        LOG.info("draining");
+        backend.prepareShutdown();
+        server.drainRequests(DRAIN_TIMEOUT);
+        return;
+      }
+      LOG.error("the store cannot continue", cause);
+      throw cause instanceof CorruptLogException corruption
+          ? corruption
+          : new IOException("the store cannot continue: " + cause.getMessage(), cause);
+    }
+  }
+}

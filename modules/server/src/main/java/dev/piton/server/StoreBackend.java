@@ -1,0 +1,191 @@
+package dev.piton.server;
+
+import dev.piton.api.Repository;
+import dev.piton.client.HttpTransport;
+import dev.piton.config.NodeConfig;
+import dev.piton.consensus.LogStatus;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.TlsOptions;
+import dev.piton.consensus.Voter;
+import dev.piton.security.KeyStores;
+import dev.piton.server.endpoint.NodeStatus;
+import dev.piton.server.observability.Meters;
+import dev.piton.server.observability.NodeMetrics;
+import dev.piton.store.Store;
+import dev.piton.store.StoreOptions;
+import dev.piton.store.StoreStatus;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A store with its Raft replica. */
+final class StoreBackend implements Backend {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreBackend.class);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+  private final NodeConfig config;
+  private final Store store;
+  private final StorePeers peers;
+
+  private StoreBackend(NodeConfig config, Store store, StorePeers peers) {
+    this.config = config;
+    this.store = store;
+    this.peers = peers;
+  }
+
+  static StoreBackend open(
+      NodeConfig config,
+      Path stateDirectory,
+      HttpTransport transport,
+      Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    StoreOptions options =
+        new StoreOptions(
+            stateDirectory.resolve("database"),
+            config.name(),
+            config.getDiskReserveBytes(),
+            fatalErrorHandler);
+    ReplicatedLogOptions logOptions = createLogOptions(config, stateDirectory);
+    StorePeers peers = new StorePeers(config, transport);
+    try {
+      return new StoreBackend(
+          config,
+          Store.open(options, machine -> ReplicatedLog.open(logOptions, machine), peers::getClient),
+          peers);
+    } catch (IOException | RuntimeException e) {
+      peers.close();
+      throw e;
+    }
+  }
+
+  private static ReplicatedLogOptions createLogOptions(NodeConfig config, Path stateDirectory) {
+    NodeConfig.Raft raft = config.getRaft();
+    return new ReplicatedLogOptions(
+        stateDirectory.resolve("raft"),
+        config.name(),
+        new InetSocketAddress(raft.listen().host(), raft.listen().port()),
+        raft.stores().stream()
+            .map(peer ->
+                new Voter(peer.name(), peer.raftAddress().host(), peer.raftAddress().port()))
+            .toList(),
+        new TlsOptions(raft.keyStore(), raft.trustStore(), KeyStores.PASSWORD),
+        Set.copyOf(raft.lostStores()),
+        ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
+        ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
+  }
+
+  @Override
+  public Repository getRepository() {
+    return store;
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    StoreStatus status = store.getStatus();
+    return new NodeStatus(
+        config.name(),
+        config.role().getWireName(),
+        config.region(),
+        config.epoch(),
+        status.isReady(),
+        status.isLeader(),
+        status.sequence(),
+        0,
+        0,
+        store.getLog().getStatus());
+  }
+
+  @Override
+  public void addMetrics(Meters meters) {
+    meters.addGauge(
+        "land.queue.depth",
+        "Lands that wait for the sequencer or for their commit",
+        () -> store.getStatus().queueDepth());
+    meters.addGauge(
+        "blame.sequence",
+        "The sequence through which blame is derived",
+        () -> store.getStatus().blameSequence());
+    addCounter(meters, "land.batches", "Batches that moved main", StoreStatus::batchCount);
+    addCounter(
+        meters,
+        "land.changesets",
+        "Changesets in the batches that moved main",
+        StoreStatus::changesetCount);
+    addCounter(
+        meters,
+        "land.swaps",
+        "Compare-and-swap attempts on main",
+        StoreStatus::compareAndSwapCount);
+    addCounter(
+        meters,
+        "land.conflicts",
+        "Lands that this store rejected with a conflict",
+        StoreStatus::conflictCount);
+    addCounter(
+        meters,
+        "store.fetched.objects",
+        "Objects served by fetches",
+        StoreStatus::fetchedObjectCount);
+    addCounter(
+        meters, "store.feed.objects", "Objects served by the feed", StoreStatus::feedObjectCount);
+    ReplicatedLog log = store.getLog();
+    for (LogStatus.Role role : LogStatus.Role.values()) {
+      meters.addGauge(
+          "raft.state",
+          "1 for the replica's current state",
+          () -> log.getStatus().role() == role ? 1 : 0,
+          "state",
+          role.name().toLowerCase(Locale.ROOT));
+    }
+    meters.addGauge("raft.term", "The replica's Raft term", () -> log.getStatus().term());
+    meters.addGauge(
+        "raft.commit.index", "The last committed log index", () -> log.getStatus().commitIndex());
+    meters.addGauge(
+        "raft.applied.index", "The last applied log index", () -> log.getStatus().appliedIndex());
+    meters.addGauge(
+        "raft.voters",
+        "Voters in the replica's configuration",
+        () -> log.getStatus().voters().size());
+    meters.addGauge(
+        "disk.reserve.bytes",
+        "The free space below which the store refuses writes",
+        config::getDiskReserveBytes);
+    NodeMetrics.addCertificateExpiry(meters, "raft", config.getRaft().keyStore());
+  }
+
+  private void addCounter(
+      Meters meters, String name, String description, ToLongFunction<StoreStatus> field) {
+    meters.addCounter(name, description, () -> (double) field.applyAsLong(store.getStatus()));
+  }
+
+  @Override
+  public void prepareShutdown() throws InterruptedException {
+    if (store.getStatus().isLeader() && !peers.getNames().isEmpty()) {
+      try {
+        store
+            .getLog()
+            .transferLeadership(null)
+            .get(HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (ExecutionException | TimeoutException e) {
+        LOG.warn("no other store took over leadership: {}", e.toString());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    store.close();
+    peers.close();
+  }
+}

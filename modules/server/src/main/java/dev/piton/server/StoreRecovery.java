@@ -1,0 +1,80 @@
+package dev.piton.server;
+
+import dev.piton.client.HttpTransport;
+import dev.piton.client.PitonClient;
+import dev.piton.config.DataDirectory;
+import dev.piton.config.NodeConfig;
+import dev.piton.consensus.CorruptLogException;
+import dev.piton.model.PitonException;
+import dev.piton.server.endpoint.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a store's damaged state aside, so that it starts empty and copies the state of its peers.
+ */
+final class StoreRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+  private static final int PROBES_PER_WARNING = 30;
+
+  private StoreRecovery() {}
+
+  /**
+   * Waits until a majority of the stores run with intact state, so that every committed change
+   * survives in one of them. Without the wait, a fault that damaged every store would leave an
+   * empty cluster that serves the empty changeset as main.
+   */
+  static void discardState(
+      NodeConfig config, Path stateDirectory, HttpTransport transport, CorruptLogException damage)
+      throws IOException, InterruptedException {
+    int majority = config.getRaft().stores().size() / 2 + 1;
+    try (StorePeers peers = new StorePeers(config, transport)) {
+      if (peers.getNames().size() < majority) {
+        throw new IOException(
+            "directory="
+                + stateDirectory
+                + " is damaged and no other stores can replace it; restore a backup: "
+                + damage.getMessage(),
+            damage);
+      }
+      for (int probeCount = 0; countRunningPeers(peers) < majority; probeCount++) {
+        if (probeCount % PROBES_PER_WARNING == 0) {
+          LOG.error(
+              "directory={} is damaged; waiting until {} other stores run: {}",
+              stateDirectory,
+              majority,
+              damage.getMessage());
+        }
+        Thread.sleep(PROBE_INTERVAL);
+      }
+    }
+    // One rename, so that a crash cannot leave a log without its database or the reverse.
+    Path damagedDirectory = stateDirectory.resolveSibling("damaged");
+    DataDirectory.deleteRecursively(damagedDirectory);
+    Files.move(stateDirectory, damagedDirectory, java.nio.file.StandardCopyOption.ATOMIC_MOVE);
+    Files.createDirectory(stateDirectory);
+    LOG.error(
+        "moved damaged state to directory={}; recovering from the other stores",
+        damagedDirectory,
+        damage);
+  }
+
+  private static long countRunningPeers(StorePeers peers) {
+    return peers.getNames().stream().filter(name -> isRunning(peers.getClient(name))).count();
+  }
+
+  /** A store listens only while its database and its log are open. */
+  private static boolean isRunning(PitonClient peer) {
+    try {
+      peer.getJson("/v1/status", NodeStatus.class);
+      return true;
+    } catch (PitonException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package dev.piton.server.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.PitonException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when each request gets a thread, and which requests are refused.
+ *
+ * <p>Virtual threads are not preempted, so processor overload never shows as running requests: it
+ * shows as threads that have been started and have not begun to run. Their number is bounded by the
+ * start window, which moves the backlog from the scheduler's first-in, first-out queue to queues
+ * that know classes, subjects and deadlines. See journal/admission-control.md.
+ *
+ * <p>Thread-safe. Requests are called back outside the lock.
+ */
+public final class AdmissionController implements AutoCloseable {
+  private static final long SWEEP_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final ThreadFactory VIRTUAL_THREADS = Thread.ofVirtual().name("request").factory();
+  private static final ThreadFactory PLATFORM_THREADS =
+      Thread.ofPlatform().name("query").daemon().factory();
+
+  private final AdmissionLimits limits;
+  private final MemoryBudget requestMemory;
+  private final MemoryBudget responseMemory;
+  private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
+  private final LongAdder abortedCount = new LongAdder();
+
+  /** A platform thread: a virtual one would put its starts ahead of threads that I/O has woken. */
+  private final Thread dispatcher =
+      Thread.ofPlatform().name("admission").daemon().unstarted(this::dispatchRequests);
+
+  private int startingCount;
+  private int queuedCount;
+  private volatile boolean isClosed;
+
+  private AdmissionController(AdmissionLimits limits) {
+    this.limits = limits;
+    requestMemory = new MemoryBudget("request", limits.requestMemoryBytes(), limits.burstTimeout());
+    responseMemory =
+        new MemoryBudget("response", limits.responseMemoryBytes(), limits.burstTimeout());
+    for (RequestClass requestClass : RequestClass.values()) {
+      queues.put(requestClass, new ClassQueue(requestClass, limits));
+    }
+  }
+
+  public static AdmissionController start(AdmissionLimits limits) {
+    AdmissionController controller = new AdmissionController(limits);
+    controller.dispatcher.start();
+    return controller;
+  }
+
+  /** Starts, queues or refuses {@code request}, without blocking. */
+  public void submitRequest(Admissible request) {
+    ClassQueue queue = getQueue(request.getRequestClass());
+    boolean startsNow;
+    Admissible dropped = null;
+    synchronized (this) {
+      startsNow =
+          startingCount < limits.startWindow()
+              && queue.canStart(request.getSubject())
+              && (queuedCount == 0 || !hasStartableRequest());
+      if (startsNow) {
+        queue.markRunning(request);
+        startingCount++;
+      } else {
+        dropped = queue.addRequest(request, System.nanoTime());
+        queuedCount += dropped == null ? 1 : 0;
+      }
+    }
+    if (startsNow) {
+      startThread(request);
+    } else if (dropped != null) {
+      refuseRequest(dropped, "is full, with max_queued=" + limits.maxQueued());
+    }
+  }
+
+  public MemoryBudget getRequestMemory() {
+    return requestMemory;
+  }
+
+  public MemoryBudget getResponseMemory() {
+    return responseMemory;
+  }
+
+  public synchronized int getQueuedCount(RequestClass requestClass) {
+    return getQueue(requestClass).getQueuedCount();
+  }
+
+  public synchronized int getRunningCount(RequestClass requestClass) {
+    return getQueue(requestClass).getRunningCount();
+  }
+
+  /** Returns the number of requests that were aborted because their client stalled. */
+  public long getAbortedCount() {
+    return abortedCount.sum();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    LockSupport.unpark(dispatcher);
+  }
+
+  private ClassQueue getQueue(RequestClass requestClass) {
+    return requireNonNull(queues.get(requestClass));
+  }
+
+  private boolean hasStartableRequest() {
+    return queues.values().stream().anyMatch(queue -> queue.findNextSubject() != null);
+  }
+
+  private void startThread(Admissible request) {
+    ThreadFactory threads =
+        request.getRequestClass() == RequestClass.QUERY ? PLATFORM_THREADS : VIRTUAL_THREADS;
+    threads.newThread(() -> runRequest(request)).start();
+  }
+
+  private void runRequest(Admissible request) {
+    updateAndDispatch(() -> startingCount--);
+    try {
+      request.serve();
+    } finally {
+      requestMemory.releaseBytes(request);
+      responseMemory.releaseBytes(request);
+      updateAndDispatch(() -> getQueue(request.getRequestClass()).markFinished(request));
+    }
+  }
+
+  private void updateAndDispatch(Runnable update) {
+    boolean hasWaiters;
+    synchronized (this) {
+      update.run();
+      hasWaiters = queuedCount > 0;
+    }
+    if (hasWaiters) {
+      LockSupport.unpark(dispatcher);
+    }
+  }
+
+  private void dispatchRequests() {
+    long nextSweepNanos = System.nanoTime();
+    while (!isClosed) {
+      Admissible request = takeNextRequest();
+      if (request != null) {
+        startThread(request);
+      } else {
+        LockSupport.parkNanos(nextSweepNanos - System.nanoTime());
+      }
+      if (System.nanoTime() - nextSweepNanos >= 0) {
+        sweepRequests();
+        nextSweepNanos = System.nanoTime() + SWEEP_INTERVAL_NANOS;
+      }
+    }
+  }
+
+  private synchronized @Nullable Admissible takeNextRequest() {
+    if (queuedCount == 0 || startingCount >= limits.startWindow()) {
+      return null;
+    }
+    // Smooth weighted round-robin among the classes that have a request to start.
+    ClassQueue chosen = null;
+    int totalWeight = 0;
+    for (ClassQueue queue : queues.values()) {
+      if (queue.findNextSubject() != null) {
+        totalWeight += queue.getWeight();
+        queue.addCredit(queue.getWeight());
+        if (chosen == null || queue.getCredit() > chosen.getCredit()) {
+          chosen = queue;
+        }
+      }
+    }
+    if (chosen == null) {
+      return null;
+    }
+    chosen.addCredit(-totalWeight);
+    Admissible request = chosen.takeRequest(requireNonNull(chosen.findNextSubject()));
+    chosen.markRunning(request);
+    queuedCount--;
+    startingCount++;
+    return request;
+  }
+
+  /** Refuses expired requests, and aborts stalled ones that hold what others are waiting for. */
+  private void sweepRequests() {
+    List<Admissible> expired = new ArrayList<>();
+    Set<Admissible> contended = new HashSet<>(requestMemory.getContendedRequests());
+    contended.addAll(responseMemory.getContendedRequests());
+    synchronized (this) {
+      for (ClassQueue queue : queues.values()) {
+        queue.removeExpired(System.nanoTime(), expired);
+        contended.addAll(queue.getContendedRequests());
+      }
+      queuedCount -= expired.size();
+    }
+    expired.forEach(request -> refuseRequest(request, "did not advance in time"));
+    for (Admissible request : contended) {
+      if (request.getStallNanos() > limits.stallTimeout().toNanos()) {
+        abortedCount.increment();
+        request.abort();
+      }
+    }
+  }
+
+  private static void refuseRequest(Admissible request, String reason) {
+    request.refuse(
+        PitonException.overloaded(
+            "the queue of class=" + request.getRequestClass().getWireName() + " " + reason));
+  }
+}

@@ -1,0 +1,71 @@
+package dev.piton.server.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * The bounds of one node.
+ *
+ * @param maxRunning the requests in progress, by class
+ * @param maxQueued the requests waiting to start, in each class
+ * @param startWindow the admitted requests that may be waiting for a processor
+ * @param burstTimeout how long a request may wait during a burst. A queue that is not empty for
+ *     this long indicates overload
+ * @param stallTimeout how long a client may take for 64 KiB while others wait for what its request
+ *     holds
+ * @param requestMemoryBytes the budget for parsing request bodies
+ * @param responseMemoryBytes the budget for streaming objects
+ */
+public record AdmissionLimits(
+    Map<RequestClass, Integer> maxRunning,
+    int maxQueued,
+    int startWindow,
+    Duration burstTimeout,
+    Duration stallTimeout,
+    long requestMemoryBytes,
+    long responseMemoryBytes) {
+  public AdmissionLimits {
+    maxRunning = Map.copyOf(maxRunning);
+  }
+
+  public static AdmissionLimits ofThisMachine() {
+    return of(Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
+  }
+
+  public static AdmissionLimits of(int processorCount, long heapBytes) {
+    // A running request holds up to 64 KiB outside the budgets; a queued or idle one about 10 KiB.
+    int runningCount = Math.clamp(heapBytes >> 18, 64, 8192);
+    int idleCount = Math.clamp(heapBytes >> 15, 256, 65_536);
+    return new AdmissionLimits(
+        Map.of(
+            RequestClass.READ,
+            2 * runningCount,
+            RequestClass.LAND,
+            runningCount,
+            RequestClass.BULK,
+            Math.min(runningCount, 512 * processorCount),
+            RequestClass.STREAM,
+            idleCount,
+            RequestClass.QUERY,
+            Math.clamp(heapBytes >> 25, 4, 8 + processorCount)),
+        idleCount,
+        4 + 2 * processorCount,
+        Duration.ofSeconds(8),
+        Duration.ofSeconds(2),
+        heapBytes / 4,
+        heapBytes / 4);
+  }
+
+  int getMaxRunning(RequestClass requestClass) {
+    return requireNonNull(maxRunning.get(requestClass));
+  }
+
+  /**
+   * Returns the part of {@code limit} that one subject may hold, so that another starts at once.
+   */
+  static long getSubjectShare(long limit) {
+    return limit - limit / 8;
+  }
+}

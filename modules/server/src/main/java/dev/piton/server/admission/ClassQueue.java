@@ -1,0 +1,154 @@
+package dev.piton.server.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The waiting and the running requests of one class. Subjects take turns, and each subject's
+ * requests start in order. Not thread-safe.
+ */
+final class ClassQueue {
+  private record Waiter(Admissible request, long arrivalNanos) {}
+
+  /**
+   * The requests of one subject, which have been waiting without a gap since {@code sinceNanos}.
+   */
+  private record Backlog(Deque<Waiter> waiters, long sinceNanos) {}
+
+  private final RequestClass requestClass;
+  private final AdmissionLimits limits;
+  private final int maxRunning;
+  private final SequencedMap<String, Backlog> backlogs = new LinkedHashMap<>();
+  private final Map<String, Integer> runningCounts = new HashMap<>();
+  private final Set<Admissible> running = new HashSet<>();
+  private int queuedCount;
+  private int credit;
+
+  ClassQueue(RequestClass requestClass, AdmissionLimits limits) {
+    this.requestClass = requestClass;
+    this.limits = limits;
+    this.maxRunning = limits.getMaxRunning(requestClass);
+  }
+
+  int getWeight() {
+    return requestClass.getWeight();
+  }
+
+  /** Returns the class's claim to the next start, relative to the other classes. */
+  int getCredit() {
+    return credit;
+  }
+
+  void addCredit(int amount) {
+    credit += amount;
+  }
+
+  int getQueuedCount() {
+    return queuedCount;
+  }
+
+  int getRunningCount() {
+    return running.size();
+  }
+
+  boolean canStart(String subject) {
+    return running.size() < maxRunning
+        && runningCounts.getOrDefault(subject, 0) < AdmissionLimits.getSubjectShare(maxRunning);
+  }
+
+  void markRunning(Admissible request) {
+    running.add(request);
+    runningCounts.merge(request.getSubject(), 1, Integer::sum);
+  }
+
+  void markFinished(Admissible request) {
+    running.remove(request);
+    runningCounts.computeIfPresent(
+        request.getSubject(), (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** Queues {@code request}. If the queue is full, returns the newest of the longest backlog. */
+  @Nullable Admissible addRequest(Admissible request, long nowNanos) {
+    backlogs
+        .computeIfAbsent(request.getSubject(), _ -> new Backlog(new ArrayDeque<>(), nowNanos))
+        .waiters()
+        .addLast(new Waiter(request, nowNanos));
+    if (queuedCount < limits.maxQueued()) {
+      queuedCount++;
+      return null;
+    }
+    Backlog longest =
+        Collections.max(
+            backlogs.values(), Comparator.comparingInt(backlog -> backlog.waiters().size()));
+    Admissible dropped = longest.waiters().removeLast().request();
+    if (longest.waiters().isEmpty()) {
+      backlogs.remove(dropped.getSubject());
+    }
+    return dropped;
+  }
+
+  /** Returns the subject whose turn it is, or null if no waiting request can start. */
+  @Nullable String findNextSubject() {
+    if (running.size() < maxRunning) {
+      for (String subject : backlogs.keySet()) {
+        if (canStart(subject)) {
+          return subject;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Removes the oldest request of {@code subject}, whose next turn then comes last. */
+  Admissible takeRequest(String subject) {
+    Backlog backlog = requireNonNull(backlogs.remove(subject));
+    Admissible request = backlog.waiters().removeFirst().request();
+    queuedCount--;
+    if (!backlog.waiters().isEmpty()) {
+      backlogs.putLast(subject, backlog);
+    }
+    return request;
+  }
+
+  /**
+   * Moves the requests that have waited too long to {@code expired}. A backlog that outlasts a
+   * burst gets the short timeout, so that what is served under overload is still useful to its
+   * client.
+   */
+  void removeExpired(long nowNanos, List<Admissible> expired) {
+    for (Iterator<Backlog> iterator = backlogs.values().iterator(); iterator.hasNext(); ) {
+      Backlog backlog = iterator.next();
+      if (nowNanos - backlog.sinceNanos() < limits.burstTimeout().toNanos()) {
+        continue;
+      }
+      Deque<Waiter> waiters = backlog.waiters();
+      long timeoutNanos = requestClass.getOverloadTimeout().toNanos();
+      while (!waiters.isEmpty() && nowNanos - waiters.getFirst().arrivalNanos() > timeoutNanos) {
+        expired.add(waiters.removeFirst().request());
+        queuedCount--;
+      }
+      if (waiters.isEmpty()) {
+        iterator.remove();
+      }
+    }
+  }
+
+  /** Returns the running requests if a waiting one needs the slot of one of them. */
+  Collection<Admissible> getContendedRequests() {
+    return queuedCount > 0 && findNextSubject() == null ? running : List.of();
+  }
+}

@@ -1,0 +1,191 @@
+package dev.piton.server.change;
+
+import static dev.piton.server.change.JsonReader.requireField;
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.Repository;
+import dev.piton.model.BlobId;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the JSON body of a land or a draft. An instance parses one request. */
+public final class ChangeParser {
+  /** Longer than every id and mode, so that the error for a wrong one can quote it. */
+  private static final int MAX_WORD_BYTES = 4096;
+
+  private final JsonReader reader;
+  private final ContentUploader uploader;
+  private @Nullable ChangesetId base;
+  private @Nullable ChangesetId draft;
+  private @Nullable String idempotencyKey;
+  private @Nullable String author;
+  private @Nullable String message;
+  private @Nullable List<FileEdit> files;
+  private List<RepositoryPath> requireUnchanged = List.of();
+
+  private ChangeParser(JsonReader reader, ContentUploader uploader) {
+    this.reader = reader;
+    this.uploader = uploader;
+  }
+
+  /** Uploads large contents to {@code repository}; the result refers to them by id. */
+  public static LandRequest parseLand(InputStream body, Repository repository, Caller caller)
+      throws IOException {
+    ChangeParser parser = parseRequest(body, new ContentUploader(repository, caller));
+    String key = requireField("idempotency_key", parser.idempotencyKey);
+    if (parser.draft == null) {
+      return new LandRequest.OfChange(key, parser.finishChange());
+    }
+    if (parser.base != null || parser.files != null || !parser.requireUnchanged.isEmpty()) {
+      throw PitonException.invalidRequest(
+          "draft=" + parser.draft + " cannot be combined with base, files or require_unchanged");
+    }
+    return new LandRequest.OfDraft(key, parser.draft);
+  }
+
+  /** As {@link #parseLand}, for a change that needs no key. */
+  public static Change parseDraft(InputStream body, Repository repository, Caller caller)
+      throws IOException {
+    ChangeParser parser = parseRequest(body, new ContentUploader(repository, caller));
+    if (parser.draft != null) {
+      throw JsonReader.createUnknownFieldError("draft");
+    }
+    return parser.finishChange();
+  }
+
+  private static ChangeParser parseRequest(InputStream body, ContentUploader uploader)
+      throws IOException {
+    return JsonReader.readDocument(
+        body,
+        reader -> {
+          ChangeParser parser = new ChangeParser(reader, uploader);
+          reader.readObject("request", parser::readField);
+          return parser;
+        });
+  }
+
+  /** Parses the id in {@code field}; the error names the field. */
+  public static Digest parseId(String field, String text) {
+    try {
+      return Digest.parse(text);
+    } catch (PitonException e) {
+      throw new PitonException(e.getCode(), field + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void readField(String field) {
+    switch (field) {
+      case "base" -> base = new ChangesetId(parseId(field, reader.readText(field, MAX_WORD_BYTES)));
+      case "draft" ->
+          draft = new ChangesetId(parseId(field, reader.readText(field, MAX_WORD_BYTES)));
+      case "idempotency_key" ->
+          idempotencyKey = reader.readText(field, Limits.MAX_IDEMPOTENCY_KEY_BYTES);
+      case "author" -> author = reader.readText(field, Limits.MAX_AUTHOR_BYTES);
+      case "message" -> message = reader.readText(field, Limits.MAX_MESSAGE_BYTES);
+      case "files" ->
+          files =
+              reader.readArray(
+                  field, Limits.MAX_CHANGE_FILE_COUNT, () -> new FileParser().readFile());
+      case "require_unchanged" ->
+          requireUnchanged =
+              reader.readArray(
+                  field,
+                  Limits.MAX_CHANGE_FILE_COUNT,
+                  () ->
+                      RepositoryPath.parseSelector(
+                          reader.readText(field, Limits.MAX_PATH_BYTES + "./".length() + 1)));
+      default -> throw JsonReader.createUnknownFieldError(field);
+    }
+  }
+
+  private Change finishChange() {
+    Change change =
+        new Change(
+            requireField("base", base),
+            requireField("author", author),
+            requireField("message", message),
+            requireField("files", files),
+            requireUnchanged);
+    uploader.flushBatch();
+    return change;
+  }
+
+  /** One element of {@code files}. */
+  private final class FileParser {
+    private @Nullable RepositoryPath path;
+    private @Nullable RepositoryPath copyFrom;
+    private @Nullable FileMode mode;
+    private @Nullable ContentBuffer content;
+    private @Nullable String blob;
+    private boolean isDelete;
+    private int sourceCount;
+
+    FileEdit readFile() {
+      reader.readObject("an element of files", this::readFileField);
+      RepositoryPath filePath = requireField("path", path);
+      if (sourceCount != 1) {
+        throw createError(
+            filePath, "needs exactly one of content, content_base64, blob and delete");
+      }
+      if (isDelete) {
+        if (copyFrom != null) {
+          throw createError(filePath, "has both delete and copy_from");
+        }
+        return new FileEdit.Delete(filePath);
+      }
+      if (mode == FileMode.DIRECTORY || (mode == FileMode.SUBMODULE && blob == null)) {
+        throw createError(filePath, "cannot have content with mode=" + mode.getWireName());
+      }
+      return new FileEdit.Write(filePath, createContent(), mode, copyFrom);
+    }
+
+    private FileEdit.Content createContent() {
+      if (blob == null) {
+        return uploader.addContent(requireNonNull(content));
+      }
+      return mode == FileMode.SUBMODULE
+          ? new FileEdit.Submodule(new GitCommitId(blob))
+          : new FileEdit.Uploaded(new BlobId(parseId("blob", blob)));
+    }
+
+    private void readFileField(String field) {
+      switch (field) {
+        case "path" -> path = RepositoryPath.of(reader.readText(field, Limits.MAX_PATH_BYTES));
+        case "copy_from" ->
+            copyFrom = RepositoryPath.of(reader.readText(field, Limits.MAX_PATH_BYTES));
+        case "mode" -> mode = FileMode.parse(reader.readText(field, MAX_WORD_BYTES));
+        case "content", "content_base64" -> {
+          content = field.equals("content") ? reader.readUtf8(field) : reader.readBase64(field);
+          sourceCount++;
+        }
+        case "blob" -> {
+          blob = reader.readText(field, MAX_WORD_BYTES);
+          sourceCount++;
+        }
+        case "delete" -> {
+          isDelete = reader.readBoolean(field);
+          sourceCount += isDelete ? 1 : 0;
+        }
+        default -> throw JsonReader.createUnknownFieldError(field);
+      }
+    }
+
+    private static PitonException createError(RepositoryPath path, String problem) {
+      return PitonException.invalidRequest(
+          "path=" + PitonException.quoteValue(path.toString()) + " " + problem);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.piton.server.endpoint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.server.admission.RequestClass;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.Route;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** What a node says about itself. None of it contacts another node. */
+public final class NodeEndpoints {
+  private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final Supplier<NodeStatus> status;
+  private final PrometheusMeterRegistry registry;
+
+  public NodeEndpoints(Supplier<NodeStatus> status, PrometheusMeterRegistry registry) {
+    this.status = status;
+    this.registry = registry;
+  }
+
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.ofGet("/v1/status", RequestClass.READ, exchange -> exchange.sendJson(status.get())),
+        Route.ofGet("/metrics", RequestClass.READ, this::serveMetrics),
+        Route.ofGet("/v1/openapi.yaml", RequestClass.READ, NodeEndpoints::serveOpenApi));
+  }
+
+  private void serveMetrics(Exchange exchange) throws IOException {
+    exchange.openResponse(METRICS_TYPE).write(registry.scrape().getBytes(UTF_8));
+  }
+
+  private static void serveOpenApi(Exchange exchange) throws IOException {
+    try (InputStream description =
+        requireNonNull(NodeEndpoints.class.getResourceAsStream("/openapi.yaml"))) {
+      description.transferTo(exchange.openResponse("application/yaml"));
+    }
+  }
+}

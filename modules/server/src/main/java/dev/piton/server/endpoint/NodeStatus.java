@@ -1,0 +1,22 @@
+package dev.piton.server.endpoint;
+
+import dev.piton.consensus.LogStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer of {@code GET /v1/status}. The counters begin at the node's start.
+ *
+ * @param sequence the newest changeset that the node knows
+ * @param raft the replica's view of the log, on a store only
+ */
+public record NodeStatus(
+    String name,
+    String role,
+    int region,
+    String epoch,
+    boolean ready,
+    boolean leader,
+    long sequence,
+    long upstreamRequests,
+    long upstreamObjects,
+    @Nullable LogStatus raft) {}

@@ -1,0 +1,139 @@
+package dev.piton.server.endpoint;
+
+import static dev.piton.server.admission.RequestClass.QUERY;
+import static dev.piton.server.admission.RequestClass.READ;
+import static dev.piton.server.admission.RequestClass.STREAM;
+
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.query.PageRequest;
+import dev.piton.api.query.Queries;
+import dev.piton.api.query.QueryResult;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.QueryParameters;
+import dev.piton.server.http.Route;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Objects;
+
+/** The history operations: each parses its parameters, and sends the result of {@link Queries}. */
+public final class QueryEndpoints {
+  private final Repository repository;
+  private final Queries queries;
+
+  public QueryEndpoints(Repository repository, Queries queries) {
+    this.repository = repository;
+    this.queries = queries;
+  }
+
+  public List<Route> getRoutes() {
+    return List.of(
+        // Blame is part of the main job. It is stored, and a store bounds the derivation of a
+        // missing one.
+        Route.ofGet("/v1/blame", READ, this::serveBlame, "rev", "path"),
+        Route.ofGet(
+            "/v1/list", QUERY, this::serveList, "rev", "path", "recursive", "limit", "cursor"),
+        Route.ofGet("/v1/show", QUERY, this::serveShow, "rev", "limit", "cursor"),
+        Route.ofGet("/v1/log", QUERY, this::serveLog, "rev", "path", "limit", "cursor"),
+        Route.ofGet(
+            "/v1/diff", QUERY, this::serveDiff, "from", "to", "path", "format", "limit", "cursor"),
+        Route.ofGet(
+            "/v1/grep", QUERY, this::serveGrep, "rev", "path", "pattern", "limit", "cursor"),
+        Route.ofGet("/v1/watch", STREAM, this::serveWatch, "after", "path"));
+  }
+
+  private void serveBlame(Exchange exchange) throws IOException {
+    QueryParameters query = exchange.getQuery();
+    sendResult(exchange, queries.blameFile(query.getRevision("rev"), query.getPath()));
+  }
+
+  private void serveList(Exchange exchange) throws IOException {
+    QueryParameters query = exchange.getQuery();
+    RepositoryPath path = query.findText("path") == null ? RepositoryPath.ROOT : query.getPath();
+    PageRequest page = getPage(query, PageRequest.DEFAULT_LIMIT);
+    sendResult(
+        exchange,
+        queries.listFiles(query.getRevision("rev"), path, query.getFlag("recursive"), page));
+  }
+
+  private void serveShow(Exchange exchange) throws IOException {
+    QueryParameters query = exchange.getQuery();
+    sendResult(
+        exchange,
+        queries.showChangeset(query.getRevision("rev"), getPage(query, PageRequest.DEFAULT_LIMIT)));
+  }
+
+  private void serveLog(Exchange exchange) throws IOException {
+    QueryParameters query = exchange.getQuery();
+    PageRequest page = getPage(query, PageRequest.DEFAULT_LOG_LIMIT);
+    sendResult(exchange, queries.readLog(query.getRevision("rev"), query.getPaths(), page));
+  }
+
+  private void serveGrep(Exchange exchange) throws IOException {
+    QueryParameters query = exchange.getQuery();
+    PageRequest page = getPage(query, PageRequest.DEFAULT_LIMIT);
+    sendResult(
+        exchange,
+        queries.grepFiles(
+            query.getRevision("rev"), query.getPaths(), query.getText("pattern"), page));
+  }
+
+  private void serveDiff(Exchange exchange) throws IOException {
+    QueryParameters query = exchange.getQuery();
+    PageRequest page = getPage(query, PageRequest.DEFAULT_LIMIT);
+    Revision from =
+        page.cursor() == null ? Revision.parse(query.getText("from")) : query.getRevision("from");
+    Revision to = query.getRevision("to");
+    String format = Objects.requireNonNullElse(query.findText("format"), "json");
+    switch (format) {
+      case "json" -> sendResult(exchange, queries.diffFiles(from, to, query.getPaths(), page));
+      case "patch" -> sendPatch(exchange, from, to);
+      default ->
+          throw PitonException.invalidRequest(
+              "format=" + PitonException.quoteValue(format) + " is not json or patch");
+    }
+  }
+
+  private void sendPatch(Exchange exchange, Revision from, Revision to) throws IOException {
+    List<RepositoryPath> paths = exchange.getQuery().getPaths();
+    ChangesetId toId = to.resolveId(repository);
+    exchange.setRevisionHeaders(toId, repository.readChangeset(toId).sequence());
+    Revision pinnedTo = new Revision.Id(toId);
+    queries.writePatch(
+        from.equals(to) ? pinnedTo : from, pinnedTo, paths, exchange.openResponse("text/plain"));
+  }
+
+  private void serveWatch(Exchange exchange) {
+    QueryParameters query = exchange.getQuery();
+    List<RepositoryPath> paths = query.getPaths();
+    // An EventSource reconnects to its original URL, and says in this header what it has received.
+    String lastEventId = exchange.findHeader("Last-Event-ID");
+    long afterSequence =
+        lastEventId != null
+            ? QueryParameters.parseNumber("Last-Event-ID", lastEventId)
+            : query.findText("after") != null
+                ? query.getNumber("after")
+                : repository.readMain().sequence();
+    exchange.setHeader("Cache-Control", "no-store");
+    OutputStream output = exchange.openResponse("text/event-stream");
+    if (!exchange.isHead()) {
+      queries.watchChangesets(afterSequence, paths, new EventStreamWriter(output));
+    }
+  }
+
+  private static PageRequest getPage(QueryParameters query, int defaultLimit) {
+    long limit = query.findText("limit") == null ? defaultLimit : query.getNumber("limit");
+    // A page may always be shorter than its limit.
+    return new PageRequest((int) Math.min(limit, PageRequest.MAX_LIMIT), query.findText("cursor"));
+  }
+
+  private static void sendResult(Exchange exchange, QueryResult result) throws IOException {
+    exchange.setRevisionHeaders(result.changeset(), result.sequence());
+    ContentAnswer.setCacheControl(exchange, false);
+    exchange.sendJson(result);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.piton.server.endpoint;
+
+import static dev.piton.server.admission.RequestClass.BULK;
+import static dev.piton.server.admission.RequestClass.READ;
+
+import dev.piton.api.ReadHint;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.Tip;
+import dev.piton.api.Want;
+import dev.piton.client.wire.Headers;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.FileMode;
+import dev.piton.model.ObjectKind;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.server.archive.ArchiveWriter;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.Route;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The main job: main, objects, files and archives. Each costs one fetch after resolving the
+ * revision.
+ */
+public final class ReadEndpoints {
+  private final Repository repository;
+
+  public ReadEndpoints(Repository repository) {
+    this.repository = repository;
+  }
+
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.ofGet("/v1/main", READ, this::serveMain),
+        Route.ofGet("/v1/blobs/{id}", READ, this::serveBlob),
+        Route.ofGet("/v1/trees/{id}", READ, exchange -> serveObject(exchange, ObjectKind.TREE)),
+        Route.ofGet(
+            "/v1/changesets/{id}", READ, exchange -> serveObject(exchange, ObjectKind.CHANGESET)),
+        Route.ofGet("/v1/file", READ, this::serveFile, "rev", "path"),
+        Route.ofGet("/v1/archive", BULK, this::serveArchive, "rev", "path"));
+  }
+
+  private void serveMain(Exchange exchange) throws IOException {
+    Tip tip = repository.readMain();
+    exchange.setRevisionHeaders(tip.changeset(), tip.sequence());
+    ContentAnswer.setCacheControl(exchange, false);
+    exchange.sendJson(tip);
+  }
+
+  private void serveObject(Exchange exchange, ObjectKind kind) throws IOException {
+    StoredObject object = repository.readObject(kind.createId(exchange.getId()));
+    exchange.reserveResponseMemory(object.getSizeBytes());
+    ContentAnswer.setCacheControl(exchange, true);
+    sendObject(exchange, object);
+  }
+
+  private void serveBlob(Exchange exchange) throws IOException {
+    BlobRef blob = repository.findBlob(new BlobId(exchange.getId()));
+    exchange.reserveResponseMemory(blob.sizeBytes());
+    ContentAnswer.setCacheControl(exchange, true);
+    ContentAnswer.sendRange(
+        exchange,
+        repository,
+        blob,
+        ContentAnswer.beginAnswer(exchange, blob.id().digest(), blob.sizeBytes()));
+  }
+
+  private void serveFile(Exchange exchange) throws IOException {
+    RepositoryPath path = exchange.getQuery().getPath();
+    PathSelection selection = PathSelection.of(List.of(path));
+    if (path.isRoot()) {
+      throw FileAnswer.createTypeError(path, FileMode.DIRECTORY);
+    }
+    Want.Depth depth =
+        ContentAnswer.needsAllContent(exchange) ? Want.Depth.CONTENT : Want.Depth.PATH;
+    ChangesetId changeset = resolveRevision(exchange, selection, depth);
+    FileAnswer.sendFile(exchange, repository, changeset, path, depth);
+  }
+
+  private void serveArchive(Exchange exchange) throws IOException {
+    List<RepositoryPath> paths = exchange.getQuery().getPaths();
+    PathSelection selection = paths.isEmpty() ? PathSelection.ALL : PathSelection.of(paths);
+    ChangesetId changeset = resolveRevision(exchange, selection, Want.Depth.CONTENT);
+    exchange.reserveResponseMemory(Long.MAX_VALUE);
+    ArchiveWriter.writeArchive(
+        repository,
+        changeset,
+        paths,
+        header -> exchange.setRevisionHeaders(changeset, header.sequence()),
+        exchange.openResponse("application/x-tar"));
+  }
+
+  private ChangesetId resolveRevision(Exchange exchange, PathSelection paths, Want.Depth depth) {
+    Revision revision = exchange.getQuery().getRevision("rev");
+    // A restore reuses sequence numbers, so only an id is immutable.
+    ContentAnswer.setCacheControl(exchange, revision instanceof Revision.Id);
+    return revision.resolveId(repository, new ReadHint.Files(paths, depth));
+  }
+
+  private static void sendObject(Exchange exchange, StoredObject object) throws IOException {
+    byte[] content = object.decode();
+    ByteRange range = ContentAnswer.beginAnswer(exchange, object.id().digest(), content.length);
+    if (range.lengthBytes() > 0) {
+      exchange
+          .openResponse(Headers.BINARY_TYPE)
+          .write(content, (int) range.offset(), (int) range.lengthBytes());
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.piton.server.endpoint;
+
+import dev.piton.api.Caller;
+import dev.piton.api.LandResult;
+import dev.piton.api.Repository;
+import dev.piton.api.Want;
+import dev.piton.client.wire.FeedProtocol;
+import dev.piton.client.wire.FetchProtocol;
+import dev.piton.client.wire.Headers;
+import dev.piton.client.wire.Rpc;
+import dev.piton.server.admission.RequestClass;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.Route;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The binary protocol, through which the SDK and the tier below call a node's {@link Repository}.
+ */
+public final class RpcEndpoints {
+  /** A read names ids and paths, which take many times their encoded size in memory. */
+  private static final int MAX_READ_REQUEST_BYTES = 16 << 20;
+
+  private final Repository repository;
+
+  public RpcEndpoints(Repository repository) {
+    this.repository = repository;
+  }
+
+  public List<Route> getRoutes() {
+    List<Route> routes = new ArrayList<>();
+    routes.add(createReadRoute(FetchProtocol.PATH, RequestClass.BULK, this::serveFetch));
+    routes.add(createReadRoute(FeedProtocol.PATH, RequestClass.STREAM, this::serveFeed));
+    Rpc.ALL.forEach(rpc -> routes.add(createRoute(rpc)));
+    return routes;
+  }
+
+  private Route createRoute(Rpc<?, ?> rpc) {
+    Route.Endpoint endpoint = exchange -> serveRpc(exchange, rpc);
+    return switch (rpc.kind()) {
+      case MAIN, LOOKUP, QUERY -> createReadRoute(rpc.path(), RequestClass.READ, endpoint);
+      case LONG_POLL -> createReadRoute(rpc.path(), RequestClass.STREAM, endpoint);
+      case WRITE ->
+          Route.ofPost(
+              rpc.path(),
+              rpc.equals(Rpc.PUT_OBJECTS) ? RequestClass.BULK : RequestClass.LAND,
+              endpoint);
+    };
+  }
+
+  private static Route createReadRoute(
+      String path, RequestClass requestClass, Route.Endpoint endpoint) {
+    return new Route("POST", path, requestClass, List.of(), MAX_READ_REQUEST_BYTES, endpoint);
+  }
+
+  private <Q, A> void serveRpc(Exchange exchange, Rpc<Q, A> rpc) throws IOException {
+    Caller caller = rpc.kind() == Rpc.Kind.WRITE ? exchange.getWriter() : exchange.getCaller();
+    Q request = rpc.requestCodec().decodeRequest(exchange.readBodyBytes());
+    A answer = rpc.handler().handleRequest(repository, caller, request);
+    if (answer instanceof LandResult.Landed landed) {
+      exchange.setOutcome(WriteEndpoints.describeLand(landed));
+    }
+    exchange.openResponse(Headers.BINARY_TYPE).write(rpc.answerCodec().encode(answer));
+  }
+
+  private void serveFetch(Exchange exchange) throws IOException {
+    FetchProtocol.Request request =
+        FetchProtocol.Request.CODEC.decodeRequest(exchange.readBodyBytes());
+    if (request.wants().size() > 1
+        || request.wants().stream().anyMatch(RpcEndpoints::isUnbounded)) {
+      exchange.reserveResponseMemory(Long.MAX_VALUE);
+    }
+    FetchProtocol.serveRequest(repository, request, exchange.openResponse(Headers.BINARY_TYPE));
+  }
+
+  private static boolean isUnbounded(Want want) {
+    return want instanceof Want.Walk walk && walk.depth() != Want.Depth.PATH;
+  }
+
+  private void serveFeed(Exchange exchange) throws IOException {
+    if (!exchange.isFromNode()) {
+      exchange.getCaller().checkIsAdmin();
+    }
+    FeedProtocol.serveRequest(
+        repository, exchange.readBodyBytes(), exchange.openResponse(Headers.BINARY_TYPE));
+  }
+}

@@ -1,0 +1,110 @@
+package dev.piton.server.endpoint;
+
+import static dev.piton.server.admission.RequestClass.BULK;
+import static dev.piton.server.admission.RequestClass.LAND;
+import static dev.piton.server.admission.RequestClass.QUERY;
+
+import dev.piton.api.Caller;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.query.Queries;
+import dev.piton.client.wire.Bodies;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Limits;
+import dev.piton.server.change.ChangeParser;
+import dev.piton.server.change.JsonReader;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.LandException;
+import dev.piton.server.http.Route;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Uploads, lands and drafts. A read-only caller is refused before its body is read. */
+public final class WriteEndpoints {
+  private final Repository repository;
+  private final Queries queries;
+
+  public WriteEndpoints(Repository repository, Queries queries) {
+    this.repository = repository;
+    this.queries = queries;
+  }
+
+  public List<Route> getRoutes() {
+    return List.of(
+        new Route(
+            "PUT", "/v1/blobs/{id}", BULK, List.of(), Limits.MAX_BLOB_BYTES, this::serveUpload),
+        Route.ofPost("/v1/land", LAND, this::serveLand),
+        Route.ofPost("/v1/drafts", LAND, this::serveDraft),
+        Route.ofPost("/v1/rebase", QUERY, this::serveRebase),
+        Route.ofPost("/v1/revert", QUERY, this::serveRevert));
+  }
+
+  private void serveUpload(Exchange exchange) throws IOException {
+    BlobRef blob =
+        repository.putBlob(
+            exchange.getWriter(), new BlobId(exchange.getId()), exchange.openStreamedBody());
+    exchange.sendJson(Bodies.Uploaded.of(blob));
+  }
+
+  private void serveLand(Exchange exchange) throws IOException {
+    Caller caller = exchange.getWriter();
+    LandRequest request = ChangeParser.parseLand(exchange.openParsedBody(), repository, caller);
+    switch (repository.land(caller, request)) {
+      case LandResult.Landed landed -> {
+        exchange.setOutcome(describeLand(landed));
+        exchange.setRevisionHeaders(landed.changeset(), landed.sequence());
+        exchange.sendJson(landed);
+      }
+      case LandResult.Conflict conflict -> throw new LandException(conflict);
+      case LandResult.Unknown unknown -> throw new LandException(unknown);
+    }
+  }
+
+  private void serveDraft(Exchange exchange) throws IOException {
+    Caller caller = exchange.getWriter();
+    sendDraft(
+        exchange,
+        repository.createDraft(
+            caller, ChangeParser.parseDraft(exchange.openParsedBody(), repository, caller)));
+  }
+
+  private void serveRebase(Exchange exchange) throws IOException {
+    Caller caller = exchange.getWriter();
+    Map<String, String> fields =
+        JsonReader.readTextFields(exchange.openParsedBody(), "draft", "onto");
+    sendDraft(exchange, queries.rebaseDraft(caller, getId(fields, "draft"), getOnto(fields)));
+  }
+
+  private void serveRevert(Exchange exchange) throws IOException {
+    Caller caller = exchange.getWriter();
+    Map<String, String> fields =
+        JsonReader.readTextFields(exchange.openParsedBody(), "changeset", "onto", "author");
+    sendDraft(
+        exchange,
+        queries.revertChangeset(
+            caller, getId(fields, "changeset"), getOnto(fields), fields.get("author")));
+  }
+
+  static String describeLand(LandResult.Landed landed) {
+    return "landed changeset=" + landed.changeset() + " sequence=" + landed.sequence();
+  }
+
+  private static ChangesetId getId(Map<String, String> fields, String field) {
+    return new ChangesetId(
+        ChangeParser.parseId(field, JsonReader.requireField(field, fields.get(field))));
+  }
+
+  private static Revision getOnto(Map<String, String> fields) {
+    return Revision.parse(fields.getOrDefault("onto", "main"));
+  }
+
+  private static void sendDraft(Exchange exchange, ChangesetId draft) throws IOException {
+    exchange.setOutcome("created draft=" + draft);
+    exchange.sendJson(new Bodies.Created(draft));
+  }
+}

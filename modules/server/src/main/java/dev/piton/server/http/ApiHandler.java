@@ -1,0 +1,260 @@
+package dev.piton.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Caller;
+import dev.piton.api.LandResult;
+import dev.piton.client.wire.ErrorBody;
+import dev.piton.client.wire.Headers;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.server.admission.Admissible;
+import dev.piton.server.admission.AdmissionController;
+import dev.piton.server.admission.RequestClass;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes each request from its headers to its completion. Authentication, routing and admission run
+ * on Jetty's thread without blocking, so a refusal costs no thread and does not wait behind the
+ * work that caused it. Thread-safe.
+ */
+public final class ApiHandler extends Handler.Abstract.NonBlocking {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
+  private static final Pattern REQUEST_ID = Pattern.compile("[A-Za-z0-9._:-]{1,64}");
+  private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(UTF_8);
+
+  private final Router router;
+  private final Authenticator authenticator;
+  private final AdmissionController admission;
+  private final BooleanSupplier readiness;
+  private final Consumer<RequestRecord> observer;
+  private final AtomicInteger unfinishedCount = new AtomicInteger();
+  private volatile boolean isDraining;
+
+  /** Neither {@code readiness} nor {@code observer} may block. */
+  public ApiHandler(
+      List<Route> routes,
+      Authenticator authenticator,
+      AdmissionController admission,
+      BooleanSupplier readiness,
+      Consumer<RequestRecord> observer) {
+    this.router = new Router(routes);
+    this.authenticator = authenticator;
+    this.admission = admission;
+    this.readiness = readiness;
+    this.observer = observer;
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) {
+    if (!"/healthz".equals(request.getHttpURI().getPath())) {
+      new Call(request, response, callback).admitRequest();
+    } else if (!isDraining && readiness.getAsBoolean()) {
+      response.getHeaders().put(HttpHeader.CONTENT_TYPE, Headers.JSON_TYPE);
+      response.write(true, ByteBuffer.wrap(READY_BODY), callback);
+    } else {
+      ErrorResponses.sendError(
+          request, response, PitonException.unavailable("the node is not ready"), callback);
+    }
+    return true;
+  }
+
+  /**
+   * Refuses new requests, and waits for the accepted ones other than streams, which can resume
+   * elsewhere.
+   */
+  public void drainRequests(Duration timeout) throws InterruptedException {
+    isDraining = true;
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (unfinishedCount.get() > 0 && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static String chooseRequestId(Request request) {
+    String id = request.getHeaders().get(Headers.REQUEST_ID);
+    return id != null && REQUEST_ID.matcher(id).matches()
+        ? id
+        : HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+  }
+
+  /** One request. Admission control orders the handover between the threads that touch it. */
+  private final class Call implements Admissible {
+    private final Request request;
+    private final Response response;
+    private final Callback callback;
+    private final ClientChannel channel;
+    private final String requestId;
+    private final long startNanos = System.nanoTime();
+    private @Nullable Caller caller;
+    private @Nullable Route route;
+    private @Nullable Exchange exchange;
+    private boolean delaysDrain;
+
+    Call(Request request, Response response, Callback callback) {
+      this.request = request;
+      this.response = response;
+      this.callback = callback;
+      this.channel = new ClientChannel(request, response);
+      this.requestId = chooseRequestId(request);
+    }
+
+    void admitRequest() {
+      try {
+        caller = authenticator.authenticate(request);
+        route = router.findRoute(request.getMethod(), request.getHttpURI().getPath());
+        Limits.checkLimit("Content-Length", request.getLength(), route.maxBodyBytes());
+        delaysDrain = route.requestClass() != RequestClass.STREAM;
+        // Counted before the check, so that a drain sees every request that passes it.
+        unfinishedCount.addAndGet(delaysDrain ? 1 : 0);
+        if (isDraining) {
+          throw PitonException.unavailable("the node is shutting down");
+        }
+      } catch (PitonException e) {
+        refuse(e);
+        return;
+      }
+      // Waits for the client have their own timeout, and a long computation is not idleness.
+      request.addIdleTimeoutListener(_ -> false);
+      request.addFailureListener(channel::abort);
+      admission.submitRequest(this);
+    }
+
+    @Override
+    public RequestClass getRequestClass() {
+      return requireNonNull(route).requestClass();
+    }
+
+    @Override
+    public String getSubject() {
+      return requireNonNull(caller).subject();
+    }
+
+    @Override
+    public long getStallNanos() {
+      return channel.getStallNanos();
+    }
+
+    @Override
+    public void abort() {
+      channel.abort(new TimeoutException("the client stalled while other requests were waiting"));
+    }
+
+    @Override
+    public void serve() {
+      ScopedValue.where(Headers.CURRENT_REQUEST_ID, requestId).run(this::runEndpoint);
+    }
+
+    private void runEndpoint() {
+      Throwable failure = null;
+      try {
+        channel.checkIsOpen();
+        exchange =
+            new Exchange(
+                request,
+                response,
+                requireNonNull(caller),
+                requireNonNull(route),
+                channel,
+                admission,
+                this);
+        setCommonHeaders();
+        try {
+          route.endpoint().serve(exchange);
+        } finally {
+          exchange.closeRequestBody();
+        }
+        exchange.getResponseBody().finishBody();
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        failure = e;
+      }
+      if (failure == null) {
+        completeRequest(response.getStatus(), null);
+      } else if (channel.hasFailed() || response.isCommitted()) {
+        abortConnection(failure);
+      } else if (failure instanceof PitonException error) {
+        refuse(error);
+      } else {
+        LOG.error("internal error", failure);
+        String message = "internal error; the node's log has request_id=" + requestId;
+        refuse(new LandException(new LandResult.Unknown(message)));
+      }
+    }
+
+    @Override
+    public void refuse(PitonException error) {
+      int status = ErrorBody.getStatus(error.getCode());
+      try {
+        response.reset();
+        setCommonHeaders();
+      } catch (IllegalStateException e) {
+        // The connection was closed while the request was queued.
+        completeRequest(RequestRecord.ABORTED, e);
+        return;
+      }
+      ErrorResponses.sendError(
+          request,
+          response,
+          error,
+          Callback.from(
+              InvocationType.NON_BLOCKING,
+              () -> completeRequest(status, error),
+              this::abortConnection));
+    }
+
+    private void setCommonHeaders() {
+      HttpFields.Mutable headers = response.getHeaders();
+      headers.put(Headers.REQUEST_ID, requestId).put("X-Content-Type-Options", "nosniff");
+      if (caller != null) {
+        headers.put(Headers.EPOCH, authenticator.getEpoch());
+      }
+    }
+
+    private void abortConnection(Throwable failure) {
+      completeRequest(RequestRecord.ABORTED, failure);
+    }
+
+    private void completeRequest(int status, @Nullable Throwable failure) {
+      RequestRecord record =
+          new RequestRecord(
+              route,
+              request.getHttpURI().getPathQuery(),
+              caller == null ? null : caller.subject(),
+              status,
+              System.nanoTime() - startNanos,
+              exchange == null ? 0 : exchange.getResponseBody().getSentBytes(),
+              exchange == null ? null : exchange.getOutcome(),
+              failure);
+      try {
+        if (status == RequestRecord.ABORTED) {
+          callback.failed(new Request.Handler.AbortException(failure));
+        } else {
+          callback.succeeded();
+        }
+        ScopedValue.where(Headers.CURRENT_REQUEST_ID, requestId).run(() -> observer.accept(record));
+      } finally {
+        unfinishedCount.addAndGet(delaysDrain ? -1 : 0);
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.piton.server.http;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Scope;
+import dev.piton.client.wire.Headers;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.security.NodeIdentity;
+import dev.piton.security.TokenVerifier;
+import java.security.cert.X509Certificate;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Request;
+
+/** Identifies the sender of a request, offline. Thread-safe. */
+public final class Authenticator {
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  private final TokenVerifier verifier;
+  private final String epoch;
+
+  public Authenticator(TokenVerifier verifier, String epoch) {
+    this.verifier = verifier;
+    this.epoch = epoch;
+  }
+
+  /** A token decides if there is one. Otherwise a node's certificate permits reads only. */
+  Caller authenticate(Request request) {
+    Caller caller = identifyCaller(request);
+    String requestEpoch = request.getHeaders().get(Headers.EPOCH);
+    if (requestEpoch != null && !requestEpoch.equals(epoch)) {
+      throw PitonException.unavailable(
+          "epoch=%s belongs to another cluster; this node has epoch=%s"
+              .formatted(PitonException.quoteValue(requestEpoch), epoch));
+    }
+    return caller;
+  }
+
+  String getEpoch() {
+    return epoch;
+  }
+
+  private Caller identifyCaller(Request request) {
+    String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+    if (authorization != null) {
+      if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+        throw new PitonException(
+            ErrorCode.UNAUTHENTICATED, "the Authorization header is not a Bearer token");
+      }
+      return verifier.verify(authorization.substring(BEARER_PREFIX.length()).strip());
+    }
+    if (request.getAttribute(EndPoint.SslSessionData.ATTRIBUTE)
+        instanceof EndPoint.SslSessionData session) {
+      X509Certificate[] chain = session.peerCertificates();
+      if (chain != null && chain.length > 0) {
+        return new Caller("node:" + NodeIdentity.of(chain[0]).name(), Scope.READ, "");
+      }
+    }
+    throw new PitonException(ErrorCode.UNAUTHENTICATED, "the Authorization header is absent");
+  }
+}

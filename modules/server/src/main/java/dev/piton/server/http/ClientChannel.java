@@ -1,0 +1,121 @@
+package dev.piton.server.http;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.thread.Invocable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking I/O with one client. Time spent waiting accumulates until {@link #PROGRESS_BYTES} have
+ * moved, so a client that trickles counts as stalled. One thread at a time reads or writes; any
+ * thread may call {@link #getStallNanos} and {@link #abort}.
+ */
+final class ClientChannel {
+  static final int PROGRESS_BYTES = 64 << 10;
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private record Wait(CompletableFuture<?> completion, long stalledSinceNanos) {}
+
+  private final Request request;
+  private final Response response;
+  private volatile @Nullable Wait wait;
+  private volatile @Nullable Throwable failure;
+  private long stalledNanos;
+  private long movedBytes;
+
+  ClientChannel(Request request, Response response) {
+    this.request = request;
+    this.response = response;
+  }
+
+  /** Returns the next part of the request body, which the caller releases. */
+  Content.Chunk readChunk() throws ClientException {
+    while (true) {
+      Content.Chunk chunk = request.read();
+      if (Content.Chunk.isFailure(chunk)) {
+        failure = chunk.getFailure();
+        throw new ClientException("the request body is incomplete", chunk.getFailure());
+      }
+      if (chunk != null) {
+        recordProgress(chunk.remaining());
+        return chunk;
+      }
+      CompletableFuture<Boolean> readable = new CompletableFuture<>();
+      request.demand(
+          Invocable.from(Invocable.InvocationType.NON_BLOCKING, () -> readable.complete(true)));
+      awaitClient(readable);
+    }
+  }
+
+  void writeBytes(ByteBuffer bytes, boolean isLast) throws ClientException {
+    checkIsOpen();
+    Callback.Completable written = new Callback.Completable();
+    response.write(isLast, bytes, written);
+    awaitClient(written);
+    // Every completed write is progress: a quiet stream writes little, but does not wait.
+    recordProgress(PROGRESS_BYTES);
+  }
+
+  long getStallNanos() {
+    Wait current = wait;
+    return current == null ? 0 : System.nanoTime() - current.stalledSinceNanos();
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** Fails the current wait and every later one. */
+  void abort(Throwable cause) {
+    failure = cause;
+    Wait current = wait;
+    if (current != null) {
+      current.completion().completeExceptionally(cause);
+    }
+  }
+
+  void checkIsOpen() throws ClientException {
+    if (failure != null) {
+      throw new ClientException("the exchange was aborted", failure);
+    }
+  }
+
+  private void recordProgress(int sizeBytes) {
+    movedBytes += sizeBytes;
+    if (movedBytes >= PROGRESS_BYTES) {
+      movedBytes = 0;
+      stalledNanos = 0;
+    }
+  }
+
+  private void awaitClient(CompletableFuture<?> completion) throws ClientException {
+    if (completion.state() == Future.State.SUCCESS) {
+      return;
+    }
+    long stalledSinceNanos = System.nanoTime() - stalledNanos;
+    wait = new Wait(completion, stalledSinceNanos);
+    try {
+      checkIsOpen();
+      completion.get(TIMEOUT.toNanos() - stalledNanos, TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      failure = e;
+      throw new ClientException("the client disconnected or stalled", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      failure = e;
+      throw new ClientException("the exchange was interrupted", e);
+    } finally {
+      wait = null;
+      stalledNanos = System.nanoTime() - stalledSinceNanos;
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.piton.server.http;
+
+import dev.piton.api.LandResult;
+import dev.piton.client.wire.ErrorBody;
+import dev.piton.client.wire.Headers;
+import dev.piton.client.wire.Rpc;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+
+/** Writes every error answer, including those for requests that Jetty refuses. */
+final class ErrorResponses {
+  private ErrorResponses() {}
+
+  /** Writes {@code error} to an uncommitted response, without blocking. */
+  static void sendError(
+      Request request, Response response, PitonException error, Callback callback) {
+    response.setStatus(ErrorBody.getStatus(error.getCode()));
+    HttpFields.Mutable headers = response.getHeaders();
+    headers
+        .put(HttpHeader.CONTENT_TYPE, Headers.JSON_TYPE)
+        .put(HttpHeader.CACHE_CONTROL, "no-store");
+    if (error.getCode().isTransient()) {
+      headers.put(HttpHeader.RETRY_AFTER, 1);
+    } else if (error.getCode() == ErrorCode.UNAUTHENTICATED) {
+      headers.put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
+    }
+    String path = request.getHttpURI().getPath();
+    boolean isLand = "/v1/land".equals(path) || Rpc.LAND.path().equals(path);
+    response.write(true, ByteBuffer.wrap(encodeError(error, isLand)), callback);
+  }
+
+  /**
+   * Answers a request that never reached {@link ApiHandler}, such as one with a malformed header.
+   */
+  static boolean handleProtocolError(Request request, Response response, Callback callback) {
+    String message = String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE));
+    PitonException error =
+        switch (response.getStatus()) {
+          case HttpStatus.PAYLOAD_TOO_LARGE_413,
+              HttpStatus.URI_TOO_LONG_414,
+              HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431 ->
+              new PitonException(
+                  ErrorCode.TOO_LARGE,
+                  "the URL and the headers exceed the limit "
+                      + HttpServer.MAX_REQUEST_HEADER_BYTES);
+          case HttpStatus.INTERNAL_SERVER_ERROR_500, HttpStatus.SERVICE_UNAVAILABLE_503 ->
+              // Nothing says how far the request got, so a land must be sent again.
+              new LandException(new LandResult.Unknown("the request failed: " + message));
+          default -> PitonException.invalidRequest("the HTTP request is malformed: " + message);
+        };
+    sendError(request, response, error, callback);
+    return true;
+  }
+
+  private static byte[] encodeError(PitonException error, boolean isLand) {
+    if (error instanceof LandException land) {
+      List<RepositoryPath> paths = land.getConflictingPaths();
+      String landed = !isLand ? null : paths == null ? "unknown" : "no";
+      return new ErrorBody(
+              new ErrorBody.Detail(
+                  land.getCode().getWireName(),
+                  String.valueOf(land.getMessage()),
+                  landed,
+                  paths,
+                  null,
+                  null))
+          .toBytes();
+    }
+    return ErrorBody.of(error, isLand ? "no" : null).toBytes();
+  }
+}

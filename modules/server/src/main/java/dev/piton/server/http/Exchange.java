@@ -1,0 +1,202 @@
+package dev.piton.server.http;
+
+import dev.piton.api.Caller;
+import dev.piton.client.wire.ErrorBody;
+import dev.piton.client.wire.Headers;
+import dev.piton.client.wire.Json;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.server.admission.Admissible;
+import dev.piton.server.admission.AdmissionController;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.databind.ObjectWriter;
+
+/** An authenticated request and its answer, as an endpoint sees them. Not thread-safe. */
+public final class Exchange {
+  private static final ObjectWriter JSON_WRITER =
+      Json.MAPPER.writer().without(StreamWriteFeature.FLUSH_PASSED_TO_STREAM);
+
+  /** A body up to this size is covered by the bound on running requests. */
+  private static final int SMALL_BODY_BYTES = 16 << 10;
+
+  /** Parsed paths and edits take up to this multiple of their text. */
+  private static final int PARSED_SIZE_FACTOR = 3;
+
+  private final Request request;
+  private final Response response;
+  private final Caller caller;
+  private final QueryParameters query;
+  private final RequestBody requestBody;
+  private final ResponseBody responseBody;
+  private final AdmissionController admission;
+  private final Admissible ticket;
+  private @Nullable String outcome;
+
+  Exchange(
+      Request request,
+      Response response,
+      Caller caller,
+      Route route,
+      ClientChannel channel,
+      AdmissionController admission,
+      Admissible ticket) {
+    this.request = request;
+    this.response = response;
+    this.caller = caller;
+    this.query = QueryParameters.parse(request.getHttpURI().getQuery(), route.parameters());
+    this.requestBody = new RequestBody(channel, route.maxBodyBytes());
+    this.responseBody = new ResponseBody(channel);
+    this.admission = admission;
+    this.ticket = ticket;
+  }
+
+  public Caller getCaller() {
+    return caller;
+  }
+
+  /** Returns the caller; throws FORBIDDEN if it may only read. */
+  public Caller getWriter() {
+    caller.checkCanWrite();
+    return caller;
+  }
+
+  /** Returns whether the caller was authenticated by a node certificate. */
+  public boolean isFromNode() {
+    return caller.token().isEmpty();
+  }
+
+  public QueryParameters getQuery() {
+    return query;
+  }
+
+  /** Returns the last segment of the path, as an id. */
+  public Digest getId() {
+    String path = request.getHttpURI().getPath();
+    return Digest.parse(path.substring(path.lastIndexOf('/') + 1));
+  }
+
+  public @Nullable String findHeader(String name) {
+    return request.getHeaders().get(name);
+  }
+
+  public boolean isHead() {
+    return request.getMethod().equals("HEAD");
+  }
+
+  /** Returns the body of a request that is passed on one object at a time. */
+  public InputStream openStreamedBody() {
+    long length = request.getLength();
+    if (length < 0 || length > SMALL_BODY_BYTES) {
+      long heldBytes =
+          length < 0 ? Limits.MAX_OBJECT_BYTES : Math.min(length, Limits.MAX_OBJECT_BYTES);
+      admission.getRequestMemory().reserveBytes(ticket, 4 * heldBytes);
+    }
+    return requestBody;
+  }
+
+  /** Returns the body of a request that is parsed into memory, once that memory is free. */
+  public InputStream openParsedBody() throws IOException {
+    long length = request.getLength();
+    if (length >= 0) {
+      if (length > SMALL_BODY_BYTES) {
+        admission.getRequestMemory().reserveBytes(ticket, PARSED_SIZE_FACTOR * length);
+      }
+      return requestBody;
+    }
+    byte[] start = requestBody.readNBytes(SMALL_BODY_BYTES + 1);
+    if (start.length > SMALL_BODY_BYTES) {
+      admission
+          .getRequestMemory()
+          .reserveBytes(ticket, (long) PARSED_SIZE_FACTOR * Limits.MAX_REQUEST_BYTES);
+    }
+    return new SequenceInputStream(new ByteArrayInputStream(start), requestBody);
+  }
+
+  /** Reads all of {@link #openParsedBody}. */
+  public byte[] readBodyBytes() throws IOException {
+    InputStream body = openParsedBody();
+    if (request.getLength() < 0) {
+      return body.readAllBytes();
+    }
+    byte[] bytes = new byte[Math.toIntExact(request.getLength())];
+    if (body.readNBytes(bytes, 0, bytes.length) < bytes.length || body.read() >= 0) {
+      throw PitonException.invalidRequest("the body does not have Content-Length=" + bytes.length);
+    }
+    return bytes;
+  }
+
+  /**
+   * Waits for the memory to stream {@code sizeBytes} one object at a time. Call it at most once.
+   */
+  public void reserveResponseMemory(long sizeBytes) {
+    if (sizeBytes > ClientChannel.PROGRESS_BYTES) {
+      admission
+          .getResponseMemory()
+          .reserveBytes(ticket, Math.min(sizeBytes, Limits.MAX_OBJECT_BYTES));
+    }
+  }
+
+  public void setStatus(int status) {
+    response.setStatus(status);
+  }
+
+  public void setHeader(String name, String value) {
+    response.getHeaders().put(name, value);
+  }
+
+  /** States the changeset at which the answer was computed. */
+  public void setRevisionHeaders(ChangesetId changeset, @Nullable Long sequence) {
+    setHeader(Headers.CHANGESET, changeset.toString());
+    if (sequence != null) {
+      setHeader(Headers.SEQUENCE, sequence.toString());
+    }
+  }
+
+  /** Describes a completed write. The request is then always logged, with this message. */
+  public void setOutcome(String message) {
+    outcome = message;
+  }
+
+  /** Returns the answer's body. Headers may be set until it is flushed or holds 64 KiB. */
+  public OutputStream openResponse(String contentType) {
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
+    return responseBody;
+  }
+
+  public void sendJson(Object value) throws IOException {
+    try {
+      JSON_WRITER.writeValue(openResponse(Headers.JSON_TYPE), value);
+    } catch (tools.jackson.core.exc.JacksonIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Answers with an error body under a status that has no error code of its own. */
+  public void sendError(int status, PitonException error) throws IOException {
+    setStatus(status);
+    openResponse(Headers.JSON_TYPE).write(ErrorBody.of(error, null).toBytes());
+  }
+
+  @Nullable String getOutcome() {
+    return outcome;
+  }
+
+  ResponseBody getResponseBody() {
+    return responseBody;
+  }
+
+  void closeRequestBody() {
+    requestBody.close();
+  }
+}

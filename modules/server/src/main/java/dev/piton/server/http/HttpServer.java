@@ -1,0 +1,183 @@
+package dev.piton.server.http;
+
+import dev.piton.config.HostPort;
+import dev.piton.config.NodeConfig;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
+import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
+import org.eclipse.jetty.io.RateControl;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.unixdomain.server.UnixDomainServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's listeners. Jetty's threads parse requests and never block; see {@link ApiHandler}. */
+public final class HttpServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+  static final int MAX_REQUEST_HEADER_BYTES = 128 << 10;
+  private static final int ACCEPT_QUEUE_LENGTH = 16_384;
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  /**
+   * A new connection between regions costs a handshake and a slow start, so an idle one is kept.
+   */
+  private static final Duration TLS_IDLE_TIMEOUT = Duration.ofMinutes(30);
+
+  private static final Duration IDLE_TIMEOUT_AT_CONNECTION_LIMIT = Duration.ofSeconds(5);
+  private static final int SELECTOR_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+
+  private final Server server;
+
+  private HttpServer(ApiHandler handler) {
+    QueuedThreadPool threads = new QueuedThreadPool(16 + 6 * SELECTOR_COUNT, 2);
+    threads.setName("http");
+    threads.setDaemon(true);
+    threads.setStopTimeout(500);
+    server = new Server(threads);
+    server.setHandler(handler);
+    server.setErrorHandler(ErrorResponses::handleProtocolError);
+  }
+
+  /** Binds every listener and begins to serve. */
+  public static HttpServer start(
+      NodeConfig.Listeners listeners, SSLContext tlsContext, ApiHandler handler)
+      throws IOException {
+    HttpServer http = new HttpServer(handler);
+    if (listeners.http() != null) {
+      http.addTcpConnector(
+          listeners.http(), IDLE_TIMEOUT, new HttpConnectionFactory(createConfiguration()));
+    }
+    if (listeners.tls() != null) {
+      http.addTcpConnector(listeners.tls(), TLS_IDLE_TIMEOUT, createTlsFactories(tlsContext));
+    }
+    if (listeners.socket() != null) {
+      http.addSocketConnector(listeners.socket());
+    }
+    NetworkConnectionLimit connectionLimit =
+        new NetworkConnectionLimit(
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 14, 1024, 200_000), http.server);
+    connectionLimit.setEndPointIdleTimeout(IDLE_TIMEOUT_AT_CONNECTION_LIMIT.toMillis());
+    http.server.addBean(connectionLimit);
+    try {
+      http.server.start();
+      if (listeners.socket() != null) {
+        // Jobs run as any user; their token is what admits them.
+        Files.setPosixFilePermissions(
+            listeners.socket(), PosixFilePermissions.fromString("rw-rw-rw-"));
+      }
+    } catch (Exception e) {
+      http.close();
+      throw new IOException(
+          e.getMessage() + (e.getCause() == null ? "" : ": " + e.getCause().getMessage()), e);
+    }
+    return http;
+  }
+
+  /** Closes every connection at once. */
+  @Override
+  public void close() {
+    try {
+      server.stop();
+    } catch (Exception e) {
+      LOG.warn("the HTTP server did not stop cleanly", e);
+    }
+  }
+
+  private static HttpConfiguration createConfiguration() {
+    HttpConfiguration configuration = new HttpConfiguration();
+    configuration.setSendServerVersion(false);
+    configuration.setRequestHeaderSize(MAX_REQUEST_HEADER_BYTES);
+    // The cache takes about 100 KB for each connection.
+    configuration.setHeaderCacheSize(0);
+    return configuration;
+  }
+
+  private static ConnectionFactory[] createTlsFactories(SSLContext context) {
+    HttpConfiguration configuration = createConfiguration();
+    configuration.addCustomizer(new SecureRequestCustomizer(false));
+    HTTP2ServerConnectionFactory http2 = new HTTP2ServerConnectionFactory(configuration);
+    http2.setMaxConcurrentStreams(16_384);
+    // 4 MiB carries 50 MB/s across 80 ms. The connection's window must outlast many waiting
+    // uploads.
+    http2.setInitialStreamRecvWindow(4 << 20);
+    http2.setInitialSessionRecvWindow(64 << 20);
+    http2.setMaxFrameSize(ClientChannel.PROGRESS_BYTES);
+    // Jetty's default closes a connection at 128 resets per second, which hedged reads exceed.
+    http2.setRateControlFactory(new RateControl.Factory() {});
+    ALPNServerConnectionFactory alpn = new ALPNServerConnectionFactory("h2", "http/1.1");
+    alpn.setDefaultProtocol("http/1.1");
+    SslContextFactory.Server tls = new SslContextFactory.Server();
+    tls.setSslContext(context);
+    tls.setIncludeProtocols("TLSv1.3");
+    tls.setWantClientAuth(true);
+    return new ConnectionFactory[] {
+      new SslConnectionFactory(tls, alpn.getProtocol()),
+      alpn,
+      http2,
+      new HttpConnectionFactory(configuration)
+    };
+  }
+
+  private void addTcpConnector(
+      HostPort address, Duration idleTimeout, ConnectionFactory... factories) {
+    ServerConnector connector = new ServerConnector(server, 1, SELECTOR_COUNT, factories);
+    connector.setHost(address.host());
+    connector.setPort(address.port());
+    connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
+    connector.setIdleTimeout(idleTimeout.toMillis());
+    server.addConnector(connector);
+  }
+
+  private void addSocketConnector(Path socket) throws IOException {
+    deleteStaleSocket(socket);
+    Files.createDirectories(socket.getParent());
+    UnixDomainServerConnector connector =
+        new UnixDomainServerConnector(
+            server, 1, SELECTOR_COUNT, new HttpConnectionFactory(createConfiguration()));
+    connector.setUnixDomainPath(socket);
+    connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
+    // Unlike TCP's, this buffer does not grow by itself, and the default holds three writes.
+    connector.setAcceptedSendBufferSize(1 << 20);
+    connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+    server.addConnector(connector);
+  }
+
+  /** Deletes the socket that a killed node left behind, and nothing else. */
+  private static void deleteStaleSocket(Path socket) throws IOException {
+    if (!Files.exists(socket, LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    if (!Files.readAttributes(socket, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+        .isOther()) {
+      throw new IOException("socket=" + socket + " exists and is not a socket");
+    }
+    try (SocketChannel probe = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+      probe.connect(UnixDomainSocketAddress.of(socket));
+    } catch (ConnectException e) {
+      Files.delete(socket);
+      return;
+    }
+    throw new IOException("socket=" + socket + " is in use by another process");
+  }
+}

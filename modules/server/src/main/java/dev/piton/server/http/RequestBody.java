@@ -1,0 +1,54 @@
+package dev.piton.server.http;
+
+import dev.piton.model.Limits;
+import java.io.IOException;
+import java.io.InputStream;
+import org.eclipse.jetty.io.Content;
+
+/** A request body that throws TOO_LARGE once it passes its limit. Not thread-safe. */
+final class RequestBody extends InputStream {
+  private final ClientChannel channel;
+  private final long maxBytes;
+  private Content.Chunk chunk = Content.Chunk.EMPTY;
+  private long receivedBytes;
+
+  RequestBody(ClientChannel channel, long maxBytes) {
+    this.channel = channel;
+    this.maxBytes = maxBytes;
+  }
+
+  @Override
+  public int read() throws IOException {
+    return fillChunk() ? chunk.getByteBuffer().get() & 0xff : -1;
+  }
+
+  @Override
+  public int read(byte[] bytes, int offset, int length) throws IOException {
+    if (length == 0) {
+      return 0;
+    }
+    return fillChunk() ? chunk.get(bytes, offset, length) : -1;
+  }
+
+  private boolean fillChunk() throws IOException {
+    while (!chunk.hasRemaining()) {
+      if (chunk.isLast()) {
+        close();
+        return false;
+      }
+      chunk.release();
+      chunk = Content.Chunk.EMPTY;
+      chunk = channel.readChunk();
+      receivedBytes += chunk.remaining();
+      Limits.checkLimit("request size_bytes", receivedBytes, maxBytes);
+    }
+    return true;
+  }
+
+  /** Returns the network buffer to its pool. */
+  @Override
+  public void close() {
+    chunk.release();
+    chunk = Content.Chunk.EOF;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.piton.server.http;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A finished request, for metrics and the log.
+ *
+ * @param route null if the request was refused before it was routed
+ * @param subject null if the request was not authenticated
+ * @param status the HTTP status, or {@link #ABORTED}
+ * @param outcome what a write did
+ * @param failure why the request was refused or aborted
+ */
+public record RequestRecord(
+    @Nullable Route route,
+    String target,
+    @Nullable String subject,
+    int status,
+    long durationNanos,
+    long sentBytes,
+    @Nullable String outcome,
+    @Nullable Throwable failure) {
+  /** Stands for an answer that was not completed, as in nginx. */
+  public static final int ABORTED = 499;
+}

@@ -1,0 +1,86 @@
+package dev.piton.server.http;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A buffered response body. Nothing is sent until the buffer overflows or is flushed, so an early
+ * failure still becomes an error answer, and a short body gets a Content-Length. Not thread-safe.
+ */
+final class ResponseBody extends OutputStream {
+  private static final int MAX_BUFFER_BYTES = ClientChannel.PROGRESS_BYTES;
+  private static final int WRITES_PER_YIELD = 32;
+  private static final byte[] NO_BYTES = new byte[0];
+
+  private final ClientChannel channel;
+  private byte[] buffer = NO_BYTES;
+  private int bufferedBytes;
+  private long sentBytes;
+  private int writeCount;
+
+  ResponseBody(ClientChannel channel) {
+    this.channel = channel;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int index = offset, end = offset + length; index < end; ) {
+      if (bufferedBytes == MAX_BUFFER_BYTES) {
+        sendBuffer(false);
+      }
+      if (bufferedBytes == 0 && end - index > MAX_BUFFER_BYTES) {
+        sendBytes(ByteBuffer.wrap(bytes, index, MAX_BUFFER_BYTES), false);
+        index += MAX_BUFFER_BYTES;
+        continue;
+      }
+      int count = Math.min(end - index, MAX_BUFFER_BYTES - bufferedBytes);
+      if (bufferedBytes + count > buffer.length) {
+        buffer =
+            Arrays.copyOf(
+                buffer, Math.clamp(4L * buffer.length, bufferedBytes + count, MAX_BUFFER_BYTES));
+      }
+      System.arraycopy(bytes, index, buffer, bufferedBytes, count);
+      bufferedBytes += count;
+      index += count;
+    }
+  }
+
+  /** Also frees the buffer, since a stream that flushes is about to be idle. */
+  @Override
+  public void flush() throws IOException {
+    sendBuffer(false);
+    buffer = NO_BYTES;
+  }
+
+  /** Ends the body. Closing does not, because a failed writer may close its stream too. */
+  void finishBody() throws IOException {
+    sendBuffer(true);
+  }
+
+  long getSentBytes() {
+    return sentBytes;
+  }
+
+  private void sendBuffer(boolean isLast) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(buffer, 0, bufferedBytes);
+    bufferedBytes = 0;
+    sendBytes(bytes, isLast);
+  }
+
+  // Virtual threads are not preempted, and a write to a fast reader never blocks.
+  @SuppressWarnings("ThreadPriorityCheck")
+  private void sendBytes(ByteBuffer bytes, boolean isLast) throws IOException {
+    sentBytes += bytes.remaining();
+    channel.writeBytes(bytes, isLast);
+    if (++writeCount % WRITES_PER_YIELD == 0) {
+      Thread.yield();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.piton.server.http;
+
+import dev.piton.model.Limits;
+import dev.piton.server.admission.RequestClass;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * One operation of the API.
+ *
+ * @param path may end in {@link #ID_SEGMENT}
+ * @param parameters the names of the query parameters that it accepts
+ * @param maxBodyBytes a longer request body is refused
+ */
+public record Route(
+    String method,
+    String path,
+    RequestClass requestClass,
+    List<String> parameters,
+    long maxBodyBytes,
+    Endpoint endpoint) {
+  static final String ID_SEGMENT = "{id}";
+
+  /** Answers one request. Returning completes the answer; throwing sends an error or aborts it. */
+  @FunctionalInterface
+  public interface Endpoint {
+    void serve(Exchange exchange) throws IOException;
+  }
+
+  public static Route ofGet(
+      String path, RequestClass requestClass, Endpoint endpoint, String... parameters) {
+    return new Route("GET", path, requestClass, List.of(parameters), 0, endpoint);
+  }
+
+  public static Route ofPost(String path, RequestClass requestClass, Endpoint endpoint) {
+    return new Route("POST", path, requestClass, List.of(), Limits.MAX_REQUEST_BYTES, endpoint);
+  }
+}

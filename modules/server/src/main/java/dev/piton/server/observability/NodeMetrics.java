@@ -1,0 +1,99 @@
+package dev.piton.server.observability;
+
+import dev.piton.config.NodeConfig;
+import dev.piton.security.KeyStores;
+import dev.piton.server.admission.AdmissionController;
+import dev.piton.server.admission.RequestClass;
+import dev.piton.server.endpoint.NodeStatus;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** The metrics that every role has, apart from those of requests. */
+public final class NodeMetrics {
+  private NodeMetrics() {}
+
+  public static void addProcessMetrics(MeterRegistry registry, Meters meters) {
+    new JvmMemoryMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    meters.addCounter(
+        "cpu.seconds",
+        "Processor time of the node",
+        () ->
+            ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
+                / 1e3);
+  }
+
+  public static void addNodeMetrics(Meters meters, NodeConfig config, Supplier<NodeStatus> status) {
+    meters.addGauge("ready", "1 if the node can serve", () -> status.get().ready() ? 1 : 0);
+    meters.addGauge(
+        "sequence", "The newest changeset that the node knows", () -> status.get().sequence());
+    meters.addCounter(
+        "upstream.requests",
+        "Requests sent to the tier above",
+        () -> (double) status.get().upstreamRequests());
+    meters.addCounter(
+        "upstream.objects",
+        "Objects received from the tier above",
+        () -> (double) status.get().upstreamObjects());
+    File directory = config.dataDirectory().toFile();
+    meters.addGauge(
+        "disk.free.bytes",
+        "Usable space on the data directory's file system",
+        directory::getUsableSpace);
+    meters.addGauge(
+        "disk.size.bytes", "Size of the data directory's file system", directory::getTotalSpace);
+    addCertificateExpiry(meters, "node", config.keys().keyStore());
+  }
+
+  /** Reads the file at each scrape, so that a renewal shows. */
+  public static void addCertificateExpiry(Meters meters, String kind, Path keyStore) {
+    meters.addGauge(
+        "certificate.expiry.timestamp.seconds",
+        "When the certificate in the node's key store expires",
+        () -> KeyStores.readCertificate(keyStore).getNotAfter().toInstant().getEpochSecond(),
+        "kind",
+        kind);
+  }
+
+  public static void addAdmissionMetrics(Meters meters, AdmissionController admission) {
+    for (RequestClass requestClass : RequestClass.values()) {
+      String name = requestClass.getWireName();
+      meters.addGauge(
+          "queued.requests",
+          "Requests that wait for admission",
+          () -> admission.getQueuedCount(requestClass),
+          "class",
+          name);
+      meters.addGauge(
+          "running.requests",
+          "Requests in progress",
+          () -> admission.getRunningCount(requestClass),
+          "class",
+          name);
+    }
+    String description = "Memory that running requests have reserved";
+    meters.addGauge(
+        "reserved.bytes",
+        description,
+        admission.getRequestMemory()::getReservedBytes,
+        "budget",
+        "request");
+    meters.addGauge(
+        "reserved.bytes",
+        description,
+        admission.getResponseMemory()::getReservedBytes,
+        "budget",
+        "response");
+    meters.addCounter(
+        "stalled.requests",
+        "Requests aborted because their client stalled while others waited",
+        () -> (double) admission.getAbortedCount());
+  }
+}

@@ -1,0 +1,725 @@
+openapi: 3.1.0
+info:
+  title: Piton
+  version: '1'
+  description: The HTTP API that every node serves. Paths under /v1/rpc/ are internal to the SDK.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security:
+  - token: []
+paths:
+  /v1/main:
+    get:
+      operationId: readMain
+      summary: Main's tip, linearizably.
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Main'}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/file:
+    get:
+      operationId: readFile
+      summary: A file's bytes. The ETag is the blob id.
+      parameters:
+        - {$ref: '#/components/parameters/rev'}
+        - {$ref: '#/components/parameters/path'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/octet-stream: {}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        '206': {$ref: '#/components/responses/Range'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/archive:
+    get:
+      operationId: readArchive
+      summary: A tar stream of paths, named from the repository root.
+      parameters:
+        - {$ref: '#/components/parameters/rev'}
+        - {$ref: '#/components/parameters/paths'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/x-tar: {}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/blame:
+    get:
+      operationId: blameFile
+      summary: The changeset that last modified each line.
+      parameters:
+        - {$ref: '#/components/parameters/rev'}
+        - {$ref: '#/components/parameters/path'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Blame'}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/list:
+    get:
+      operationId: listFiles
+      summary: A directory's entries. A file lists as itself.
+      parameters:
+        - {$ref: '#/components/parameters/rev'}
+        - name: path
+          in: query
+          description: By default the root.
+          schema: {type: string}
+        - name: recursive
+          in: query
+          description: List every file beneath the path, and no directories.
+          schema: {type: boolean}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Listing'}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/show:
+    get:
+      operationId: showChangeset
+      summary: A changeset and the files that it touched.
+      parameters:
+        - {$ref: '#/components/parameters/rev'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Changeset'}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/log:
+    get:
+      operationId: readLog
+      summary: The changesets that touched paths, newest first.
+      parameters:
+        - {$ref: '#/components/parameters/rev'}
+        - {$ref: '#/components/parameters/paths'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Log'}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/diff:
+    get:
+      operationId: diffFiles
+      summary: The files that differ between two revisions, or a patch for git apply.
+      parameters:
+        - name: from
+          in: query
+          required: true
+          description: main, a changeset id or a sequence number.
+          schema: {type: string}
+        - name: to
+          in: query
+          description: main, a changeset id or a sequence number.
+          schema: {type: string, default: main}
+        - {$ref: '#/components/parameters/paths'}
+        - name: format
+          in: query
+          description: A patch is not paged.
+          schema:
+            type: string
+            enum: [json, patch]
+            default: json
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Diff'}
+            text/plain: {}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/grep:
+    get:
+      operationId: grepFiles
+      summary: The lines of text files that match a pattern.
+      parameters:
+        - {$ref: '#/components/parameters/rev'}
+        - {$ref: '#/components/parameters/paths'}
+        - name: pattern
+          in: query
+          required: true
+          description: RE2 syntax.
+          schema: {type: string}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Matches'}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/watch:
+    get:
+      operationId: watchChangesets
+      summary: Server-sent events in order, whose id is the sequence and whose data is a LogEntry.
+      parameters:
+        - name: after
+          in: query
+          description: A sequence; by default main's. A Last-Event-ID header overrides it.
+          schema: {type: integer, minimum: 0}
+        - {$ref: '#/components/parameters/paths'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            text/event-stream: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/blobs/{id}:
+    get:
+      operationId: readBlob
+      summary: A blob's bytes.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/octet-stream: {}
+        '206': {$ref: '#/components/responses/Range'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: uploadBlob
+      summary: Uploads content durably.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Upload'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/trees/{id}:
+    get:
+      operationId: readTree
+      summary: A tree's encoded bytes.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/octet-stream: {}
+        '206': {$ref: '#/components/responses/Range'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/changesets/{id}:
+    get:
+      operationId: readChangeset
+      summary: A changeset's encoded bytes.
+      parameters:
+        - {$ref: '#/components/parameters/id'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/octet-stream: {}
+        '206': {$ref: '#/components/responses/Range'}
+        '304': {$ref: '#/components/responses/NotModified'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/fetch:
+    post:
+      operationId: fetchObjects
+      summary: Objects by id, or by tree and paths, in the SDK's binary protocol.
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/octet-stream: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/land:
+    post:
+      operationId: landChange
+      summary: Appends a change, or a stack of drafts, to main.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - {$ref: '#/components/schemas/Change'}
+                - {$ref: '#/components/schemas/DraftLand'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Landed'}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+            Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/drafts:
+    post:
+      operationId: createDraft
+      summary: Stores a change off main. Its base may be a draft.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Change'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Draft'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/rebase:
+    post:
+      operationId: rebaseDraft
+      summary: Reapplies a stack of drafts, merging text.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Rebase'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Draft'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/revert:
+    post:
+      operationId: revertChangeset
+      summary: Creates a draft that undoes a changeset.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Revert'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Draft'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/status:
+    get:
+      operationId: readStatus
+      summary: The node's state.
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Status'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/openapi.yaml:
+    get:
+      operationId: readOpenApi
+      summary: This file.
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/yaml: {}
+        default: {$ref: '#/components/responses/Error'}
+  /metrics:
+    get:
+      operationId: readMetrics
+      summary: Prometheus metrics.
+      responses:
+        '200':
+          description: Success.
+          content:
+            text/plain: {}
+        default: {$ref: '#/components/responses/Error'}
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: 200 if the node is ready, otherwise 503.
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Health'}
+        default: {$ref: '#/components/responses/Error'}
+      security: []
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    id:
+      name: id
+      in: path
+      required: true
+      description: The SHA-256 of the bytes.
+      schema: {$ref: '#/components/schemas/Id'}
+    rev:
+      name: rev
+      in: query
+      description: main, a changeset id or a sequence number.
+      schema: {type: string, default: main}
+    path:
+      name: path
+      in: query
+      required: true
+      description: One file, from the repository root.
+      schema: {type: string}
+    paths:
+      name: path
+      in: query
+      description: Files or directories; by default the whole repository.
+      schema:
+        type: array
+        items: {type: string}
+    limit:
+      name: limit
+      in: query
+      description: The greatest number of items. A page never has more than 10,000.
+      schema: {type: integer, minimum: 1}
+    cursor:
+      name: cursor
+      in: query
+      description: The value of next in the previous page.
+      schema: {type: string}
+  headers:
+    Piton-Changeset:
+      description: The changeset of the answer.
+      required: true
+      schema: {$ref: '#/components/schemas/Id'}
+    Piton-Sequence:
+      description: Its position on main; absent for a draft.
+      schema: {type: integer}
+  responses:
+    Range:
+      description: The bytes that the Range header selects.
+      content:
+        application/octet-stream: {}
+    NotModified: {description: If-None-Match names the ETag.}
+    Error:
+      description: 400, 401, 403, 404, 409, 413, 416, 429 or 503.
+      content:
+        application/json:
+          schema: {$ref: '#/components/schemas/Error'}
+  schemas:
+    Id: {type: string, description: A SHA-256 value., pattern: '^[0-9a-f]{64}$'}
+    OptionalId:
+      type: [string, 'null']
+      pattern: ^[0-9a-f]{64}$
+    Sequence:
+      type: [integer, 'null']
+      description: The position on main; null for a draft.
+    Cursor:
+      type: [string, 'null']
+      description: The cursor of the next page; null after the last.
+    Time: {type: string, format: date-time}
+    Main:
+      type: object
+      required: [changeset, sequence, root]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {type: integer}
+        root: {$ref: '#/components/schemas/Id'}
+    Listing:
+      type: object
+      required: [changeset, sequence, entries, next]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {$ref: '#/components/schemas/Sequence'}
+        entries:
+          type: array
+          items:
+            type: object
+            required: [path, mode, id, size]
+            properties:
+              path: {type: string}
+              mode:
+                type: string
+                enum: [file, executable, symlink, submodule, directory]
+              id: {type: string, description: 'The blob id, the tree id, or a submodule''s Git commit.'}
+              size: {type: integer, description: 'Bytes; for a directory, those of all files beneath it.'}
+        next: {$ref: '#/components/schemas/Cursor'}
+    Blame:
+      type: object
+      required: [changeset, sequence, ranges]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {$ref: '#/components/schemas/Sequence'}
+        ranges:
+          type: array
+          items:
+            type: object
+            required: [start_line, line_count, changeset, sequence, author, time]
+            properties:
+              start_line: {type: integer, description: From 1.}
+              line_count: {type: integer}
+              changeset: {$ref: '#/components/schemas/Id'}
+              sequence: {$ref: '#/components/schemas/Sequence'}
+              author: {type: string}
+              time: {$ref: '#/components/schemas/Time'}
+    Changeset:
+      type: object
+      required: [changeset, sequence, parent, root, author, subject, time, message, git_commit, draft, require_unchanged, file_count, files, next]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {$ref: '#/components/schemas/Sequence'}
+        parent: {$ref: '#/components/schemas/OptionalId'}
+        root: {$ref: '#/components/schemas/Id'}
+        author: {type: string}
+        subject: {type: string, description: The authenticated subject that created the changeset.}
+        time: {$ref: '#/components/schemas/Time'}
+        message: {type: string}
+        git_commit:
+          type: [string, 'null']
+        draft: {$ref: '#/components/schemas/OptionalId'}
+        require_unchanged:
+          type: array
+          items: {type: string}
+        file_count: {type: integer, description: The files on all pages.}
+        files:
+          type: array
+          items:
+            type: object
+            required: [path, mode, blob, delete, copy_from]
+            properties:
+              path: {type: string}
+              mode:
+                type: [string, 'null']
+                enum: [file, executable, symlink, submodule, null]
+              blob:
+                type: [string, 'null']
+              delete: {type: boolean}
+              copy_from:
+                type: [string, 'null']
+        next: {$ref: '#/components/schemas/Cursor'}
+    LogEntry:
+      type: object
+      required: [changeset, sequence, author, time, message]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {$ref: '#/components/schemas/Sequence'}
+        author: {type: string}
+        time: {$ref: '#/components/schemas/Time'}
+        message: {type: string}
+    Log:
+      type: object
+      required: [changeset, sequence, changesets, next]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {$ref: '#/components/schemas/Sequence'}
+        changesets:
+          type: array
+          items: {$ref: '#/components/schemas/LogEntry'}
+        next: {$ref: '#/components/schemas/Cursor'}
+    Diff:
+      type: object
+      required: [changeset, sequence, from, files, next]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {$ref: '#/components/schemas/Sequence'}
+        from: {$ref: '#/components/schemas/Id'}
+        files:
+          type: array
+          items:
+            type: object
+            required: [path, status]
+            properties:
+              path: {type: string}
+              status:
+                type: string
+                enum: [added, modified, deleted]
+        next: {$ref: '#/components/schemas/Cursor'}
+    Matches:
+      type: object
+      required: [changeset, sequence, matches, next]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {$ref: '#/components/schemas/Sequence'}
+        matches:
+          type: array
+          items:
+            type: object
+            required: [path, line, text, truncated]
+            properties:
+              path: {type: string}
+              line: {type: integer}
+              text: {type: string}
+              truncated: {type: boolean, description: Whether text is only the beginning of the line.}
+        next: {$ref: '#/components/schemas/Cursor'}
+    Change:
+      type: object
+      required: [base, author, message, files]
+      properties:
+        base: {$ref: '#/components/schemas/Id'}
+        idempotency_key: {type: string, description: 'Required by a land, ignored by a draft.'}
+        author: {type: string}
+        message: {type: string}
+        files:
+          type: array
+          items: {$ref: '#/components/schemas/FileEdit'}
+        require_unchanged:
+          type: array
+          description: Paths that count as the change's own under the conflict rule.
+          items: {type: string}
+    FileEdit:
+      type: object
+      description: Has exactly one of content, content_base64, blob and delete.
+      required: [path]
+      properties:
+        path: {type: string}
+        content: {type: string}
+        content_base64: {type: string, contentEncoding: base64}
+        blob: {type: string, description: 'The id of an uploaded blob, or a submodule''s Git commit.'}
+        delete: {type: boolean}
+        mode:
+          type: string
+          description: By default the file's current mode, or file.
+          enum: [file, executable, symlink, submodule]
+        copy_from: {type: string, description: The file in the base from which the content derives.}
+    DraftLand:
+      type: object
+      required: [draft, idempotency_key]
+      properties:
+        draft: {$ref: '#/components/schemas/Id'}
+        idempotency_key: {type: string}
+    Landed:
+      type: object
+      required: [changeset, sequence]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {type: integer}
+    Draft:
+      type: object
+      required: [changeset]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+    Rebase:
+      type: object
+      required: [draft]
+      properties:
+        draft: {$ref: '#/components/schemas/Id'}
+        onto: {type: string, description: A revision., default: main}
+    Revert:
+      type: object
+      required: [changeset]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        onto: {type: string, description: A revision., default: main}
+        author: {type: string, description: By default the token's subject.}
+    Upload:
+      type: object
+      required: [blob, size, manifest]
+      properties:
+        blob: {$ref: '#/components/schemas/Id'}
+        size: {type: integer}
+        manifest: {$ref: '#/components/schemas/OptionalId'}
+    Status:
+      type: object
+      required: [name, role, region, epoch, ready, leader, sequence, upstream_requests, upstream_objects, raft]
+      properties:
+        name: {type: string}
+        role:
+          type: string
+          enum: [store, central, region, host]
+        region: {type: integer}
+        epoch: {type: string}
+        ready: {type: boolean}
+        leader: {type: boolean}
+        sequence: {type: integer, description: The newest changeset that the node knows.}
+        upstream_requests: {type: integer}
+        upstream_objects: {type: integer}
+        raft:
+          type: [object, 'null']
+          description: A store's view of the replicated log.
+    Health:
+      type: object
+      required: [ready]
+      properties:
+        ready: {type: boolean}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              type: string
+              enum: [invalid_request, unauthenticated, forbidden, not_found, conflict, too_large, overloaded, unavailable]
+            message: {type: string}
+            landed:
+              type: string
+              description: On every error of a land. After unknown, send the request again with the same key.
+              enum: ['no', unknown]
+            paths:
+              type: array
+              description: Every conflicting path.
+              items: {type: string}
+            conflicts:
+              type: array
+              description: Details of a rebase or revert conflict.
+              items:
+                type: object
+                required: [path, reason, base, ours, theirs]
+                properties:
+                  path: {type: string}
+                  reason: {type: string}
+                  base:
+                    type: [string, 'null']
+                  ours:
+                    type: [string, 'null']
+                  theirs:
+                    type: [string, 'null']
+            last_known: {$ref: '#/components/schemas/Id'}

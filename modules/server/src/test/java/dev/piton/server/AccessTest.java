@@ -1,0 +1,195 @@
+package dev.piton.server;
+
+import static dev.piton.server.TestServer.expectError;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.Scope;
+import dev.piton.api.Tip;
+import dev.piton.client.ClientOptions;
+import dev.piton.client.HttpTransport;
+import dev.piton.client.PitonClient;
+import dev.piton.client.wire.Headers;
+import dev.piton.client.wire.Json;
+import dev.piton.model.Changeset;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.security.TlsContexts;
+import dev.piton.server.http.Route;
+import dev.piton.server.observability.LogConfigurator;
+import dev.piton.testing.InMemoryRepository;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class AccessTest {
+  private static final String ANY_ID = "f".repeat(64);
+
+  private final InMemoryRepository repository = new InMemoryRepository();
+  private TestServer server;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    server = new TestServer(directory, repository);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void everyRouteRefusesAbsentAndAlteredTokens() throws Exception {
+    String altered = server.token.replaceFirst("\\.e", ".f");
+    for (Route route : server.server.getRoutes()) {
+      HttpRequest.Builder request = createRequest(route);
+      expectError(server.sendRequest(request), ErrorCode.UNAUTHENTICATED);
+      var error =
+          expectError(
+              server.sendRequest(request.header("Authorization", "Bearer " + altered)),
+              ErrorCode.UNAUTHENTICATED);
+      assertThat(error.has("landed")).isEqualTo(route.path().endsWith("/land"));
+    }
+  }
+
+  @Test
+  void readOnlyTokenCannotWrite() throws Exception {
+    String token = server.issueToken("reader", Scope.READ);
+    List<Route> writes =
+        server.server.getRoutes().stream()
+            .filter(route -> route.maxBodyBytes() >= Limits.MAX_REQUEST_BYTES)
+            .toList();
+    assertThat(writes).hasSizeGreaterThanOrEqualTo(8);
+    for (Route route : writes) {
+      expectError(
+          server.sendRequest(createRequest(route).header("Authorization", "bearer " + token)),
+          ErrorCode.FORBIDDEN);
+    }
+  }
+
+  @Test
+  void nodeCertificateReadsButCannotWrite() {
+    try (HttpTransport transport = new HttpTransport(getHostContext());
+        PitonClient client = new PitonClient(createNodeOptions(server.config.epoch()), transport)) {
+      assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
+    }
+    try (var http = java.net.http.HttpClient.newBuilder().sslContext(getHostContext()).build()) {
+      var request =
+          HttpRequest.newBuilder(URI.create(getTlsUrl() + "/v1/land"))
+              .POST(HttpRequest.BodyPublishers.ofString("{}"))
+              .build();
+      var response =
+          http.sendAsync(request, java.net.http.HttpResponse.BodyHandlers.ofByteArray()).join();
+      assertThat(response.version()).isEqualTo(java.net.http.HttpClient.Version.HTTP_2);
+      expectError(response, ErrorCode.FORBIDDEN);
+    }
+  }
+
+  @Test
+  void tlsClientWithoutCertificateNeedsToken() {
+    SSLContext context = TlsContexts.createClientContext(server.config.keys().caCertificate());
+    try (HttpTransport transport = new HttpTransport(context);
+        PitonClient anonymous =
+            new PitonClient(createNodeOptions(server.config.epoch()), transport);
+        PitonClient client =
+            new PitonClient(ClientOptions.of(getTlsUrl(), server.token), transport)) {
+      assertThatThrownBy(anonymous::readMain).hasMessageContaining("Authorization");
+      assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
+    }
+  }
+
+  @Test
+  void unixSocketNeedsToken() {
+    String url = "unix://" + server.config.listeners().socket();
+    try (PitonClient client = PitonClient.connect(url, server.token);
+        PitonClient stranger = PitonClient.connect(url, "wrong")) {
+      assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
+      assertThatThrownBy(stranger::readMain)
+          .isInstanceOfSatisfying(
+              PitonException.class,
+              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
+    }
+  }
+
+  @Test
+  void refusesAnotherEpoch() throws Exception {
+    var error =
+        expectError(server.sendGet("/v1/main", Headers.EPOCH, "other"), ErrorCode.UNAVAILABLE);
+    assertThat(error.get("message").asString()).contains("other", server.config.epoch());
+  }
+
+  @Test
+  void healthCheckIsOpenAndReportsReadiness() throws Exception {
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(server.getUrl() + "/healthz"));
+    assertThat(server.sendRequest(request).statusCode()).isEqualTo(200);
+    server.isReady = false;
+    expectError(server.sendRequest(request), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void logRecordsWhoLandedWhatAndNoToken() throws Exception {
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    LogConfigurator.startLogging("host-0", log, true);
+    String token = server.issueToken("merge-queue", Scope.ADMIN);
+    server.sendGet("/v1/main?token=" + token);
+    server.sendGet("/v1/" + token);
+    byte[] change =
+        Json.MAPPER.writeValueAsBytes(
+            TestServer.createChange(
+                Changeset.GENESIS_ID, "key", List.of(Map.of("path", "a", "content", "a"))));
+    server.sendRequest(
+        server
+            .createRequest("/v1/land")
+            .setHeader("Authorization", "Bearer " + token)
+            .header(Headers.REQUEST_ID, "job-17")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(change)));
+    server.server.drainRequests(Duration.ofSeconds(10));
+    String text = log.toString(UTF_8);
+    LogConfigurator.startLogging("host-0", OutputStream.nullOutputStream(), false);
+    assertThat(text).doesNotContain(token.substring(0, 40));
+    var line =
+        Json.MAPPER.readTree(
+            text.lines().filter(each -> each.contains("job-17")).findFirst().orElseThrow());
+    assertThat(line.get("subject").asString()).isEqualTo("merge-queue");
+    assertThat(line.get("message").asString())
+        .contains(repository.readMain().changeset().toString());
+  }
+
+  private HttpRequest.Builder createRequest(Route route) {
+    return HttpRequest.newBuilder(
+            URI.create(server.getUrl() + route.path().replace("{id}", ANY_ID)))
+        .method(route.method(), HttpRequest.BodyPublishers.noBody());
+  }
+
+  private SSLContext getHostContext() {
+    return TlsContexts.createNodeContext(server.cluster.readConfig("host-0").keys());
+  }
+
+  private String getTlsUrl() {
+    return "https://" + server.config.listeners().tls();
+  }
+
+  private ClientOptions createNodeOptions(String epoch) {
+    return ClientOptions.ofNode(
+        "host-0",
+        List.of(getTlsUrl()),
+        epoch,
+        ClientOptions.RetryPolicy.NONE,
+        Duration.ofSeconds(20));
+  }
+}
