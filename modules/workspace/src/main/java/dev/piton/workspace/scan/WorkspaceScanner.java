@@ -153,7 +153,7 @@ public final class WorkspaceScanner {
         || (ignoreRules != null && ignoreRules.isIgnored(parent, name, status.isDirectory()))) {
       return;
     }
-    RepositoryPath path = resolveIfLegal(parent, name);
+    RepositoryPath path = Layout.resolveIfLegal(parent, name);
     FileMode mode = status.getFileMode();
     if (path == null || mode == null) {
       // As in Git, sockets and pipes are invisible to a commit.
@@ -170,14 +170,6 @@ public final class WorkspaceScanner {
           .add(new LocalChange(path, null, mode, status.sizeBytes(), status.changedNanos()));
     } else {
       result.outsidePaths().add(path);
-    }
-  }
-
-  private static @Nullable RepositoryPath resolveIfLegal(RepositoryPath parent, String name) {
-    try {
-      return parent.resolve(name);
-    } catch (PitonException _) {
-      return null;
     }
   }
 

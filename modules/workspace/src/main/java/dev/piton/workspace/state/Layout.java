@@ -1,6 +1,6 @@
 package dev.piton.workspace.state;
 
-import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.Directory;import dev.piton.model.PitonException;import dev.piton.model.RepositoryPath;import org.jspecify.annotations.Nullable;
 
 /** The names in a workspace's metadata directory. */
 public final class Layout {
@@ -15,6 +15,17 @@ public final class Layout {
   private static final String LOST_AND_FOUND = "lost+found";
 
   private Layout() {}
+
+/** Returns null for a name on disk that no tree can hold. */
+  public static @Nullable RepositoryPath resolveIfLegal(RepositoryPath parent, String name) {
+    try {
+      return parent.resolve(name);
+    } catch (PitonException _) {
+      return null;
+    }
+  }
+
+
 
   /**
    * Returns whether the child {@code name} of a workspace's root is neither tracked nor local data.

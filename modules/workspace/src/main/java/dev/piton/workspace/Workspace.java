@@ -1,0 +1,155 @@
+package dev.piton.workspace;
+
+import static java.util.Objects.requireNonNull;
+import dev.piton.workspace.state.BootId;
+import dev.piton.workspace.files.Directory;
+import java.nio.file.Files;
+import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.scan.LocalChange;
+import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.state.LockedWorkspace;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import dev.piton.workspace.scan.RenameDetector;
+import dev.piton.api.Repository;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.scan.ScanResult;
+import java.util.Set;
+import java.util.function.Supplier;
+import dev.piton.workspace.files.SystemCalls;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import dev.piton.workspace.update.UpdateRequest;
+import dev.piton.workspace.update.UpdateResult;
+import dev.piton.workspace.update.Updater;
+import dev.piton.workspace.scan.WorkspaceScanner;
+import dev.piton.workspace.state.WorkspaceState;
+import dev.piton.workspace.scan.WorkspaceStatus;
+/** A complete workspace, locked until it is closed. Not thread-safe. */
+public final class Workspace implements AutoCloseable {
+  private final LockedWorkspace locked;
+  private final Supplier<Repository> repository;
+  private WorkspaceState state;
+
+  private Workspace(LockedWorkspace locked, Supplier<Repository> repository) {
+    this.locked = locked;
+    this.repository = repository;
+    this.state = recoverState(locked);
+  }
+
+  /** Returns the innermost workspace root at or above the absolute {@code directory}, or null. */
+  public static @Nullable Path findRoot(Path directory) {
+    for (Path path = directory; path.getParent() != null; path = path.getParent()) {
+      if (Files.isDirectory(path.resolve(Layout.METADATA))) {
+        return path;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Opens the workspace around {@code directory}, finishing an interrupted update first. {@code
+   * repository} is called only when an operation needs the server.
+   */
+  public static Workspace open(Path directory, Supplier<Repository> repository, SystemCalls calls) {
+    Path root = findRoot(directory);
+    LockedWorkspace locked = null;
+    if (root != null) {
+      try (Directory parent = Directory.findPath(calls, requireNonNull(root.getParent()))) {
+        locked = parent == null ? null : LockedWorkspace.lockChild(parent, String.valueOf(root.getFileName()));
+      }
+    }
+    if (locked == null) {
+      throw new WorkspaceException(directory + " is not in a workspace; piton checkout creates one");
+    }
+    try {
+      Workspace workspace = new Workspace(locked, repository);
+      workspace.verifyAfterReboot();
+      return workspace;
+    } catch (RuntimeException | Error e) {
+      locked.close();
+      throw e;
+    }
+  }
+
+  private static WorkspaceState recoverState(LockedWorkspace locked) {
+    WorkspaceState state = locked.recoverState();
+    if (state == null) {
+      throw new WorkspaceException(locked.getRoot().describeChild("") + " has no complete checkout; run piton checkout");
+    }
+    return state;
+  }
+
+  /**
+   * Checked-out files are not synced, so a power failure can truncate them. A file that differs and
+   * was not touched since the state was written must not be landed as if it were an edit.
+   */
+  private void verifyAfterReboot() {
+    if (state.bootId().equals(BootId.getCurrent())) {
+      return;
+    }
+    long writtenNanos = requireNonNull(locked.getMetadata().findStatus(Layout.STATE)).changedNanos();
+    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
+    for (LocalChange change : WorkspaceScanner.scanChanges(locked, state, repository).changes()) {
+      if (change.base() != null && change.mode() != null && change.changedNanos() <= writtenNanos) {
+        unresolvedPaths.add(change.path());
+      }
+    }
+    writeState(state.withUnresolvedPaths(unresolvedPaths));
+  }
+
+  public WorkspaceState getState() {
+    return state;
+  }
+
+  public Repository getRepository() {
+    return repository.get();
+  }
+
+  public LocalFiles openLocalFiles() {
+    return new LocalFiles(locked.getRoot());
+  }
+
+  /** Returns whether {@code .piton/saved} holds local files that an update moved away. */
+  public boolean hasSavedFiles() {
+    return locked.hasSavedFiles();
+  }
+
+  public WorkspaceStatus getStatus() {
+    ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository);
+    Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
+    try (LocalFiles files = openLocalFiles()) {
+      return new WorkspaceStatus(scan, RenameDetector.detectRenames(scan.changes(), files, repository),
+          scan.changes().stream().map(LocalChange::path).filter(unresolvedPaths::contains).toList());
+    }
+  }
+
+  /** Moves to another base; see {@link Updater}. */
+  public UpdateResult update(UpdateRequest request) {
+    checkNoPendingLand();
+    return moveBase(request, UnaryOperator.identity());
+  }
+
+  /** As {@link #update}, for a commit or a land, which also forgets the pending land. */
+  public UpdateResult moveBase(UpdateRequest request, UnaryOperator<WorkspaceState> finishState) {
+    UpdateResult result = Updater.updateWorkspace(locked, state, getRepository(), request, finishState);
+    state = recoverState(locked);
+    return result;
+  }
+
+  public void writeState(WorkspaceState newState) {
+    locked.writeState(newState);
+    state = newState;
+  }
+
+  public void checkNoPendingLand() {
+    if (state.pendingLand() != null) {
+      throw new WorkspaceException("an earlier land is not settled; run piton land again");
+    }
+  }
+
+  @Override
+  public void close() {
+    locked.close();
+  }
+}

@@ -1,0 +1,145 @@
+package dev.piton.workspace.commit;
+import dev.piton.workspace.Workspace;
+
+import dev.piton.workspace.state.Base;
+import dev.piton.api.Blobs;
+import dev.piton.api.Change;
+import dev.piton.model.ChangesetId;
+import java.util.stream.Collectors;
+import dev.piton.model.ErrorCode;
+import dev.piton.api.FileEdit;
+import dev.piton.workspace.state.LandRecord;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.piton.model.PitonException;
+import dev.piton.api.Repository;
+import dev.piton.model.RepositoryPath;
+import dev.piton.api.Revision;
+import java.util.Set;
+import dev.piton.workspace.files.SystemCallException;
+import dev.piton.model.Text;
+import dev.piton.workspace.update.UpdateRequest;
+import dev.piton.workspace.update.UpdateResult;
+import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import java.util.UUID;
+
+/**
+ * Lands a workspace's drafts and local changes exactly once.
+ *
+ * <p>The whole request is durable in the state before it is sent, and leaves the state in the same
+ * rename that moves the workspace to the landed changeset. Any command that finds it there sends it
+ * again, whatever has happened to the files since.
+ */
+public final class Lander {
+  private final Workspace workspace;
+  private final CommitRequest request;
+
+  private Lander(Workspace workspace, CommitRequest request) {
+    this.workspace = workspace;
+    this.request = request;
+  }
+
+  /** Throws only if nothing of {@code request} landed. */
+  public static LandOutcome landChanges(Workspace workspace, CommitRequest request) {
+    return new Lander(workspace, request).land();
+  }
+
+  /** Returns the request for {@code draft}. Its key makes any repetition by one subject harmless. */
+  public static LandRequest createDraftRequest(ChangesetId draft) {
+    return new LandRequest.OfDraft("draft-" + draft, draft);
+  }
+
+  private LandOutcome land() {
+    String message = Objects.requireNonNullElse(request.message(), "");
+    LandRecord pending = workspace.getState().pendingLand();
+    if (pending != null) {
+      LandOutcome outcome = sendRecord(pending, true);
+      if (!(outcome.result() instanceof LandResult.Landed landed)) {
+        return outcome;
+      }
+      if (message.isEmpty() || message.equals(pending.message())) {
+        return outcome.warning() != null || workspace.getStatus().scan().changes().isEmpty()
+            ? outcome
+            : new LandOutcome(landed, "edits made since the first attempt are not landed");
+      }
+      if (outcome.warning() != null) {
+        throw new WorkspaceException("an earlier attempt landed as " + landed.changeset() + ", but " + outcome.warning());
+      }
+      if (workspace.getStatus().scan().changes().isEmpty()) {
+        return outcome;
+      }
+    }
+    WorkspaceStatus status = workspace.getStatus();
+    Base base = workspace.getState().base();
+    if (!status.scan().changes().isEmpty()) {
+      return sendNew(base.isDraft()
+          ? createDraftRequest(Drafts.commitStatus(workspace, status, request))
+          : new LandRequest.OfChange(UUID.randomUUID().toString(), ChangeBuilder.buildChange(workspace, status, request)), message);
+    }
+    if (base.sequence() == null) {
+      checkRequireUnchanged(base.changeset());
+      return sendNew(createDraftRequest(base.changeset()), message);
+    }
+    if (message.equals(workspace.getState().landedMessage())) {
+      // The previous run may have been killed after its work and before its output.
+      return new LandOutcome(new LandResult.Landed(base.changeset(), base.sequence()), null);
+    }
+    throw new WorkspaceException("the workspace has no changes to land");
+  }
+
+  /** A draft is immutable, so it cannot take further paths at land time. */
+  private void checkRequireUnchanged(ChangesetId draft) {
+    if (request.requireUnchanged().isEmpty()) {
+      return;
+    }
+    Repository repository = workspace.getRepository();
+    List<RepositoryPath> recorded = Text.parsePaths(Blobs.readText(repository, repository.readChangeset(draft).description().requireUnchanged()));
+    if (!recorded.containsAll(request.requireUnchanged())) {
+      throw new WorkspaceException("draft " + draft + " was committed without these --require-unchanged paths; pass them to piton commit");
+    }
+  }
+
+  private LandOutcome sendNew(LandRequest landRequest, String message) {
+    LandRecord record = new LandRecord(landRequest, message);
+    workspace.writeState(workspace.getState().withPendingLand(record));
+    return sendRecord(record, false);
+  }
+
+  private LandOutcome sendRecord(LandRecord record, boolean isRetry) {
+    LandResult result;
+    try {
+      result = workspace.getRepository().land(request.caller(), record.request());
+    } catch (PitonException e) {
+      // A refusal speaks only for its own attempt, unless the request itself is invalid.
+      if (Thread.currentThread().isInterrupted() || (isRetry && e.getCode() != ErrorCode.INVALID_REQUEST)) {
+        return new LandOutcome(new LandResult.Unknown(String.valueOf(e.getMessage())), null);
+      }
+      workspace.writeState(workspace.getState().withPendingLand(null));
+      throw e;
+    }
+    if (result instanceof LandResult.Conflict) {
+      workspace.writeState(workspace.getState().withPendingLand(null));
+    }
+    return new LandOutcome(result, result instanceof LandResult.Landed landed ? moveToLanded(record, landed) : null);
+  }
+
+  /** Returns a warning, or null. The land stands whatever happens here. */
+  private @Nullable String moveToLanded(LandRecord record, LandResult.Landed landed) {
+    Set<RepositoryPath> landedPaths = record.request() instanceof LandRequest.OfChange(String _, Change change)
+        ? change.files().stream().map(FileEdit::path).collect(Collectors.toSet())
+        : Set.of();
+    try {
+      workspace.writeState(workspace.getState().withUnresolvedPaths(List.of()));
+      UpdateResult update = workspace.moveBase(
+          new UpdateRequest(new Revision.Id(landed.changeset()), List.of(), true, landedPaths::contains),
+          state -> state.withLandedMessage(record.message()));
+      return update.conflictPaths().isEmpty() ? null : "later edits conflict with main at " + WorkspaceException.describePaths(update.conflictPaths());
+    } catch (PitonException | SystemCallException | WorkspaceException e) {
+      return "the workspace was not moved to it (" + e.getMessage() + "); run piton land again";
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.piton.workspace.scan;
+
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.model.FileMode;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.FileVersion;
+import dev.piton.workspace.files.OpenFile;
+import dev.piton.model.PitonException;
+import dev.piton.workspace.WorkspaceException;
+/** Reads the content of local changes. Not thread-safe. */
+public final class LocalFiles implements AutoCloseable {
+  private final DirectoryCursor cursor;
+
+  public LocalFiles(Directory root) {
+    cursor = new DirectoryCursor(root);
+  }
+
+  /** {@code change} is not a deletion. */
+  public FileVersion computeVersion(LocalChange change) {
+    Directory parent = cursor.findParent(change.path());
+    FileStatus status = parent == null ? null : parent.findStatus(change.path().getName());
+    if (parent == null || status == null || status.getFileMode() != change.mode()) {
+      throw createChangedError(change);
+    }
+    return FileVersion.compute(parent, change.path().getName(), status);
+  }
+
+  /** {@code change} is a regular file. */
+  public OpenFile openFile(LocalChange change) {
+    return requireParent(change).openFile(change.path().getName());
+  }
+
+  /** Returns a file's content or a symlink's target. The caller bounds the size. */
+  public byte[] readContent(LocalChange change) {
+    if (change.mode() == FileMode.SYMLINK) {
+      return requireParent(change).readSymlink(change.path().getName());
+    }
+    try (OpenFile file = openFile(change)) {
+      byte[] content = file.readUpTo(Math.toIntExact(change.sizeBytes() + 1));
+      if (content.length != change.sizeBytes()) {
+        throw createChangedError(change);
+      }
+      return content;
+    }
+  }
+
+  private Directory requireParent(LocalChange change) {
+    Directory parent = cursor.findParent(change.path());
+    if (parent == null) {
+      throw createChangedError(change);
+    }
+    return parent;
+  }
+
+  private static WorkspaceException createChangedError(LocalChange change) {
+    return new WorkspaceException("path=" + PitonException.quoteValue(change.path().toString()) + " changed while it was being read");
+  }
+
+  @Override
+  public void close() {
+    cursor.close();
+  }
+}
