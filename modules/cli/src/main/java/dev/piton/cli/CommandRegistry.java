@@ -16,6 +16,12 @@ import dev.piton.cli.read.WatchCommand;
 import dev.piton.cli.sim.DemoCommand;
 import dev.piton.cli.sim.SimCommand;
 import dev.piton.cli.workspace.CheckoutCommand;
+import dev.piton.cli.workspace.CommitCommand;
+import dev.piton.cli.workspace.LandCommand;
+import dev.piton.cli.workspace.RebaseCommand;
+import dev.piton.cli.workspace.RevertCommand;
+import dev.piton.cli.workspace.StatusCommand;
+import dev.piton.cli.workspace.UpdateCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +49,12 @@ final class CommandRegistry {
 
     // Workspaces
     FACTORIES.put("checkout", () -> new CheckoutCommand());
+    FACTORIES.put("status", () -> new StatusCommand());
+    FACTORIES.put("commit", () -> new CommitCommand());
+    FACTORIES.put("land", () -> new LandCommand());
+    FACTORIES.put("update", () -> new UpdateCommand());
+    FACTORIES.put("rebase", () -> new RebaseCommand());
+    FACTORIES.put("revert", () -> new RevertCommand());
 
     // Git
     FACTORIES.put("import", () -> new ImportCommand());

@@ -14,7 +14,7 @@ import dev.piton.workspace.scan.RenameDetector;
 import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.scan.ScanResult;
-import java.util.Set;
+import java.util.Set;import java.util.List;
 import java.util.function.Supplier;
 import dev.piton.workspace.files.SystemCalls;
 import java.util.TreeSet;
@@ -30,6 +30,7 @@ public final class Workspace implements AutoCloseable {
   private final LockedWorkspace locked;
   private final Supplier<Repository> repository;
   private WorkspaceState state;
+private List<RepositoryPath> lastOutsidePaths = List.of();
 
   private Workspace(LockedWorkspace locked, Supplier<Repository> repository) {
     this.locked = locked;
@@ -117,11 +118,17 @@ public final class Workspace implements AutoCloseable {
 
   public WorkspaceStatus getStatus() {
     ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository);
-    Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
+    lastOutsidePaths = scan.outsidePaths();
+Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
     try (LocalFiles files = openLocalFiles()) {
       return new WorkspaceStatus(scan, RenameDetector.detectRenames(scan.changes(), files, repository),
           scan.changes().stream().map(LocalChange::path).filter(unresolvedPaths::contains).toList());
     }
+  }
+
+  /** Returns the files that the last {@link #getStatus} found outside the checked-out paths. */
+  public List<RepositoryPath> getLastOutsidePaths() {
+    return lastOutsidePaths;
   }
 
   /** Moves to another base; see {@link Updater}. */

@@ -18,7 +18,7 @@ import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.checkout.Download;
 import dev.piton.workspace.checkout.VerifyingSink;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.List;import java.util.function.Function;import java.util.function.Supplier;import java.util.concurrent.atomic.AtomicReference;import dev.piton.api.LandResult;import dev.piton.api.LandRequest;import dev.piton.api.Caller;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A repository whose main is described as in {@link TestFiles}, and whose recent tip can lag. */
 class TestRepository extends InMemoryRepository {
-  private Map<String, String> files = Map.of();
+  private final AtomicReference<Function<Supplier<LandResult>, LandResult>> landInterceptor = new AtomicReference<>(Supplier::get);
+private Map<String, String> files = Map.of();
   private volatile @Nullable Tip recentTip;
   private volatile CountDownLatch speculationStarted = new CountDownLatch(0);
 
@@ -81,6 +82,16 @@ class TestRepository extends InMemoryRepository {
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     speculationStarted.countDown();
     super.fetch(wants, sink);
+  }
+
+  /** {@code interceptor} receives the real operation, and decides whether to run it and what to answer. */
+  void interceptNextLand(Function<Supplier<LandResult>, LandResult> interceptor) {
+    landInterceptor.set(interceptor);
+  }
+
+  @Override
+  public synchronized LandResult land(Caller caller, LandRequest request) {
+    return landInterceptor.getAndSet(Supplier::get).apply(() -> super.land(caller, request));
   }
 
   Map<String, String> readFiles(ChangesetId changeset) {

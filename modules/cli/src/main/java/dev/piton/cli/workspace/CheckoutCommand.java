@@ -59,10 +59,6 @@ public final class CheckoutCommand implements Subcommand {
                       fileCount + "/" + totalFileCount + " files, " + (sizeBytes >> 20) + " MiB"),
               SystemCalls.getNative());
     }
-    if (json.isEnabled()) {
-      invocation.out().printJson(base);
-    } else {
-      invocation.out().printLine(base.changeset().toString());
-    }
+    Workspaces.printChangeset(invocation, json, base);
   }
 }

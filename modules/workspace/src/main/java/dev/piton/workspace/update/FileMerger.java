@@ -48,9 +48,7 @@ final class FileMerger {
     byte[] base = oldValue instanceof TreeValue.File oldFile ? Blobs.readBytes(repository, oldFile.blob()) : new byte[0];
     byte[] theirs = Blobs.readBytes(repository, newFile.blob());
     boolean isExecutable = (oldValue != null && oldValue.mode() == local.mode() ? newFile.mode() : local.mode()) == FileMode.EXECUTABLE;
-    byte[] merged = Arrays.equals(base, ours) ? theirs
-        : Arrays.equals(base, theirs) || Arrays.equals(ours, theirs) ? ours
-        : TextMerge.mergeText(base, ours, theirs);
+    byte[] merged = TextMerge.mergeText(base, ours, theirs);
     if (merged != null) {
       // Two additions of one path that differ have no common ancestor to decide between them.
       return new Result(isExecutable, merged, oldValue != null);

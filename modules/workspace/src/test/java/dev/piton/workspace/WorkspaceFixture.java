@@ -1,0 +1,75 @@
+package dev.piton.workspace;
+
+import dev.piton.workspace.checkout.Checkout;
+import dev.piton.workspace.checkout.CheckoutRequest;
+import dev.piton.workspace.commit.CommitRequest;
+import java.util.function.Function;
+import java.io.IOException;
+import dev.piton.testing.InMemoryRepository;
+import dev.piton.workspace.commit.LandOutcome;
+import dev.piton.workspace.commit.Lander;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import dev.piton.model.RepositoryPath;
+import dev.piton.api.Revision;
+import java.util.stream.Stream;
+import dev.piton.workspace.files.SystemCalls;
+import org.junit.jupiter.api.io.TempDir;
+import dev.piton.workspace.update.UpdateRequest;
+import dev.piton.workspace.update.UpdateResult;
+/** A repository and one workspace of it, driven as the commands drive them. */
+abstract class WorkspaceFixture {
+  static final String LINES = "1\n2\n3\n4\n5\n6\n7\n";
+
+  final TestRepository repository = new TestRepository();
+  @TempDir Path parent;
+
+  Path getRoot() {
+    return parent.resolve("workspace");
+  }
+
+  void checkOut(Map<String, String> files, String... paths) {
+    repository.replaceFiles(files);
+    Checkout.checkOut(repository, new CheckoutRequest(getRoot(), Stream.of(paths).map(RepositoryPath::of).toList(), Revision.main(), true, parent));
+  }
+
+  void writeFile(String path, String content) throws IOException {
+    TestFiles.writeFile(getRoot(), path, content);
+  }
+
+  Map<String, String> readFiles() throws IOException {
+    return TestFiles.readFiles(getRoot());
+  }
+
+  Map<String, String> readMainFiles() {
+    return repository.readFiles(repository.readMain().changeset());
+  }
+
+  <T> T runCommand(SystemCalls calls, Function<Workspace, T> command) {
+    try (Workspace workspace = Workspace.open(getRoot(), () -> repository, calls)) {
+      return command.apply(workspace);
+    }
+  }
+
+  <T> T runCommand(Function<Workspace, T> command) {
+    return runCommand(SystemCalls.getNative(), command);
+  }
+
+  List<String> listChanges() {
+    return runCommand(Workspace::getStatus).scan().changes().stream()
+        .map(change -> (change.base() == null ? "A " : change.mode() == null ? "D " : "M ") + change.path()).toList();
+  }
+
+  UpdateResult update(boolean keepsConflicts) {
+    return runCommand(workspace -> workspace.update(UpdateRequest.of(Revision.main(), keepsConflicts)));
+  }
+
+  static CommitRequest createCommit(String message) {
+    return new CommitRequest(InMemoryRepository.ADMIN, InMemoryRepository.AUTHOR, message, List.of(), false);
+  }
+
+  LandOutcome land(CommitRequest request) {
+    return runCommand(workspace -> Lander.landChanges(workspace, request));
+  }
+}
