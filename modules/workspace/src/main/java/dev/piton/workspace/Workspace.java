@@ -1,36 +1,39 @@
 package dev.piton.workspace;
 
 import static java.util.Objects.requireNonNull;
-import dev.piton.workspace.state.BootId;
-import dev.piton.workspace.files.Directory;
-import java.nio.file.Files;
-import dev.piton.workspace.state.Layout;
-import dev.piton.workspace.scan.LocalChange;
-import dev.piton.workspace.scan.LocalFiles;
-import dev.piton.workspace.state.LockedWorkspace;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.piton.workspace.scan.RenameDetector;
+
 import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.scan.ScanResult;
-import java.util.Set;import java.util.List;
-import java.util.function.Supplier;
+import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.SystemCalls;
-import java.util.TreeSet;
-import java.util.function.UnaryOperator;
+import dev.piton.workspace.scan.LocalChange;
+import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.scan.RenameDetector;
+import dev.piton.workspace.scan.ScanResult;
+import dev.piton.workspace.scan.WorkspaceScanner;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.BootId;
+import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
 import dev.piton.workspace.update.Updater;
-import dev.piton.workspace.scan.WorkspaceScanner;
-import dev.piton.workspace.state.WorkspaceState;
-import dev.piton.workspace.scan.WorkspaceStatus;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** A complete workspace, locked until it is closed. Not thread-safe. */
 public final class Workspace implements AutoCloseable {
   private final LockedWorkspace locked;
   private final Supplier<Repository> repository;
   private WorkspaceState state;
-private List<RepositoryPath> lastOutsidePaths = List.of();
+  private List<RepositoryPath> lastOutsidePaths = List.of();
 
   private Workspace(LockedWorkspace locked, Supplier<Repository> repository) {
     this.locked = locked;
@@ -57,11 +60,15 @@ private List<RepositoryPath> lastOutsidePaths = List.of();
     LockedWorkspace locked = null;
     if (root != null) {
       try (Directory parent = Directory.findPath(calls, requireNonNull(root.getParent()))) {
-        locked = parent == null ? null : LockedWorkspace.lockChild(parent, String.valueOf(root.getFileName()));
+        locked =
+            parent == null
+                ? null
+                : LockedWorkspace.lockChild(parent, String.valueOf(root.getFileName()));
       }
     }
     if (locked == null) {
-      throw new WorkspaceException(directory + " is not in a workspace; piton checkout creates one");
+      throw new WorkspaceException(
+          directory + " is not in a workspace; piton checkout creates one");
     }
     try {
       Workspace workspace = new Workspace(locked, repository);
@@ -76,7 +83,8 @@ private List<RepositoryPath> lastOutsidePaths = List.of();
   private static WorkspaceState recoverState(LockedWorkspace locked) {
     WorkspaceState state = locked.recoverState();
     if (state == null) {
-      throw new WorkspaceException(locked.getRoot().describeChild("") + " has no complete checkout; run piton checkout");
+      throw new WorkspaceException(
+          locked.getRoot().describeChild("") + " has no complete checkout; run piton checkout");
     }
     return state;
   }
@@ -89,7 +97,8 @@ private List<RepositoryPath> lastOutsidePaths = List.of();
     if (state.bootId().equals(BootId.getCurrent())) {
       return;
     }
-    long writtenNanos = requireNonNull(locked.getMetadata().findStatus(Layout.STATE)).changedNanos();
+    long writtenNanos =
+        requireNonNull(locked.getMetadata().findStatus(Layout.STATE)).changedNanos();
     Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
     for (LocalChange change : WorkspaceScanner.scanChanges(locked, state, repository).changes()) {
       if (change.base() != null && change.mode() != null && change.changedNanos() <= writtenNanos) {
@@ -119,10 +128,15 @@ private List<RepositoryPath> lastOutsidePaths = List.of();
   public WorkspaceStatus getStatus() {
     ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository);
     lastOutsidePaths = scan.outsidePaths();
-Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
+    Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
     try (LocalFiles files = openLocalFiles()) {
-      return new WorkspaceStatus(scan, RenameDetector.detectRenames(scan.changes(), files, repository),
-          scan.changes().stream().map(LocalChange::path).filter(unresolvedPaths::contains).toList());
+      return new WorkspaceStatus(
+          scan,
+          RenameDetector.detectRenames(scan.changes(), files, repository),
+          scan.changes().stream()
+              .map(LocalChange::path)
+              .filter(unresolvedPaths::contains)
+              .toList());
     }
   }
 
@@ -139,7 +153,8 @@ Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
 
   /** As {@link #update}, for a commit or a land, which also forgets the pending land. */
   public UpdateResult moveBase(UpdateRequest request, UnaryOperator<WorkspaceState> finishState) {
-    UpdateResult result = Updater.updateWorkspace(locked, state, getRepository(), request, finishState);
+    UpdateResult result =
+        Updater.updateWorkspace(locked, state, getRepository(), request, finishState);
     state = recoverState(locked);
     return result;
   }

@@ -2,22 +2,23 @@ package dev.piton.workspace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.piton.model.ChangesetId;
-import dev.piton.workspace.commit.CommitRequest;
-import dev.piton.workspace.commit.Drafts;
+
 import dev.piton.api.FileEdit;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.piton.testing.InMemoryRepository;
-import dev.piton.workspace.commit.LandOutcome;
 import dev.piton.api.LandResult;
-import dev.piton.workspace.commit.Lander;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
+import dev.piton.api.Revision;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
-import dev.piton.api.Revision;
+import dev.piton.testing.InMemoryRepository;
+import dev.piton.workspace.commit.CommitRequest;
+import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.commit.LandOutcome;
+import dev.piton.workspace.commit.Lander;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,9 +33,12 @@ class LandTest extends WorkspaceFixture {
     writeFile("medium", "m".repeat(300_000));
     writeFile("large", "l".repeat((2 << 20) + 1));
     repository.landFiles(FileEdit.writeText("other", "2"));
-    assertThat(land(createCommit("m"))).isEqualTo(new LandOutcome(new LandResult.Landed(repository.readMain().changeset(), 3), null));
+    assertThat(land(createCommit("m")))
+        .isEqualTo(
+            new LandOutcome(new LandResult.Landed(repository.readMain().changeset(), 3), null));
     assertThat(readFiles().equals(readMainFiles())).isTrue();
-    assertThat(readFiles().keySet()).containsExactly("empty", "large", "link", "medium", "other", "renamed");
+    assertThat(readFiles().keySet())
+        .containsExactly("empty", "large", "link", "medium", "other", "renamed");
     assertThat(listChanges()).isEmpty();
     assertThatThrownBy(() -> land(createCommit("another"))).hasMessageContaining("no changes");
   }
@@ -44,7 +48,13 @@ class LandTest extends WorkspaceFixture {
     checkOut(Map.of("a/x", "file:1", "lib/api", "file:1"), "a");
     writeFile("a/x", "2");
     repository.landFiles(FileEdit.writeText("lib/api", "2"));
-    CommitRequest request = new CommitRequest(InMemoryRepository.ADMIN, InMemoryRepository.AUTHOR, "m", List.of(RepositoryPath.of("lib")), false);
+    CommitRequest request =
+        new CommitRequest(
+            InMemoryRepository.ADMIN,
+            InMemoryRepository.AUTHOR,
+            "m",
+            List.of(RepositoryPath.of("lib")),
+            false);
     assertThat(land(request).result()).isInstanceOf(LandResult.Conflict.class);
     update(false);
     assertThat(land(request).result()).isInstanceOf(LandResult.Landed.class);
@@ -54,7 +64,8 @@ class LandTest extends WorkspaceFixture {
   void landsDraftsAndRemainingChangesAsAStack() throws IOException {
     checkOut(Map.of("x", "file:1"));
     writeFile("x", "2");
-    ChangesetId draft = runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("first")));
+    ChangesetId draft =
+        runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("first")));
     assertThat(repository.readFiles(draft)).isEqualTo(Map.of("x", "file:2"));
     assertThat(listChanges()).isEmpty();
     writeFile("y", "3");
@@ -70,7 +81,9 @@ class LandTest extends WorkspaceFixture {
     writeFile("y", "draft\n");
     runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
     repository.replaceFiles(Map.of("x", "file:main\n"));
-    assertThat(runCommand(workspace -> Drafts.mergeStack(workspace, Revision.main())).conflictPaths()).containsExactly(RepositoryPath.of("x"));
+    assertThat(
+            runCommand(workspace -> Drafts.mergeStack(workspace, Revision.main())).conflictPaths())
+        .containsExactly(RepositoryPath.of("x"));
     assertThat(listChanges()).containsExactly("M x", "A y");
     assertThat(getRoot().resolve("x")).content().contains("draft\n", "main\n");
   }
@@ -106,8 +119,15 @@ class LandTest extends WorkspaceFixture {
       writeFile("x", content);
       long sequence = repository.landFiles(FileEdit.writeText("other", content)).sequence();
       Failpoint failpoint = new Failpoint(fault, callIndex);
-      wasReached = failpoint.runCommand(() -> runCommand(failpoint, workspace -> Lander.landChanges(workspace, createCommit(content))));
-      assertThat(land(createCommit(content))).as("call %d", callIndex).isEqualTo(new LandOutcome(new LandResult.Landed(repository.readMain().changeset(), sequence + 1), null));
+      wasReached =
+          failpoint.runCommand(() ->
+              runCommand(
+                  failpoint, workspace -> Lander.landChanges(workspace, createCommit(content))));
+      assertThat(land(createCommit(content)))
+          .as("call %d", callIndex)
+          .isEqualTo(
+              new LandOutcome(
+                  new LandResult.Landed(repository.readMain().changeset(), sequence + 1), null));
       assertThat(readFiles()).isEqualTo(Map.of("x", "file:" + content, "other", "file:" + content));
     }
   }

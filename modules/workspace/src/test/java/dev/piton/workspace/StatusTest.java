@@ -2,23 +2,41 @@ package dev.piton.workspace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.piton.workspace.state.BootId;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
+
 import dev.piton.model.RepositoryPath;
-import org.junit.jupiter.api.Test;
+import dev.piton.workspace.state.BootId;
 import dev.piton.workspace.state.WorkspaceState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class StatusTest extends WorkspaceFixture {
   @Test
   void seesEveryKindOfChange() throws IOException {
-    checkOut(Map.of("edited", "file:1", "gone/x", "file:1", "link", "symlink:a", "mode", "file:1", "same", "file:1", "to-directory", "file:2", "to-file/x", "file:3", "module", "submodule:"));
+    checkOut(
+        Map.of(
+            "edited",
+            "file:1",
+            "gone/x",
+            "file:1",
+            "link",
+            "symlink:a",
+            "mode",
+            "file:1",
+            "same",
+            "file:1",
+            "to-directory",
+            "file:2",
+            "to-file/x",
+            "file:3",
+            "module",
+            "submodule:"));
     assertThat(listChanges()).isEmpty();
     writeFile("edited", "2");
     writeFile("same", "1");
@@ -27,10 +45,20 @@ class StatusTest extends WorkspaceFixture {
       Files.delete(getRoot().resolve(path));
     }
     Files.createSymbolicLink(getRoot().resolve("link"), Path.of("b"));
-    Files.setPosixFilePermissions(getRoot().resolve("mode"), PosixFilePermissions.fromString("rwxr-xr-x"));
+    Files.setPosixFilePermissions(
+        getRoot().resolve("mode"), PosixFilePermissions.fromString("rwxr-xr-x"));
     writeFile("to-directory/x", "4");
     writeFile("to-file", "5");
-    assertThat(listChanges()).containsExactly("M edited", "D gone/x", "M link", "M mode", "D to-directory", "A to-directory/x", "A to-file", "D to-file/x");
+    assertThat(listChanges())
+        .containsExactly(
+            "M edited",
+            "D gone/x",
+            "M link",
+            "M mode",
+            "D to-directory",
+            "A to-directory/x",
+            "A to-file",
+            "D to-file/x");
   }
 
   @Test
@@ -58,31 +86,62 @@ class StatusTest extends WorkspaceFixture {
 
   @Test
   void honorsIgnoreFilesIncludingThoseNotCheckedOut() throws IOException {
-    checkOut(Map.of(".gitignore", "file:\ufeff*.log\r\n\r\nbuild/\r\n/top\r\n", "src/.gitignore", "file:!keep.log\n/only-here\n", "src/tracked.log", "file:1", "src/build/tracked", "file:1"), "src");
-    for (String path : List.of("top", "stray", "src/a.log", "src/keep.log", "src/tracked.log", "src/build/keep.log", "src/only-here", "src/d/only-here", "src/top", "src/.git/HEAD")) {
+    checkOut(
+        Map.of(
+            ".gitignore",
+            "file:\ufeff*.log\r\n\r\nbuild/\r\n/top\r\n",
+            "src/.gitignore",
+            "file:!keep.log\n/only-here\n",
+            "src/tracked.log",
+            "file:1",
+            "src/build/tracked",
+            "file:1"),
+        "src");
+    for (String path :
+        List.of(
+            "top",
+            "stray",
+            "src/a.log",
+            "src/keep.log",
+            "src/tracked.log",
+            "src/build/keep.log",
+            "src/only-here",
+            "src/d/only-here",
+            "src/top",
+            "src/.git/HEAD")) {
       writeFile(path, "new");
     }
-    assertThat(listChanges()).containsExactly("A src/d/only-here", "A src/keep.log", "A src/top", "M src/tracked.log");
-    assertThat(runCommand(Workspace::getStatus).scan().outsidePaths()).containsExactly(RepositoryPath.of("stray"));
+    assertThat(listChanges())
+        .containsExactly("A src/d/only-here", "A src/keep.log", "A src/top", "M src/tracked.log");
+    assertThat(runCommand(Workspace::getStatus).scan().outsidePaths())
+        .containsExactly(RepositoryPath.of("stray"));
   }
 
   @Test
   void detectsRenamesWithAndWithoutEdits() throws IOException {
-    checkOut(Map.of("exact", "file:content", "edited", "file:" + LINES, "unrelated", "file:a\nb\n"));
+    checkOut(
+        Map.of("exact", "file:content", "edited", "file:" + LINES, "unrelated", "file:a\nb\n"));
     Files.move(getRoot().resolve("exact"), getRoot().resolve("exact2"));
     Files.delete(getRoot().resolve("edited"));
     Files.delete(getRoot().resolve("unrelated"));
     writeFile("edited2", LINES + "8\n");
     writeFile("unrelated2", "c\nd\n");
     Map<String, String> renames = new HashMap<>();
-    runCommand(Workspace::getStatus).renameSources().forEach((path, source) -> renames.put(path.toString(), source.path().toString()));
+    runCommand(Workspace::getStatus)
+        .renameSources()
+        .forEach((path, source) -> renames.put(path.toString(), source.path().toString()));
     assertThat(renames).isEqualTo(Map.of("exact2", "exact", "edited2", "edited"));
   }
 
   @Test
   void reportsAndCleansANameThatIsNotUtf8() throws Exception {
     checkOut(Map.of("x", "file:1"));
-    assertThat(new ProcessBuilder("sh", "-c", ": > \"$(printf 'bad\\377')\"").directory(getRoot().toFile()).start().waitFor()).isZero();
+    assertThat(
+            new ProcessBuilder("sh", "-c", ": > \"$(printf 'bad\\377')\"")
+                .directory(getRoot().toFile())
+                .start()
+                .waitFor())
+        .isZero();
     writeFile("x", "2");
     assertThat(runCommand(Workspace::getStatus).scan().unsupportedPaths()).hasSize(1);
     assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining("not UTF-8");
@@ -104,7 +163,15 @@ class StatusTest extends WorkspaceFixture {
     writeFile("x", "");
     runCommand(workspace -> {
       WorkspaceState state = workspace.getState();
-      workspace.writeState(new WorkspaceState(state.base(), state.paths(), state.generation(), new BootId("earlier"), List.of(), null, null));
+      workspace.writeState(
+          new WorkspaceState(
+              state.base(),
+              state.paths(),
+              state.generation(),
+              new BootId("earlier"),
+              List.of(),
+              null,
+              null));
       return state;
     });
     assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining("--resolved");

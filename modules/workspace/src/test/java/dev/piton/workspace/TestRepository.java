@@ -3,7 +3,10 @@ package dev.piton.workspace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.Blobs;
+import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
@@ -18,18 +21,22 @@ import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.checkout.Download;
 import dev.piton.workspace.checkout.VerifyingSink;
 import java.util.ArrayList;
-import java.util.List;import java.util.function.Function;import java.util.function.Supplier;import java.util.concurrent.atomic.AtomicReference;import dev.piton.api.LandResult;import dev.piton.api.LandRequest;import dev.piton.api.Caller;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A repository whose main is described as in {@link TestFiles}, and whose recent tip can lag. */
 class TestRepository extends InMemoryRepository {
-  private final AtomicReference<Function<Supplier<LandResult>, LandResult>> landInterceptor = new AtomicReference<>(Supplier::get);
-private Map<String, String> files = Map.of();
+  private final AtomicReference<Function<Supplier<LandResult>, LandResult>> landInterceptor =
+      new AtomicReference<>(Supplier::get);
+  private Map<String, String> files = Map.of();
   private volatile @Nullable Tip recentTip;
   private volatile CountDownLatch speculationStarted = new CountDownLatch(0);
 
@@ -84,7 +91,10 @@ private Map<String, String> files = Map.of();
     super.fetch(wants, sink);
   }
 
-  /** {@code interceptor} receives the real operation, and decides whether to run it and what to answer. */
+  /**
+   * {@code interceptor} receives the real operation, and decides whether to run it and what to
+   * answer.
+   */
   void interceptNextLand(Function<Supplier<LandResult>, LandResult> interceptor) {
     landInterceptor.set(interceptor);
   }

@@ -2,22 +2,23 @@ package dev.piton.workspace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.piton.workspace.commit.CommitRequest;
+
+import dev.piton.api.Revision;
 import dev.piton.model.ErrorCode;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
+import dev.piton.workspace.commit.CommitRequest;
+import dev.piton.workspace.update.UpdateRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import dev.piton.model.PitonException;
 import java.util.Random;
-import dev.piton.model.RepositoryPath;
-import dev.piton.api.Revision;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import dev.piton.workspace.update.UpdateRequest;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -37,34 +38,89 @@ class UpdateTest extends WorkspaceFixture {
 
   @Test
   void writesOnlyWhatChangedAndMergesEdits() throws IOException {
-    checkOut(Map.of("a/same", "file:1", "a/kept", "file:1", "a/merged", "file:" + LINES, "b/x", "file:1"), "a");
+    checkOut(
+        Map.of(
+            "a/same", "file:1", "a/kept", "file:1", "a/merged", "file:" + LINES, "b/x", "file:1"),
+        "a");
     Object changeTime = Files.getAttribute(getRoot().resolve("a/same"), "unix:ctime");
     writeFile("a/kept", "local");
     writeFile("a/merged", "0\n" + LINES);
-    repository.replaceFiles(Map.of("a/same", "file:1", "a/kept", "file:1", "a/merged", "executable:" + LINES + "8\n", "b/x", "file:2"));
+    repository.replaceFiles(
+        Map.of(
+            "a/same",
+            "file:1",
+            "a/kept",
+            "file:1",
+            "a/merged",
+            "executable:" + LINES + "8\n",
+            "b/x",
+            "file:2"));
     assertThat(update(false).mergedPaths()).containsExactly(RepositoryPath.of("a/merged"));
-    assertThat(readFiles()).isEqualTo(Map.of("a/same", "file:1", "a/kept", "file:local", "a/merged", "executable:0\n" + LINES + "8\n"));
+    assertThat(readFiles())
+        .isEqualTo(
+            Map.of(
+                "a/same",
+                "file:1",
+                "a/kept",
+                "file:local",
+                "a/merged",
+                "executable:0\n" + LINES + "8\n"));
     assertThat(Files.getAttribute(getRoot().resolve("a/same"), "unix:ctime")).isEqualTo(changeTime);
     assertThat(listChanges()).containsExactly("M a/kept", "M a/merged");
   }
 
   @Test
   void conflictChangesNothingUnlessMerging() throws IOException {
-    checkOut(Map.of("text", "file:base\n", "deleted", "file:1", "directory/x", "file:1", "clean", "file:1"));
+    checkOut(
+        Map.of(
+            "text",
+            "file:base\n",
+            "deleted",
+            "file:1",
+            "directory/x",
+            "file:1",
+            "clean",
+            "file:1"));
     for (String path : List.of("text", "deleted", "directory/new", "ancestor")) {
       writeFile(path, "local\n");
     }
     Map<String, String> local = readFiles();
-    repository.replaceFiles(Map.of("text", "file:main\n", "directory", "file:2", "ancestor/x", "file:2", "clean", "file:2"));
-    assertThatThrownBy(() -> update(false)).isInstanceOfSatisfying(PitonException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.CONFLICT));
+    repository.replaceFiles(
+        Map.of(
+            "text",
+            "file:main\n",
+            "directory",
+            "file:2",
+            "ancestor/x",
+            "file:2",
+            "clean",
+            "file:2"));
+    assertThatThrownBy(() -> update(false))
+        .isInstanceOfSatisfying(
+            PitonException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.CONFLICT));
     assertThat(readFiles()).isEqualTo(local);
 
-    assertThat(update(true).conflictPaths()).map(Object::toString).containsExactly("ancestor/x", "deleted", "directory", "text");
-    assertThat(readFiles()).isEqualTo(Map.of("text", "file:<<<<<<< local\nlocal\n=======\nmain\n>>>>>>> incoming\n",
-        "deleted", "file:local\n", "directory/new", "file:local\n", "ancestor", "file:local\n", "clean", "file:2"));
+    assertThat(update(true).conflictPaths())
+        .map(Object::toString)
+        .containsExactly("ancestor/x", "deleted", "directory", "text");
+    assertThat(readFiles())
+        .isEqualTo(
+            Map.of(
+                "text",
+                "file:<<<<<<< local\nlocal\n=======\nmain\n>>>>>>> incoming\n",
+                "deleted",
+                "file:local\n",
+                "directory/new",
+                "file:local\n",
+                "ancestor",
+                "file:local\n",
+                "clean",
+                "file:2"));
     assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining("--resolved");
     writeFile("text", "both\n");
-    land(new CommitRequest(InMemoryRepository.ADMIN, InMemoryRepository.AUTHOR, "m", List.of(), true));
+    land(
+        new CommitRequest(
+            InMemoryRepository.ADMIN, InMemoryRepository.AUTHOR, "m", List.of(), true));
     assertThat(readMainFiles()).isEqualTo(readFiles());
   }
 
@@ -81,7 +137,13 @@ class UpdateTest extends WorkspaceFixture {
   void addsPathsToTheSelection() throws IOException {
     checkOut(Map.of("a/x", "file:1", "a/y", "file:1", "b/z", "file:1"), "a/x");
     writeFile("c/new", "1");
-    runCommand(workspace -> workspace.update(new UpdateRequest(Revision.main(), List.of(RepositoryPath.of("a"), RepositoryPath.of("c")), false, _ -> false)));
+    runCommand(workspace ->
+        workspace.update(
+            new UpdateRequest(
+                Revision.main(),
+                List.of(RepositoryPath.of("a"), RepositoryPath.of("c")),
+                false,
+                _ -> false)));
     assertThat(readFiles()).containsOnlyKeys("a/x", "a/y", "c/new");
     assertThat(listChanges()).containsExactly("A c/new");
   }
@@ -89,8 +151,30 @@ class UpdateTest extends WorkspaceFixture {
   @ParameterizedTest
   @EnumSource
   void faultAtAnyCallNeverMixesChangesetsOrLosesAnEdit(Failpoint.Fault fault) throws IOException {
-    Map<String, String> oldFiles = Map.of("a/x", "file:old", "a/y/z", "file:old", "gone/x", "file:old", "merged", "file:" + LINES, "kept", "file:1");
-    Map<String, String> newFiles = Map.of("a/x", "file:new", "a/y", "file:new", "added/x", "file:new", "merged", "file:" + LINES + "8\n", "kept", "file:1");
+    Map<String, String> oldFiles =
+        Map.of(
+            "a/x",
+            "file:old",
+            "a/y/z",
+            "file:old",
+            "gone/x",
+            "file:old",
+            "merged",
+            "file:" + LINES,
+            "kept",
+            "file:1");
+    Map<String, String> newFiles =
+        Map.of(
+            "a/x",
+            "file:new",
+            "a/y",
+            "file:new",
+            "added/x",
+            "file:new",
+            "merged",
+            "file:" + LINES + "8\n",
+            "kept",
+            "file:1");
     Map<String, String> expected = new HashMap<>(newFiles);
     expected.putAll(Map.of("merged", "file:0\n" + LINES + "8\n", "kept", "file:local"));
     boolean wasReached = true;
@@ -100,8 +184,14 @@ class UpdateTest extends WorkspaceFixture {
       writeFile("kept", "local");
       repository.replaceFiles(newFiles);
       Failpoint failpoint = new Failpoint(fault, callIndex);
-      wasReached = failpoint.runCommand(() -> runCommand(failpoint, workspace -> workspace.update(UpdateRequest.of(Revision.main(), false))));
-      assertThat(readFiles().values().containsAll(List.of("file:old", "file:new"))).as("mixed at call %d", callIndex).isFalse();
+      wasReached =
+          failpoint.runCommand(() ->
+              runCommand(
+                  failpoint,
+                  workspace -> workspace.update(UpdateRequest.of(Revision.main(), false))));
+      assertThat(readFiles().values().containsAll(List.of("file:old", "file:new")))
+          .as("mixed at call %d", callIndex)
+          .isFalse();
       // The recovery is interrupted too.
       Failpoint second = new Failpoint(Failpoint.Fault.CRASH, new Random(callIndex).nextInt(80));
       second.runCommand(() -> runCommand(second, Workspace::getState));
@@ -118,10 +208,16 @@ class UpdateTest extends WorkspaceFixture {
       checkOut(Map.of("x", "file:old"));
       repository.replaceFiles(Map.of("x", "file:new"));
       Failpoint failpoint = new Failpoint(Failpoint.Fault.CRASH, callIndex);
-      wasReached = failpoint.runCommand(() -> runCommand(failpoint, workspace -> workspace.update(UpdateRequest.of(Revision.main(), false))));
+      wasReached =
+          failpoint.runCommand(() ->
+              runCommand(
+                  failpoint,
+                  workspace -> workspace.update(UpdateRequest.of(Revision.main(), false))));
       writeFile("x", "edit");
       boolean isSaved = runCommand(Workspace::hasSavedFiles);
-      assertThat(getRoot().resolve(isSaved ? ".piton/saved/1/x" : "x")).as("call %d", callIndex).hasContent("edit");
+      assertThat(getRoot().resolve(isSaved ? ".piton/saved/1/x" : "x"))
+          .as("call %d", callIndex)
+          .hasContent("edit");
     }
   }
 }

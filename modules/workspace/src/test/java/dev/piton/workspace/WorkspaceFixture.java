@@ -1,23 +1,24 @@
 package dev.piton.workspace;
 
+import dev.piton.api.Revision;
+import dev.piton.model.RepositoryPath;
+import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
 import dev.piton.workspace.commit.CommitRequest;
-import java.util.function.Function;
-import java.io.IOException;
-import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.LandOutcome;
 import dev.piton.workspace.commit.Lander;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.piton.model.RepositoryPath;
-import dev.piton.api.Revision;
-import java.util.stream.Stream;
 import dev.piton.workspace.files.SystemCalls;
-import org.junit.jupiter.api.io.TempDir;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+
 /** A repository and one workspace of it, driven as the commands drive them. */
 abstract class WorkspaceFixture {
   static final String LINES = "1\n2\n3\n4\n5\n6\n7\n";
@@ -31,7 +32,14 @@ abstract class WorkspaceFixture {
 
   void checkOut(Map<String, String> files, String... paths) {
     repository.replaceFiles(files);
-    Checkout.checkOut(repository, new CheckoutRequest(getRoot(), Stream.of(paths).map(RepositoryPath::of).toList(), Revision.main(), true, parent));
+    Checkout.checkOut(
+        repository,
+        new CheckoutRequest(
+            getRoot(),
+            Stream.of(paths).map(RepositoryPath::of).toList(),
+            Revision.main(),
+            true,
+            parent));
   }
 
   void writeFile(String path, String content) throws IOException {
@@ -58,15 +66,19 @@ abstract class WorkspaceFixture {
 
   List<String> listChanges() {
     return runCommand(Workspace::getStatus).scan().changes().stream()
-        .map(change -> (change.base() == null ? "A " : change.mode() == null ? "D " : "M ") + change.path()).toList();
+        .map(change ->
+            (change.base() == null ? "A " : change.mode() == null ? "D " : "M ") + change.path())
+        .toList();
   }
 
   UpdateResult update(boolean keepsConflicts) {
-    return runCommand(workspace -> workspace.update(UpdateRequest.of(Revision.main(), keepsConflicts)));
+    return runCommand(
+        workspace -> workspace.update(UpdateRequest.of(Revision.main(), keepsConflicts)));
   }
 
   static CommitRequest createCommit(String message) {
-    return new CommitRequest(InMemoryRepository.ADMIN, InMemoryRepository.AUTHOR, message, List.of(), false);
+    return new CommitRequest(
+        InMemoryRepository.ADMIN, InMemoryRepository.AUTHOR, message, List.of(), false);
   }
 
   LandOutcome land(CommitRequest request) {

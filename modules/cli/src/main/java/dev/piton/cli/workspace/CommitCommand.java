@@ -1,16 +1,19 @@
 package dev.piton.cli.workspace;
+
 import dev.piton.cli.framework.CommandException;
-import dev.piton.cli.framework.Invocation;
-import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.state.Base;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-import dev.piton.workspace.state.Base;
-import dev.piton.workspace.commit.Drafts;
-import dev.piton.workspace.Workspace;
-@Command(name = "commit", description = "Store the local changes as a draft on the server, and print its id.")
+@Command(
+    name = "commit",
+    description = "Store the local changes as a draft on the server, and print its id.")
 public final class CommitCommand implements Subcommand {
   @Mixin private CommitOptions options;
   @Mixin private JsonOption json;
@@ -21,7 +24,10 @@ public final class CommitCommand implements Subcommand {
       throw new CommandException(ExitCode.USAGE, "commit needs a message (-m)");
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      Workspaces.printChangeset(invocation, json, new Base(Drafts.commitChanges(workspace, options.createRequest(invocation)), null));
+      Workspaces.printChangeset(
+          invocation,
+          json,
+          new Base(Drafts.commitChanges(workspace, options.createRequest(invocation)), null));
       Workspaces.warnOfOutsideFiles(invocation, workspace);
     }
   }

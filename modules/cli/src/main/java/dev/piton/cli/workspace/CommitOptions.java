@@ -1,24 +1,37 @@
 package dev.piton.cli.workspace;
-import dev.piton.cli.framework.Invocation;
-import picocli.CommandLine.Option;
 
-import java.util.ArrayList;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.commit.CommitRequest;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.piton.model.RepositoryPath;
+import picocli.CommandLine.Option;
+
 /** The options that commit and land share. */
 final class CommitOptions {
-  @Option(names = {"-m", "--message"}, paramLabel = "TEXT", description = "The changeset's message.")
+  @Option(
+      names = {"-m", "--message"},
+      paramLabel = "TEXT",
+      description = "The changeset's message.")
   private @Nullable String message;
 
-  @Option(names = "--author", paramLabel = "TEXT", description = "\"Name <address>\" (default: PITON_AUTHOR, GIT_AUTHOR_NAME, then the user name).")
+  @Option(
+      names = "--author",
+      paramLabel = "TEXT",
+      description =
+          "\"Name <address>\" (default: PITON_AUTHOR, GIT_AUTHOR_NAME, then the user name).")
   private @Nullable String author;
 
-  @Option(names = "--require-unchanged", paramLabel = "PATH", description = "Land only if main has not touched this path since the base. Repeatable.")
+  @Option(
+      names = "--require-unchanged",
+      paramLabel = "PATH",
+      description = "Land only if main has not touched this path since the base. Repeatable.")
   private List<RepositoryPath> requireUnchanged = new ArrayList<>();
 
-  @Option(names = "--resolved", description = "Confirm that the files that status lists as unresolved were reviewed.")
+  @Option(
+      names = "--resolved",
+      description = "Confirm that the files that status lists as unresolved were reviewed.")
   private boolean isResolved;
 
   boolean isEmpty() {
@@ -30,6 +43,11 @@ final class CommitOptions {
   }
 
   CommitRequest createRequest(Invocation invocation) {
-    return new CommitRequest(invocation.getCaller(), Workspaces.findAuthor(invocation, author).orElseGet(() -> System.getProperty("user.name")), message, requireUnchanged, isResolved);
+    return new CommitRequest(
+        invocation.getCaller(),
+        Workspaces.findAuthor(invocation, author).orElseGet(() -> System.getProperty("user.name")),
+        message,
+        requireUnchanged,
+        isResolved);
   }
 }

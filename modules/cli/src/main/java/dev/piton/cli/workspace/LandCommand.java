@@ -1,27 +1,35 @@
 package dev.piton.cli.workspace;
+
+import dev.piton.api.LandResult;
 import dev.piton.cli.framework.CommandException;
-import dev.piton.cli.framework.Invocation;
-import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.Workspace;
+import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.commit.LandOutcome;
+import dev.piton.workspace.commit.Lander;
+import dev.piton.workspace.state.Base;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-import dev.piton.workspace.state.Base;
-import dev.piton.model.ChangesetId;
-import dev.piton.workspace.commit.LandOutcome;
-import dev.piton.api.LandResult;
-import dev.piton.workspace.commit.Lander;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.Workspace;
-import dev.piton.workspace.WorkspaceException;
-@Command(name = "land", description = {"Land the workspace's drafts and local changes on main, and print the new id.",
-      "After a crash or exit code 5, run it again: the change lands once."})
+@Command(
+    name = "land",
+    description = {
+      "Land the workspace's drafts and local changes on main, and print the new id.",
+      "After a crash or exit code 5, run it again: the change lands once."
+    })
 public final class LandCommand implements Subcommand {
-  @Option(names = "--draft", paramLabel = "ID", description = "Land this draft and those below it. Needs no workspace.")
+  @Option(
+      names = "--draft",
+      paramLabel = "ID",
+      description = "Land this draft and those below it. Needs no workspace.")
   private @Nullable ChangesetId draft;
 
   @Mixin private CommitOptions options;
@@ -31,9 +39,14 @@ public final class LandCommand implements Subcommand {
   public void run(Invocation invocation) {
     if (draft != null) {
       if (!options.isEmpty()) {
-        throw new CommandException(ExitCode.USAGE, "--draft lands a draft as it is, and takes no other option but --json");
+        throw new CommandException(
+            ExitCode.USAGE, "--draft lands a draft as it is, and takes no other option but --json");
       }
-      printResult(invocation, invocation.getRepository().land(invocation.getCaller(), Lander.createDraftRequest(draft)));
+      printResult(
+          invocation,
+          invocation
+              .getRepository()
+              .land(invocation.getCaller(), Lander.createDraftRequest(draft)));
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
@@ -50,16 +63,25 @@ public final class LandCommand implements Subcommand {
   private void printResult(Invocation invocation, LandResult result) {
     record Conflicts(List<RepositoryPath> conflicts) {}
     switch (result) {
-      case LandResult.Landed landed -> Workspaces.printChangeset(invocation, json, new Base(landed.changeset(), landed.sequence()));
+      case LandResult.Landed landed ->
+          Workspaces.printChangeset(
+              invocation, json, new Base(landed.changeset(), landed.sequence()));
       case LandResult.Conflict conflict -> {
         if (json.isEnabled()) {
           invocation.out().printJson(new Conflicts(conflict.paths()));
         }
-        throw new CommandException(ExitCode.CONFLICT, "nothing landed, because main has touched "
-            + WorkspaceException.describePaths(conflict.paths()) + " since the base; run piton rebase, then land again");
+        throw new CommandException(
+            ExitCode.CONFLICT,
+            "nothing landed, because main has touched "
+                + WorkspaceException.describePaths(conflict.paths())
+                + " since the base; run piton rebase, then land again");
       }
-      case LandResult.Unknown unknown -> throw new CommandException(ExitCode.LAND_OUTCOME_UNKNOWN,
-          "the change may or may not have landed (" + unknown.reason() + "); run the same command again");
+      case LandResult.Unknown unknown ->
+          throw new CommandException(
+              ExitCode.LAND_OUTCOME_UNKNOWN,
+              "the change may or may not have landed ("
+                  + unknown.reason()
+                  + "); run the same command again");
     }
   }
 }

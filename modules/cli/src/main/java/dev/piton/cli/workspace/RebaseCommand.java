@@ -1,30 +1,42 @@
 package dev.piton.cli.workspace;
+
+import dev.piton.api.Revision;
+import dev.piton.api.query.ConflictException;
 import dev.piton.cli.framework.CommandException;
-import dev.piton.cli.framework.Invocation;
-import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.model.ChangesetId;
+import dev.piton.workspace.Workspace;
+import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.state.Base;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-import dev.piton.workspace.state.Base;
-import dev.piton.model.ChangesetId;
-import dev.piton.api.query.ConflictException;
-import dev.piton.workspace.commit.Drafts;
-import org.jspecify.annotations.Nullable;
-import dev.piton.api.Revision;
-import dev.piton.workspace.Workspace;
-import dev.piton.workspace.WorkspaceException;
-@Command(name = "rebase", description = "Move the workspace's drafts and local edits onto main's tip.")
+@Command(
+    name = "rebase",
+    description = "Move the workspace's drafts and local edits onto main's tip.")
 public final class RebaseCommand implements Subcommand {
-  @Option(names = "--onto", paramLabel = "REV", description = "main (the default), a changeset id or a sequence number.")
+  @Option(
+      names = "--onto",
+      paramLabel = "REV",
+      description = "main (the default), a changeset id or a sequence number.")
   private Revision onto = Revision.main();
 
-  @Option(names = "--draft", paramLabel = "ID", description = "Rebase this draft and print the new one. Needs no workspace.")
+  @Option(
+      names = "--draft",
+      paramLabel = "ID",
+      description = "Rebase this draft and print the new one. Needs no workspace.")
   private @Nullable ChangesetId draft;
 
-  @Option(names = "--merge", description = "Turn the drafts back into local changes, and write conflict markers into text files.")
+  @Option(
+      names = "--merge",
+      description =
+          "Turn the drafts back into local changes, and write conflict markers into text files.")
   private boolean keepsConflicts;
 
   @Mixin private JsonOption json;
@@ -33,17 +45,31 @@ public final class RebaseCommand implements Subcommand {
   public void run(Invocation invocation) {
     if (draft != null) {
       if (keepsConflicts) {
-        throw new CommandException(ExitCode.USAGE, "--merge works on a workspace, and cannot be combined with --draft");
+        throw new CommandException(
+            ExitCode.USAGE, "--merge works on a workspace, and cannot be combined with --draft");
       }
-      Workspaces.printChangeset(invocation, json, new Base(invocation.getQueries().rebaseDraft(invocation.getCaller(), draft, onto), null));
+      Workspaces.printChangeset(
+          invocation,
+          json,
+          new Base(invocation.getQueries().rebaseDraft(invocation.getCaller(), draft, onto), null));
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      Workspaces.printUpdate(invocation, json, workspace,
-          keepsConflicts ? Drafts.mergeStack(workspace, onto) : Drafts.rebaseStack(workspace, invocation.getQueries(), invocation.getCaller(), onto));
+      Workspaces.printUpdate(
+          invocation,
+          json,
+          workspace,
+          keepsConflicts
+              ? Drafts.mergeStack(workspace, onto)
+              : Drafts.rebaseStack(
+                  workspace, invocation.getQueries(), invocation.getCaller(), onto));
     } catch (ConflictException e) {
-      throw new CommandException(ExitCode.CONFLICT, "the draft conflicts at " + WorkspaceException.describePaths(e.getPaths())
-          + "; nothing was changed, and --merge writes conflict markers", e);
+      throw new CommandException(
+          ExitCode.CONFLICT,
+          "the draft conflicts at "
+              + WorkspaceException.describePaths(e.getPaths())
+              + "; nothing was changed, and --merge writes conflict markers",
+          e);
     }
   }
 }

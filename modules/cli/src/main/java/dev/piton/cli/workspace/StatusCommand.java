@@ -1,31 +1,48 @@
 package dev.piton.cli.workspace;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.piton.cli.framework.Invocation;
-import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.JsonOption;
-import dev.piton.cli.framework.TerminalText;
 import dev.piton.cli.framework.Output;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.Workspace;
+import dev.piton.workspace.scan.LocalChange;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.FileVersion;
+import dev.piton.workspace.state.WorkspaceState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import dev.piton.model.ChangesetId;
-import dev.piton.workspace.state.FileVersion;
-import java.util.List;
-import dev.piton.workspace.scan.LocalChange;
-import org.jspecify.annotations.Nullable;
-import dev.piton.model.RepositoryPath;
-import java.util.Set;
-import dev.piton.workspace.Workspace;
-import dev.piton.workspace.state.WorkspaceState;
-import dev.piton.workspace.scan.WorkspaceStatus;
 @Command(name = "status", description = "List the workspace's local changes.")
 public final class StatusCommand implements Subcommand {
-  /** {@code mode} is null for a deletion, {@code oldMode} for an addition, and {@code from} unless renamed. */
-  record File(RepositoryPath path, String status, @Nullable String mode, @Nullable String oldMode, @Nullable RepositoryPath from) {}
+  /**
+   * {@code mode} is null for a deletion, {@code oldMode} for an addition, and {@code from} unless
+   * renamed.
+   */
+  record File(
+      RepositoryPath path,
+      String status,
+      @Nullable String mode,
+      @Nullable String oldMode,
+      @Nullable RepositoryPath from) {}
 
-  record Report(ChangesetId changeset, @Nullable Long sequence, List<RepositoryPath> paths, List<File> files,
-      List<RepositoryPath> unresolved, List<RepositoryPath> outside, List<String> unsupported, boolean pendingLand) {}
+  record Report(
+      ChangesetId changeset,
+      @Nullable Long sequence,
+      List<RepositoryPath> paths,
+      List<File> files,
+      List<RepositoryPath> unresolved,
+      List<RepositoryPath> outside,
+      List<String> unsupported,
+      boolean pendingLand) {}
 
   @Mixin private JsonOption json;
 
@@ -34,11 +51,19 @@ public final class StatusCommand implements Subcommand {
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       WorkspaceState state = workspace.getState();
       WorkspaceStatus status = workspace.getStatus();
-      Report report = new Report(state.base().changeset(), state.base().sequence(), state.paths(), listFiles(status),
-          status.unresolvedPaths(), status.scan().outsidePaths(),
-          // Such a name has unpaired surrogates, which JSON cannot hold.
-          status.scan().unsupportedPaths().stream().map(path -> new String(path.getBytes(UTF_8), UTF_8)).toList(),
-          state.pendingLand() != null);
+      Report report =
+          new Report(
+              state.base().changeset(),
+              state.base().sequence(),
+              state.paths(),
+              listFiles(status),
+              status.unresolvedPaths(),
+              status.scan().outsidePaths(),
+              // Such a name has unpaired surrogates, which JSON cannot hold.
+              status.scan().unsupportedPaths().stream()
+                  .map(path -> new String(path.getBytes(UTF_8), UTF_8))
+                  .toList(),
+              state.pendingLand() != null);
       if (json.isEnabled()) {
         invocation.out().printJson(report);
       } else {
@@ -55,18 +80,23 @@ public final class StatusCommand implements Subcommand {
       LocalChange source = status.renameSources().get(change.path());
       FileVersion base = source == null ? change.base() : source.base();
       if (!renamed.contains(change)) {
-        files.add(new File(change.path(),
-            source != null ? "renamed" : base == null ? "added" : change.mode() == null ? "deleted" : "modified",
-            change.mode() == null ? null : change.mode().getWireName(),
-            base == null ? null : base.mode().getWireName(),
-            source == null ? null : source.path()));
+        files.add(
+            new File(
+                change.path(),
+                source != null
+                    ? "renamed"
+                    : base == null ? "added" : change.mode() == null ? "deleted" : "modified",
+                change.mode() == null ? null : change.mode().getWireName(),
+                base == null ? null : base.mode().getWireName(),
+                source == null ? null : source.path()));
       }
     }
     return files;
   }
 
   static String formatFile(File file) {
-    boolean isModeChanged = file.mode() != null && file.oldMode() != null && !file.mode().equals(file.oldMode());
+    boolean isModeChanged =
+        file.mode() != null && file.oldMode() != null && !file.mode().equals(file.oldMode());
     return formatLine(file.status(), file.path())
         + (file.from() == null ? "" : " (from " + TerminalText.quotePath(file.from()) + ")")
         + (isModeChanged ? " (" + file.oldMode() + " -> " + file.mode() + ")" : "");
@@ -77,7 +107,10 @@ public final class StatusCommand implements Subcommand {
   }
 
   private static void printText(Output output, Report report) {
-    output.printLine(report.sequence() == null ? "At draft " + report.changeset() : "At changeset " + report.changeset() + " (sequence " + report.sequence() + ")");
+    output.printLine(
+        report.sequence() == null
+            ? "At draft " + report.changeset()
+            : "At changeset " + report.changeset() + " (sequence " + report.sequence() + ")");
     if (report.pendingLand()) {
       output.printLine("A land is not settled; run piton land again.");
     }

@@ -1,26 +1,28 @@
 package dev.piton.cli.workspace;
+
 import dev.piton.cli.framework.CommandException;
-import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.TerminalText;
-
-import dev.piton.workspace.state.Base;
 import dev.piton.model.ChangesetId;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.files.SystemCalls;
-import dev.piton.workspace.update.UpdateResult;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.SystemCalls;
+import dev.piton.workspace.state.Base;
+import dev.piton.workspace.update.UpdateResult;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** What the workspace commands share. */
 final class Workspaces {
   private Workspaces() {}
 
   static Workspace openWorkspace(Invocation invocation) {
-    return Workspace.open(invocation.workingDirectory(), invocation::getRepository, SystemCalls.getNative());
+    return Workspace.open(
+        invocation.workingDirectory(), invocation::getRepository, SystemCalls.getNative());
   }
 
   static void printChangeset(Invocation invocation, JsonOption json, Base base) {
@@ -32,31 +34,56 @@ final class Workspaces {
   }
 
   /** Prints the new base, and ends with the conflict exit code if files need review. */
-  static void printUpdate(Invocation invocation, JsonOption json, Workspace workspace, UpdateResult result) {
-    record Report(ChangesetId changeset, @Nullable Long sequence, int changedFileCount, List<RepositoryPath> merged, List<RepositoryPath> conflicts) {}
+  static void printUpdate(
+      Invocation invocation, JsonOption json, Workspace workspace, UpdateResult result) {
+    record Report(
+        ChangesetId changeset,
+        @Nullable Long sequence,
+        int changedFileCount,
+        List<RepositoryPath> merged,
+        List<RepositoryPath> conflicts) {}
     if (json.isEnabled()) {
-      invocation.out().printJson(new Report(result.base().changeset(), result.base().sequence(), result.changedFileCount(), result.mergedPaths(), result.conflictPaths()));
+      invocation
+          .out()
+          .printJson(
+              new Report(
+                  result.base().changeset(),
+                  result.base().sequence(),
+                  result.changedFileCount(),
+                  result.mergedPaths(),
+                  result.conflictPaths()));
     } else {
       invocation.out().printLine(result.base().changeset().toString());
-      result.mergedPaths().forEach(path -> invocation.out().printLine("merged   " + TerminalText.quotePath(path)));
-      result.conflictPaths().forEach(path -> invocation.out().printLine("conflict " + TerminalText.quotePath(path)));
+      result
+          .mergedPaths()
+          .forEach(path -> invocation.out().printLine("merged   " + TerminalText.quotePath(path)));
+      result
+          .conflictPaths()
+          .forEach(path -> invocation.out().printLine("conflict " + TerminalText.quotePath(path)));
     }
     warnOfSavedFiles(invocation, workspace);
     if (!result.conflictPaths().isEmpty()) {
-      throw new CommandException(ExitCode.CONFLICT, "review the conflicting files, then commit or land with --resolved");
+      throw new CommandException(
+          ExitCode.CONFLICT, "review the conflicting files, then commit or land with --resolved");
     }
   }
 
   static void warnOfSavedFiles(Invocation invocation, Workspace workspace) {
     if (workspace.hasSavedFiles()) {
-      printWarning(invocation, ".piton/saved holds local files that were in the way of an update; remove it once you have what you need");
+      printWarning(
+          invocation,
+          ".piton/saved holds local files that were in the way of an update; remove it once you have what you need");
     }
   }
 
   static void warnOfOutsideFiles(Invocation invocation, Workspace workspace) {
     List<RepositoryPath> paths = workspace.getLastOutsidePaths();
     if (!paths.isEmpty()) {
-      printWarning(invocation, "files outside the checked-out paths were left out: " + WorkspaceException.describePaths(paths) + "; piton update --add PATH includes them");
+      printWarning(
+          invocation,
+          "files outside the checked-out paths were left out: "
+              + WorkspaceException.describePaths(paths)
+              + "; piton update --add PATH includes them");
     }
   }
 
@@ -69,6 +96,10 @@ final class Workspaces {
   static Optional<String> findAuthor(Invocation invocation, @Nullable String option) {
     return Optional.ofNullable(option)
         .or(() -> invocation.getVariable("PITON_AUTHOR"))
-        .or(() -> invocation.getVariable("GIT_AUTHOR_NAME").map(name -> name + " <" + invocation.getVariable("GIT_AUTHOR_EMAIL").orElse("") + ">"));
+        .or(() ->
+            invocation
+                .getVariable("GIT_AUTHOR_NAME")
+                .map(name ->
+                    name + " <" + invocation.getVariable("GIT_AUTHOR_EMAIL").orElse("") + ">"));
   }
 }

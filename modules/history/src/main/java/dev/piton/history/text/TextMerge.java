@@ -1,5 +1,6 @@
 package dev.piton.history.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
@@ -19,6 +20,19 @@ public final class TextMerge {
    * Lines#isDiffable} merges only if at most one side changed it, or both alike.
    */
   public static byte @Nullable [] mergeText(byte[] base, byte[] ours, byte[] theirs) {
+    return mergeContent(base, ours, theirs, null);
+  }
+
+  /** As {@link #mergeText}, except that a conflict of text is written between Git's markers. */
+  public static byte @Nullable [] mergeWithMarkers(
+      byte[] base, byte[] ours, byte[] theirs, String ourLabel, String theirLabel) {
+    return mergeContent(base, ours, theirs, new Labels(ourLabel, theirLabel));
+  }
+
+  private record Labels(String ours, String theirs) {}
+
+  private static byte @Nullable [] mergeContent(
+      byte[] base, byte[] ours, byte[] theirs, @Nullable Labels labels) {
     if (Arrays.equals(base, ours)) {
       return theirs;
     }
@@ -29,10 +43,11 @@ public final class TextMerge {
       return null;
     }
     Lines baseLines = new Lines(base);
-    return mergeSides(baseLines, new Side(baseLines, ours), new Side(baseLines, theirs));
+    return mergeSides(baseLines, new Side(baseLines, ours), new Side(baseLines, theirs), labels);
   }
 
-  private static byte @Nullable [] mergeSides(Lines base, Side ours, Side theirs) {
+  private static byte @Nullable [] mergeSides(
+      Lines base, Side ours, Side theirs, @Nullable Labels labels) {
     ByteArrayOutputStream output = new ByteArrayOutputStream(base.getContent().length);
     int end = 0;
     while (ours.hasNextEdit() || theirs.hasNextEdit()) {
@@ -45,12 +60,26 @@ public final class TextMerge {
       byte[] ourText = ours.finishRegion(start, end);
       byte[] theirText = theirs.finishRegion(start, end);
       if (ourText != null && theirText != null && !Arrays.equals(ourText, theirText)) {
-        return null;
+        if (labels == null) {
+          return null;
+        }
+        writeSection("<<<<<<< " + labels.ours(), ourText, output);
+        writeSection("=======", theirText, output);
+        writeSection(">>>>>>> " + labels.theirs(), new byte[0], output);
+      } else {
+        output.writeBytes(requireNonNull(ourText != null ? ourText : theirText));
       }
-      output.writeBytes(requireNonNull(ourText != null ? ourText : theirText));
     }
     base.copyLines(end, base.getCount(), output);
     return output.toByteArray();
+  }
+
+  private static void writeSection(String marker, byte[] text, ByteArrayOutputStream output) {
+    output.writeBytes((marker + "\n").getBytes(UTF_8));
+    output.writeBytes(text);
+    if (text.length > 0 && text[text.length - 1] != '\n') {
+      output.write('\n');
+    }
   }
 
   /** One side's edits, consumed region by region. */

@@ -1,27 +1,28 @@
 package dev.piton.workspace.commit;
-import dev.piton.workspace.Workspace;
 
-import java.util.ArrayList;
-import dev.piton.model.BlobId;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
+import dev.piton.api.Repository;
+import dev.piton.model.BlobId;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
-import dev.piton.api.FileEdit;
-import dev.piton.workspace.state.FileVersion;
 import dev.piton.model.Limits;
-import java.util.List;
-import dev.piton.workspace.scan.LocalChange;
-import dev.piton.workspace.scan.LocalFiles;
-import org.jspecify.annotations.Nullable;
 import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.model.PitonException;
-import dev.piton.api.Repository;
 import dev.piton.model.StoredObject;
+import dev.piton.workspace.Workspace;
 import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.scan.LocalChange;
+import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.FileVersion;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Turns local changes into a {@link Change}. Small content travels inline, so a typical land is one
  * request; the rest is uploaded first, in bounded memory.
@@ -46,10 +47,16 @@ final class ChangeBuilder {
 
   static Change buildChange(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
     if (!status.scan().unsupportedPaths().isEmpty()) {
-      throw new WorkspaceException("these names are not UTF-8 or are too long; rename or ignore them: " + WorkspaceException.describePaths(status.scan().unsupportedPaths()));
+      throw new WorkspaceException(
+          "these names are not UTF-8 or are too long; rename or ignore them: "
+              + WorkspaceException.describePaths(status.scan().unsupportedPaths()));
     }
     if (!status.unresolvedPaths().isEmpty() && !request.isResolved()) {
-      throw new PitonException(ErrorCode.CONFLICT, "review " + WorkspaceException.describePaths(status.unresolvedPaths()) + ", then pass --resolved");
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "review "
+              + WorkspaceException.describePaths(status.unresolvedPaths())
+              + ", then pass --resolved");
     }
     if (request.message() == null || request.message().isBlank()) {
       throw new WorkspaceException("the local changes need a message (-m)");
@@ -60,12 +67,22 @@ final class ChangeBuilder {
       for (LocalChange change : status.scan().changes()) {
         WorkspaceException.checkNotInterrupted();
         LocalChange source = status.renameSources().get(change.path());
-        edits.add(change.mode() == null
-            ? new FileEdit.Delete(change.path())
-            : new FileEdit.Write(change.path(), builder.prepareContent(change, source == null ? change.base() : source.base()), change.mode(), source == null ? null : source.path()));
+        edits.add(
+            change.mode() == null
+                ? new FileEdit.Delete(change.path())
+                : new FileEdit.Write(
+                    change.path(),
+                    builder.prepareContent(change, source == null ? change.base() : source.base()),
+                    change.mode(),
+                    source == null ? null : source.path()));
       }
       builder.uploadBatch();
-      return new Change(workspace.getState().base().changeset(), request.author(), request.message(), edits, request.requireUnchanged());
+      return new Change(
+          workspace.getState().base().changeset(),
+          request.author(),
+          request.message(),
+          edits,
+          request.requireUnchanged());
     }
   }
 
@@ -82,10 +99,13 @@ final class ChangeBuilder {
       return new FileEdit.Uploaded(id);
     }
     byte[] content = files.readContent(change);
-    if (known != null && known.sizeBytes() == content.length && known.blob().digest().equals(Digest.compute(content))) {
+    if (known != null
+        && known.sizeBytes() == content.length
+        && known.blob().digest().equals(Digest.compute(content))) {
       return new FileEdit.Uploaded(known.blob());
     }
-    if (content.length <= MAX_INLINE_FILE_BYTES && inlineBytes + content.length <= MAX_INLINE_TOTAL_BYTES) {
+    if (content.length <= MAX_INLINE_FILE_BYTES
+        && inlineBytes + content.length <= MAX_INLINE_TOTAL_BYTES) {
       inlineBytes += content.length;
       return new FileEdit.Inline(content);
     }

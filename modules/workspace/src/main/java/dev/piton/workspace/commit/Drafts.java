@@ -1,25 +1,26 @@
 package dev.piton.workspace.commit;
-import dev.piton.workspace.Workspace;
 
 import static java.util.Objects.requireNonNull;
-import dev.piton.workspace.state.Base;
+
 import dev.piton.api.Caller;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.query.Queries;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.workspace.checkout.Differences;
-import java.util.List;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
-import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
-import dev.piton.api.Revision;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
+import dev.piton.workspace.Workspace;
+import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.checkout.Differences;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.Base;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
-import dev.piton.workspace.WorkspaceException;
-import dev.piton.workspace.scan.WorkspaceStatus;
-import dev.piton.api.query.Queries;
+import java.util.List;
 
 /** Creates and moves a workspace's stack of drafts. */
 public final class Drafts {
@@ -35,17 +36,29 @@ public final class Drafts {
     return commitStatus(workspace, status, request);
   }
 
-  static ChangesetId commitStatus(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
-    ChangesetId draft = workspace.getRepository().createDraft(request.caller(), ChangeBuilder.buildChange(workspace, status, request));
-    workspace.moveBase(new UpdateRequest(new Revision.Id(draft), List.of(), true, _ -> true), state -> state.withUnresolvedPaths(List.of()));
+  static ChangesetId commitStatus(
+      Workspace workspace, WorkspaceStatus status, CommitRequest request) {
+    ChangesetId draft =
+        workspace
+            .getRepository()
+            .createDraft(request.caller(), ChangeBuilder.buildChange(workspace, status, request));
+    workspace.moveBase(
+        new UpdateRequest(new Revision.Id(draft), List.of(), true, _ -> true),
+        state -> state.withUnresolvedPaths(List.of()));
     return draft;
   }
 
   /** Has the server rebase the workspace's drafts, if it has any, and updates to the result. */
-  public static UpdateResult rebaseStack(Workspace workspace, Queries queries, Caller caller, Revision onto) {
+  public static UpdateResult rebaseStack(
+      Workspace workspace, Queries queries, Caller caller, Revision onto) {
     workspace.checkNoPendingLand();
     Base base = workspace.getState().base();
-    return workspace.update(UpdateRequest.of(base.isDraft() ? new Revision.Id(queries.rebaseDraft(caller, base.changeset(), onto)) : onto, false));
+    return workspace.update(
+        UpdateRequest.of(
+            base.isDraft()
+                ? new Revision.Id(queries.rebaseDraft(caller, base.changeset(), onto))
+                : onto,
+            false));
   }
 
   /**
@@ -59,12 +72,20 @@ public final class Drafts {
     PathSelection selection = PathSelection.of(workspace.getState().paths());
     ChangesetId top = workspace.getState().base().changeset();
     ChangesetId bottom = top;
-    for (Changeset draft; (draft = repository.readChangeset(bottom)).isDraft(); ) {
+    for (Changeset draft = repository.readChangeset(top);
+        draft.isDraft();
+        draft = repository.readChangeset(bottom)) {
       bottom = requireNonNull(draft.parent());
     }
-    for (TreeDiff.Difference difference : Differences.listDifferences(repository, bottom, top, List.of(RepositoryPath.ROOT), Integer.MAX_VALUE)) {
-      if (!selection.contains(difference.path()) || difference.newValue() instanceof TreeValue.Submodule) {
-        throw new WorkspaceException("the drafts change path=" + PitonException.quoteValue(difference.path().toString()) + ", which is not checked out or is a submodule");
+    for (TreeDiff.Difference difference :
+        Differences.listDifferences(
+            repository, bottom, top, List.of(RepositoryPath.ROOT), Integer.MAX_VALUE)) {
+      if (!selection.contains(difference.path())
+          || difference.newValue() instanceof TreeValue.Submodule) {
+        throw new WorkspaceException(
+            "the drafts change path="
+                + PitonException.quoteValue(difference.path().toString())
+                + ", which is not checked out or is a submodule");
       }
     }
     workspace.update(new UpdateRequest(new Revision.Id(bottom), List.of(), true, _ -> true));

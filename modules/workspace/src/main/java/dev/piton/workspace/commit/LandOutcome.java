@@ -2,6 +2,7 @@ package dev.piton.workspace.commit;
 
 import dev.piton.api.LandResult;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a workspace's land did.
  *

@@ -1,31 +1,31 @@
 package dev.piton.workspace.commit;
-import dev.piton.workspace.Workspace;
 
-import dev.piton.workspace.state.Base;
 import dev.piton.api.Blobs;
 import dev.piton.api.Change;
-import dev.piton.model.ChangesetId;
-import java.util.stream.Collectors;
-import dev.piton.model.ErrorCode;
 import dev.piton.api.FileEdit;
-import dev.piton.workspace.state.LandRecord;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.piton.model.PitonException;
 import dev.piton.api.Repository;
-import dev.piton.model.RepositoryPath;
 import dev.piton.api.Revision;
-import java.util.Set;
-import dev.piton.workspace.files.SystemCallException;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
+import dev.piton.workspace.Workspace;
+import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.LandRecord;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
-import dev.piton.workspace.WorkspaceException;
-import dev.piton.workspace.scan.WorkspaceStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lands a workspace's drafts and local changes exactly once.
@@ -48,7 +48,9 @@ public final class Lander {
     return new Lander(workspace, request).land();
   }
 
-  /** Returns the request for {@code draft}. Its key makes any repetition by one subject harmless. */
+  /**
+   * Returns the request for {@code draft}. Its key makes any repetition by one subject harmless.
+   */
   public static LandRequest createDraftRequest(ChangesetId draft) {
     return new LandRequest.OfDraft("draft-" + draft, draft);
   }
@@ -67,7 +69,8 @@ public final class Lander {
             : new LandOutcome(landed, "edits made since the first attempt are not landed");
       }
       if (outcome.warning() != null) {
-        throw new WorkspaceException("an earlier attempt landed as " + landed.changeset() + ", but " + outcome.warning());
+        throw new WorkspaceException(
+            "an earlier attempt landed as " + landed.changeset() + ", but " + outcome.warning());
       }
       if (workspace.getStatus().scan().changes().isEmpty()) {
         return outcome;
@@ -76,9 +79,13 @@ public final class Lander {
     WorkspaceStatus status = workspace.getStatus();
     Base base = workspace.getState().base();
     if (!status.scan().changes().isEmpty()) {
-      return sendNew(base.isDraft()
-          ? createDraftRequest(Drafts.commitStatus(workspace, status, request))
-          : new LandRequest.OfChange(UUID.randomUUID().toString(), ChangeBuilder.buildChange(workspace, status, request)), message);
+      return sendNew(
+          base.isDraft()
+              ? createDraftRequest(Drafts.commitStatus(workspace, status, request))
+              : new LandRequest.OfChange(
+                  UUID.randomUUID().toString(),
+                  ChangeBuilder.buildChange(workspace, status, request)),
+          message);
     }
     if (base.sequence() == null) {
       checkRequireUnchanged(base.changeset());
@@ -97,9 +104,15 @@ public final class Lander {
       return;
     }
     Repository repository = workspace.getRepository();
-    List<RepositoryPath> recorded = Text.parsePaths(Blobs.readText(repository, repository.readChangeset(draft).description().requireUnchanged()));
+    List<RepositoryPath> recorded =
+        Text.parsePaths(
+            Blobs.readText(
+                repository, repository.readChangeset(draft).description().requireUnchanged()));
     if (!recorded.containsAll(request.requireUnchanged())) {
-      throw new WorkspaceException("draft " + draft + " was committed without these --require-unchanged paths; pass them to piton commit");
+      throw new WorkspaceException(
+          "draft "
+              + draft
+              + " was committed without these --require-unchanged paths; pass them to piton commit");
     }
   }
 
@@ -115,7 +128,8 @@ public final class Lander {
       result = workspace.getRepository().land(request.caller(), record.request());
     } catch (PitonException e) {
       // A refusal speaks only for its own attempt, unless the request itself is invalid.
-      if (Thread.currentThread().isInterrupted() || (isRetry && e.getCode() != ErrorCode.INVALID_REQUEST)) {
+      if (Thread.currentThread().isInterrupted()
+          || (isRetry && e.getCode() != ErrorCode.INVALID_REQUEST)) {
         return new LandOutcome(new LandResult.Unknown(String.valueOf(e.getMessage())), null);
       }
       workspace.writeState(workspace.getState().withPendingLand(null));
@@ -124,20 +138,27 @@ public final class Lander {
     if (result instanceof LandResult.Conflict) {
       workspace.writeState(workspace.getState().withPendingLand(null));
     }
-    return new LandOutcome(result, result instanceof LandResult.Landed landed ? moveToLanded(record, landed) : null);
+    return new LandOutcome(
+        result, result instanceof LandResult.Landed landed ? moveToLanded(record, landed) : null);
   }
 
   /** Returns a warning, or null. The land stands whatever happens here. */
   private @Nullable String moveToLanded(LandRecord record, LandResult.Landed landed) {
-    Set<RepositoryPath> landedPaths = record.request() instanceof LandRequest.OfChange(String _, Change change)
-        ? change.files().stream().map(FileEdit::path).collect(Collectors.toSet())
-        : Set.of();
+    Set<RepositoryPath> landedPaths =
+        record.request() instanceof LandRequest.OfChange(String _, Change change)
+            ? change.files().stream().map(FileEdit::path).collect(Collectors.toSet())
+            : Set.of();
     try {
       workspace.writeState(workspace.getState().withUnresolvedPaths(List.of()));
-      UpdateResult update = workspace.moveBase(
-          new UpdateRequest(new Revision.Id(landed.changeset()), List.of(), true, landedPaths::contains),
-          state -> state.withLandedMessage(record.message()));
-      return update.conflictPaths().isEmpty() ? null : "later edits conflict with main at " + WorkspaceException.describePaths(update.conflictPaths());
+      UpdateResult update =
+          workspace.moveBase(
+              new UpdateRequest(
+                  new Revision.Id(landed.changeset()), List.of(), true, landedPaths::contains),
+              state -> state.withLandedMessage(record.message()));
+      return update.conflictPaths().isEmpty()
+          ? null
+          : "later edits conflict with main at "
+              + WorkspaceException.describePaths(update.conflictPaths());
     } catch (PitonException | SystemCallException | WorkspaceException e) {
       return "the workspace was not moved to it (" + e.getMessage() + "); run piton land again";
     }

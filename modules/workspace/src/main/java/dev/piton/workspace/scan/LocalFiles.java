@@ -1,13 +1,14 @@
 package dev.piton.workspace.scan;
 
-import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.model.FileMode;
-import dev.piton.workspace.files.FileStatus;
-import dev.piton.workspace.state.FileVersion;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.model.PitonException;
 import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.state.FileVersion;
+
 /** Reads the content of local changes. Not thread-safe. */
 public final class LocalFiles implements AutoCloseable {
   private final DirectoryCursor cursor;
@@ -54,7 +55,10 @@ public final class LocalFiles implements AutoCloseable {
   }
 
   private static WorkspaceException createChangedError(LocalChange change) {
-    return new WorkspaceException("path=" + PitonException.quoteValue(change.path().toString()) + " changed while it was being read");
+    return new WorkspaceException(
+        "path="
+            + PitonException.quoteValue(change.path().toString())
+            + " changed while it was being read");
   }
 
   @Override

@@ -1,30 +1,35 @@
 package dev.piton.workspace.scan;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Repository;
+import dev.piton.model.BlobId;
+import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.workspace.state.FileVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import dev.piton.model.BlobId;
 import java.util.Comparator;
-import dev.piton.model.FileMode;
-import dev.piton.workspace.state.FileVersion;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.Queue;
-import dev.piton.api.Repository;
-import dev.piton.model.RepositoryPath;
 import java.util.Set;
-import dev.piton.model.StoredObject;
 import java.util.function.Supplier;
-/** Pairs new files with deleted ones that have the same content, or at least half of the same lines. */
+import java.util.stream.LongStream;
+
+/**
+ * Pairs new files with deleted ones that have the same content, or at least half of the same lines.
+ */
 public final class RenameDetector {
   /** Comparing lines takes one fetch, and time proportional to the number of pairs. */
   private static final int MAX_COMPARED_FILE_COUNT = 200;
+
   private static final int MAX_COMPARED_FILE_BYTES = 256 << 10;
 
   private record Pair(LocalChange source, LocalChange destination, double similarity) {}
@@ -39,7 +44,8 @@ public final class RenameDetector {
   }
 
   /** Returns the deletion from which each renamed file derives, by its new path. */
-  public static Map<RepositoryPath, LocalChange> detectRenames(List<LocalChange> changes, LocalFiles files, Supplier<Repository> repository) {
+  public static Map<RepositoryPath, LocalChange> detectRenames(
+      List<LocalChange> changes, LocalFiles files, Supplier<Repository> repository) {
     RenameDetector detector = new RenameDetector(files);
     for (LocalChange change : changes) {
       // Empty files are all alike, and say nothing about their origin.
@@ -66,7 +72,10 @@ public final class RenameDetector {
       deletedByBlob.computeIfAbsent(getBase(change).blob(), _ -> new ArrayDeque<>()).add(change);
     }
     for (LocalChange change : List.copyOf(added)) {
-      Queue<LocalChange> candidates = sizes.contains(change.sizeBytes()) ? deletedByBlob.get(files.computeVersion(change).blob()) : null;
+      Queue<LocalChange> candidates =
+          sizes.contains(change.sizeBytes())
+              ? deletedByBlob.get(files.computeVersion(change).blob())
+              : null;
       if (candidates != null && !candidates.isEmpty()) {
         recordRename(candidates.remove(), change);
       }
@@ -74,19 +83,30 @@ public final class RenameDetector {
   }
 
   private void pairSimilar(Supplier<Repository> repository) {
-    deleted.removeIf(change -> getBase(change).sizeBytes() > MAX_COMPARED_FILE_BYTES || getBase(change).mode() == FileMode.SYMLINK);
-    added.removeIf(change -> change.sizeBytes() > MAX_COMPARED_FILE_BYTES || change.mode() == FileMode.SYMLINK);
-    if (deleted.isEmpty() || added.isEmpty() || Math.max(deleted.size(), added.size()) > MAX_COMPARED_FILE_COUNT) {
+    deleted.removeIf(change ->
+        getBase(change).sizeBytes() > MAX_COMPARED_FILE_BYTES
+            || getBase(change).mode() == FileMode.SYMLINK);
+    added.removeIf(change ->
+        change.sizeBytes() > MAX_COMPARED_FILE_BYTES || change.mode() == FileMode.SYMLINK);
+    if (deleted.isEmpty()
+        || added.isEmpty()
+        || Math.max(deleted.size(), added.size()) > MAX_COMPARED_FILE_COUNT) {
       return;
     }
-    Iterator<StoredObject> blobs = repository.get().readObjects(deleted.stream().map(change -> getBase(change).blob()).toList()).iterator();
+    Iterator<StoredObject> blobs =
+        repository
+            .get()
+            .readObjects(deleted.stream().map(change -> getBase(change).blob()).toList())
+            .iterator();
     Map<LocalChange, long[]> deletedLines = new LinkedHashMap<>();
     deleted.forEach(change -> deletedLines.put(change, hashLines(blobs.next().decode())));
     List<Pair> pairs = new ArrayList<>();
     for (LocalChange destination : added) {
       long[] lines = hashLines(files.readContent(destination));
       deletedLines.forEach((source, sourceLines) -> {
-        double similarity = countCommonBytes(sourceLines, lines) / (double) Math.max(destination.sizeBytes(), getBase(source).sizeBytes());
+        double similarity =
+            countCommonBytes(sourceLines, lines)
+                / (double) Math.max(destination.sizeBytes(), getBase(source).sizeBytes());
         if (similarity >= 0.5) {
           pairs.add(new Pair(source, destination, similarity));
         }
@@ -106,7 +126,9 @@ public final class RenameDetector {
     added.remove(destination);
   }
 
-  /** Returns one value per line, sorted: its hash in the high half and its length in the low half. */
+  /**
+   * Returns one value per line, sorted: its hash in the high half and its length in the low half.
+   */
   private static long[] hashLines(byte[] content) {
     LongStream.Builder lines = LongStream.builder();
     int start = 0;

@@ -4,7 +4,6 @@ import dev.piton.api.Repository;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.PathSelection;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Utf8;
 import dev.piton.workspace.WorkspaceException;

@@ -1,6 +1,9 @@
 package dev.piton.workspace.state;
 
-import dev.piton.workspace.files.Directory;import dev.piton.model.PitonException;import dev.piton.model.RepositoryPath;import org.jspecify.annotations.Nullable;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directory;
+import org.jspecify.annotations.Nullable;
 
 /** The names in a workspace's metadata directory. */
 public final class Layout {
@@ -16,7 +19,7 @@ public final class Layout {
 
   private Layout() {}
 
-/** Returns null for a name on disk that no tree can hold. */
+  /** Returns null for a name on disk that no tree can hold. */
   public static @Nullable RepositoryPath resolveIfLegal(RepositoryPath parent, String name) {
     try {
       return parent.resolve(name);
@@ -24,8 +27,6 @@ public final class Layout {
       return null;
     }
   }
-
-
 
   /**
    * Returns whether the child {@code name} of a workspace's root is neither tracked nor local data.

@@ -1,16 +1,15 @@
 package dev.piton.workspace.update;
 
-import java.util.Arrays;
 import dev.piton.api.Blobs;
-import dev.piton.workspace.files.Directory;
-import dev.piton.model.FileMode;
-import dev.piton.workspace.state.FileVersion;
-import org.jspecify.annotations.Nullable;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.api.Repository;
+import dev.piton.history.text.TextMerge;
+import dev.piton.model.FileMode;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
-import dev.piton.history.text.TextMerge;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.state.FileVersion;
+import org.jspecify.annotations.Nullable;
 
 /** Merges a local edit of a regular file with its change between two bases. */
 final class FileMerger {
@@ -33,7 +32,8 @@ final class FileMerger {
   private FileMerger() {}
 
   /** Returns null if the sides are not all small regular files, or are binary and conflict. */
-  static @Nullable Result mergeFile(Repository repository, TreeDiff.Difference difference, Directory parent, FileVersion local) {
+  static @Nullable Result mergeFile(
+      Repository repository, TreeDiff.Difference difference, Directory parent, FileVersion local) {
     TreeValue oldValue = difference.oldValue();
     if (!(difference.newValue() instanceof TreeValue.File newFile)
         || !isMergeable(FileVersion.of(newFile))
@@ -45,9 +45,14 @@ final class FileMerger {
     try (OpenFile file = parent.openFile(difference.path().getName())) {
       ours = file.readUpTo((int) local.sizeBytes());
     }
-    byte[] base = oldValue instanceof TreeValue.File oldFile ? Blobs.readBytes(repository, oldFile.blob()) : new byte[0];
+    byte[] base =
+        oldValue instanceof TreeValue.File oldFile
+            ? Blobs.readBytes(repository, oldFile.blob())
+            : new byte[0];
     byte[] theirs = Blobs.readBytes(repository, newFile.blob());
-    boolean isExecutable = (oldValue != null && oldValue.mode() == local.mode() ? newFile.mode() : local.mode()) == FileMode.EXECUTABLE;
+    boolean isExecutable =
+        (oldValue != null && oldValue.mode() == local.mode() ? newFile.mode() : local.mode())
+            == FileMode.EXECUTABLE;
     byte[] merged = TextMerge.mergeText(base, ours, theirs);
     if (merged != null) {
       // Two additions of one path that differ have no common ancestor to decide between them.
@@ -58,6 +63,7 @@ final class FileMerger {
   }
 
   private static boolean isMergeable(FileVersion version) {
-    return (version.mode() == FileMode.FILE || version.mode() == FileMode.EXECUTABLE) && version.sizeBytes() <= MAX_FILE_BYTES;
+    return (version.mode() == FileMode.FILE || version.mode() == FileMode.EXECUTABLE)
+        && version.sizeBytes() <= MAX_FILE_BYTES;
   }
 }

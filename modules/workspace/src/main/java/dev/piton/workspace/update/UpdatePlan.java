@@ -1,24 +1,25 @@
 package dev.piton.workspace.update;
 
-import java.util.ArrayList;
-import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.DirectoryCursor;
-import dev.piton.workspace.files.FileStatus;
-import dev.piton.workspace.state.FileVersion;
-import dev.piton.workspace.state.Layout;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.state.FileVersion;
+import dev.piton.workspace.state.Layout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides what happens on disk at each path that differs between two bases, looking only at those
  * paths. Merged files are written to the staging directory at once. Not thread-safe.
@@ -43,13 +44,18 @@ final class UpdatePlan {
     this.stagingCursor = stagingCursor;
   }
 
-  static UpdatePlan create(Repository repository, Directory root, Directory staging, List<TreeDiff.Difference> differences) {
+  static UpdatePlan create(
+      Repository repository,
+      Directory root,
+      Directory staging,
+      List<TreeDiff.Difference> differences) {
     try (DirectoryCursor cursor = new DirectoryCursor(root);
         DirectoryCursor stagingCursor = new DirectoryCursor(staging)) {
       UpdatePlan plan = new UpdatePlan(repository, cursor, stagingCursor);
       differences.forEach(plan::planPath);
       // Whether a path is free depends on every outgoing file above and below it.
-      plan.incoming.removeIf(difference -> plan.isObstructed(difference) && plan.conflictPaths.add(difference.path()));
+      plan.incoming.removeIf(
+          difference -> plan.isObstructed(difference) && plan.conflictPaths.add(difference.path()));
       return plan;
     }
   }
@@ -72,7 +78,10 @@ final class UpdatePlan {
       }
       return;
     }
-    FileMerger.Result merged = local == null ? null : FileMerger.mergeFile(repository, difference, cursor.getDirectory(), local);
+    FileMerger.Result merged =
+        local == null
+            ? null
+            : FileMerger.mergeFile(repository, difference, cursor.getDirectory(), local);
     if (local != null && merged != null) {
       stageMerged(path, merged);
       outgoing.put(path, local);
@@ -94,7 +103,8 @@ final class UpdatePlan {
 
   /** The staged file will be the only copy of the local edit, so it is made durable. */
   private void stageMerged(RepositoryPath path, FileMerger.Result merged) {
-    try (OpenFile file = stagingCursor.ensureParent(path).createFile(path.getName(), merged.isExecutable, true)) {
+    try (OpenFile file =
+        stagingCursor.ensureParent(path).createFile(path.getName(), merged.isExecutable, true)) {
       file.writeAt(0, merged.content);
       file.sync();
     }

@@ -1,9 +1,10 @@
 package dev.piton.workspace.update;
 
+import dev.piton.api.Revision;
+import dev.piton.model.RepositoryPath;
 import java.util.List;
 import java.util.function.Predicate;
-import dev.piton.model.RepositoryPath;
-import dev.piton.api.Revision;
+
 /**
  * Where to move a workspace.
  *
@@ -13,7 +14,11 @@ import dev.piton.api.Revision;
  * @param isCommitted selects the paths whose local content the target was made from, which stay as
  *     they are on disk
  */
-public record UpdateRequest(Revision revision, List<RepositoryPath> addedPaths, boolean keepsConflicts, Predicate<RepositoryPath> isCommitted) {
+public record UpdateRequest(
+    Revision revision,
+    List<RepositoryPath> addedPaths,
+    boolean keepsConflicts,
+    Predicate<RepositoryPath> isCommitted) {
   public static UpdateRequest of(Revision revision, boolean keepsConflicts) {
     return new UpdateRequest(revision, List.of(), keepsConflicts, _ -> false);
   }

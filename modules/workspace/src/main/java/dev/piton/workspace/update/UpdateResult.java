@@ -1,8 +1,9 @@
 package dev.piton.workspace.update;
 
+import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.state.Base;
 import java.util.List;
-import dev.piton.model.RepositoryPath;
+
 /**
  * The outcome of an update that moved the workspace.
  *
@@ -10,4 +11,8 @@ import dev.piton.model.RepositoryPath;
  * @param mergedPaths files in which local edits were combined with the new base
  * @param conflictPaths files that need review
  */
-public record UpdateResult(Base base, int changedFileCount, List<RepositoryPath> mergedPaths, List<RepositoryPath> conflictPaths) {}
+public record UpdateResult(
+    Base base,
+    int changedFileCount,
+    List<RepositoryPath> mergedPaths,
+    List<RepositoryPath> conflictPaths) {}

@@ -1,32 +1,35 @@
 package dev.piton.workspace.update;
 
-import java.util.ArrayList;
-import dev.piton.workspace.state.Base;
+import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import java.util.Comparator;
-import dev.piton.workspace.checkout.ContentFetcher;
-import dev.piton.workspace.checkout.Differences;
 import dev.piton.model.ErrorCode;
-import dev.piton.workspace.state.IndexEntry;
-import dev.piton.workspace.state.IndexReader;
 import dev.piton.model.Limits;
-import java.util.List;
-import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
-import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
-import java.util.Set;
-import dev.piton.workspace.checkout.StagingSink;
-import java.util.stream.Stream;
-import dev.piton.workspace.state.Transaction;
 import dev.piton.model.TreeDiff;
+import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.checkout.ContentFetcher;
+import dev.piton.workspace.checkout.Differences;
+import dev.piton.workspace.checkout.StagingSink;
+import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.Transaction;
+import dev.piton.workspace.state.WorkspaceState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import dev.piton.workspace.WorkspaceException;
-import dev.piton.workspace.state.WorkspaceState;
-/** Moves a workspace to another base in place, writing only what changed and keeping local edits. */
+import java.util.stream.Stream;
+
+/**
+ * Moves a workspace to another base in place, writing only what changed and keeping local edits.
+ */
 public final class Updater {
   /** The differences are held in memory. A checkout has no such limit. */
   private static final int MAX_CHANGED_FILE_COUNT = 1_000_000;
@@ -34,24 +37,44 @@ public final class Updater {
   private Updater() {}
 
   /**
-   * Throws CONFLICT, having changed nothing, if a local edit does not merge and the request does not
-   * keep conflicts. {@code finishState} completes the state that the update records.
+   * Throws CONFLICT, having changed nothing, if a local edit does not merge and the request does
+   * not keep conflicts. {@code finishState} completes the state that the update records.
    */
-  public static UpdateResult updateWorkspace(LockedWorkspace workspace, WorkspaceState state, Repository repository,
-      UpdateRequest request, UnaryOperator<WorkspaceState> finishState) {
+  public static UpdateResult updateWorkspace(
+      LockedWorkspace workspace,
+      WorkspaceState state,
+      Repository repository,
+      UpdateRequest request,
+      UnaryOperator<WorkspaceState> finishState) {
     ChangesetId target = request.revision().resolveId(repository);
     if (target.equals(state.base().changeset()) && request.addedPaths().isEmpty()) {
       return new UpdateResult(state.base(), 0, List.of(), List.of());
     }
     Base base = new Base(target, repository.readChangeset(target).sequence());
-    List<TreeDiff.Difference> differences = listDifferences(repository, state, target, request.addedPaths());
-    List<RepositoryPath> paths = Stream.concat(state.paths().stream(), request.addedPaths().stream()).sorted().distinct().toList();
+    List<TreeDiff.Difference> differences =
+        listDifferences(repository, state, target, request.addedPaths());
+    List<RepositoryPath> paths =
+        Stream.concat(state.paths().stream(), request.addedPaths().stream())
+            .sorted()
+            .distinct()
+            .toList();
     try (Transaction transaction = new Transaction(workspace)) {
-      UpdatePlan plan = UpdatePlan.create(repository, workspace.getRoot(), transaction.getStaging(),
-          differences.stream().filter(difference -> !request.isCommitted().test(difference.path())).toList());
+      UpdatePlan plan =
+          UpdatePlan.create(
+              repository,
+              workspace.getRoot(),
+              transaction.getStaging(),
+              differences.stream()
+                  .filter(difference -> !request.isCommitted().test(difference.path()))
+                  .toList());
       if (!plan.conflictPaths.isEmpty() && !request.keepsConflicts()) {
-        throw new PitonException(ErrorCode.CONFLICT, "local edits conflict with changeset " + target + " at "
-            + WorkspaceException.describePaths(plan.conflictPaths) + "; nothing was changed, and --merge writes conflict markers");
+        throw new PitonException(
+            ErrorCode.CONFLICT,
+            "local edits conflict with changeset "
+                + target
+                + " at "
+                + WorkspaceException.describePaths(plan.conflictPaths)
+                + "; nothing was changed, and --merge writes conflict markers");
       }
       Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
       unresolvedPaths.addAll(plan.conflictPaths);
@@ -59,21 +82,41 @@ public final class Updater {
           IndexReader index = workspace.openIndex(state, () -> repository)) {
         sink.deriveIndex(index, differences);
         ContentFetcher.fetchNewSides(repository, plan.incoming, sink);
-        sink.writeState(finishState.apply(WorkspaceState.of(base, paths, sink.getGeneration()).withUnresolvedPaths(unresolvedPaths)));
+        sink.writeState(
+            finishState.apply(
+                WorkspaceState.of(base, paths, sink.getGeneration())
+                    .withUnresolvedPaths(unresolvedPaths)));
       }
-      transaction.commit(writer -> plan.outgoing.forEach((path, version) -> writer.appendEntry(new IndexEntry(path, version))));
-      return new UpdateResult(base, differences.size(), plan.mergedPaths, List.copyOf(plan.conflictPaths));
+      transaction.commit(writer ->
+          plan.outgoing.forEach(
+              (path, version) -> writer.appendEntry(new IndexEntry(path, version))));
+      return new UpdateResult(
+          base, differences.size(), plan.mergedPaths, List.copyOf(plan.conflictPaths));
     }
   }
 
-  private static List<TreeDiff.Difference> listDifferences(Repository repository, WorkspaceState state, ChangesetId target, List<RepositoryPath> addedPaths) {
-    List<TreeDiff.Difference> differences = new ArrayList<>(
-        Differences.listDifferences(repository, state.base().changeset(), target, state.paths(), MAX_CHANGED_FILE_COUNT + 1));
+  private static List<TreeDiff.Difference> listDifferences(
+      Repository repository,
+      WorkspaceState state,
+      ChangesetId target,
+      List<RepositoryPath> addedPaths) {
+    List<TreeDiff.Difference> differences =
+        new ArrayList<>(
+            Differences.listDifferences(
+                repository,
+                state.base().changeset(),
+                target,
+                state.paths(),
+                MAX_CHANGED_FILE_COUNT + 1));
     if (!addedPaths.isEmpty()) {
-      List<TreeDiff.Difference> added = Differences.listDifferences(repository, Changeset.GENESIS_ID, target, addedPaths, MAX_CHANGED_FILE_COUNT + 1);
+      List<TreeDiff.Difference> added =
+          Differences.listDifferences(
+              repository, Changeset.GENESIS_ID, target, addedPaths, MAX_CHANGED_FILE_COUNT + 1);
       Limits.checkLimit("added files count", added.size(), MAX_CHANGED_FILE_COUNT);
       PathSelection selection = PathSelection.of(state.paths());
-      added.stream().filter(difference -> !selection.contains(difference.path())).forEach(differences::add);
+      added.stream()
+          .filter(difference -> !selection.contains(difference.path()))
+          .forEach(differences::add);
       differences.sort(Comparator.comparing(TreeDiff.Difference::path));
     }
     Limits.checkLimit("updated files count", differences.size(), MAX_CHANGED_FILE_COUNT);
