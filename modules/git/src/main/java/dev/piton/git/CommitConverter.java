@@ -16,8 +16,10 @@ import dev.piton.model.TreeValue;
 import dev.piton.model.Utf8;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -37,10 +39,13 @@ record CommitConverter(
     ObjectUploader uploader,
     ResumePoint resumePoint,
     ExecutorService fileExecutor) {
-  /** A small commit stays on one thread, whose delta base cache has its files' recent versions. */
-  private static final int SERIAL_FILE_COUNT = 64;
+  /**
+   * The files of one task. A task for each file costs more in thread wakeups than a small file's
+   * conversion, and scatters related files over the threads' delta base caches.
+   */
+  private static final int GROUP_FILE_COUNT = 128;
 
-  private static final int MAX_PENDING_FILE_COUNT = 512;
+  private static final int MAX_PENDING_GROUP_COUNT = 32;
 
   ImportedCommit convertCommit(ObjectId id) throws IOException {
     try {
@@ -84,6 +89,15 @@ record CommitConverter(
         extensions);
   }
 
+  private List<FileChange> convertFiles(
+      List<Difference> differences, @Nullable RenameSources renames) throws IOException {
+    List<FileChange> files = new ArrayList<>(differences.size());
+    for (Difference difference : differences) {
+      files.add(convertFile(difference, difference.oldFile() == null ? renames : null));
+    }
+    return files;
+  }
+
   private FileChange convertFile(Difference difference, @Nullable RenameSources renames)
       throws IOException {
     RepositoryPath path = difference.path();
@@ -105,9 +119,9 @@ record CommitConverter(
   private final class FileListBuilder {
     private final GitTreeDiff diff;
     private final FileListWriter writer = new FileListWriter(uploader::addObject);
-    private final Deque<Future<FileChange>> pendingFiles = new ArrayDeque<>();
+    private final Deque<Future<List<FileChange>>> pendingGroups = new ArrayDeque<>();
+    private List<Difference> group = new ArrayList<>();
     private @Nullable RenameSources renameSources;
-    private long fileCount;
 
     FileListBuilder(GitTreeDiff diff) {
       this.diff = diff;
@@ -115,33 +129,32 @@ record CommitConverter(
 
     FileList buildList() throws IOException {
       diff.visitDifferences(this::addDifference);
-      writePendingFiles(0);
+      List<FileChange> lastGroup = convertFiles(group, renameSources);
+      writePendingGroups(0);
+      lastGroup.forEach(writer::addFile);
       return writer.finishList();
     }
 
     private void addDifference(Difference difference) throws IOException {
       resumePoint.checkNotLanded(difference.path());
-      RenameSources renames = difference.oldFile() == null ? getRenameSources() : null;
-      if (++fileCount <= SERIAL_FILE_COUNT) {
-        writer.addFile(convertFile(difference, renames));
-      } else {
-        pendingFiles.add(fileExecutor.submit(() -> convertFile(difference, renames)));
-        writePendingFiles(MAX_PENDING_FILE_COUNT);
-      }
-    }
-
-    private void writePendingFiles(int remainingCount) throws IOException {
-      while (pendingFiles.size() > remainingCount) {
-        writer.addFile(Futures.awaitResult(pendingFiles.removeFirst()));
-      }
-    }
-
-    /** Costs a second diff, so only a commit that adds a file pays for it. */
-    private RenameSources getRenameSources() throws IOException {
-      if (renameSources == null) {
+      // Collecting the sources costs a second diff, so only a commit that adds a file pays for it.
+      if (difference.oldFile() == null && renameSources == null) {
         renameSources = RenameSources.collect(diff);
       }
-      return renameSources;
+      group.add(difference);
+      if (group.size() == GROUP_FILE_COUNT) {
+        List<Difference> fullGroup = group;
+        RenameSources renames = renameSources;
+        group = new ArrayList<>();
+        pendingGroups.add(fileExecutor.submit(() -> convertFiles(fullGroup, renames)));
+        writePendingGroups(MAX_PENDING_GROUP_COUNT);
+      }
+    }
+
+    private void writePendingGroups(int remainingCount) throws IOException {
+      while (pendingGroups.size() > remainingCount) {
+        Futures.awaitResult(pendingGroups.removeFirst()).forEach(writer::addFile);
+      }
     }
   }
 }

@@ -26,7 +26,7 @@ final class ObjectUploader implements AutoCloseable {
   private final Repository repository;
   private final Caller caller;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
+  private final ReentrantLock lock = new ReentrantLock();
 
   // Guarded by lock. A failed upload is never removed, so every later flush reports it.
   private final Deque<Future<?>> uploads = new ArrayDeque<>();
