@@ -1,9 +1,8 @@
 package dev.piton.sim.history;
 
-/** The names of the counters in a {@link HistoryRecord.Sample}. */
+/** The counters of a {@link HistoryRecord.Sample} that several classes name. */
 public final class Counters {
   public static final String CPU_SECONDS = "cpu_seconds";
-  public static final String REQUESTS = "requests";
   public static final String OBJECT_HITS = "object_hits";
   public static final String OBJECT_MISSES = "object_misses";
   public static final String UPSTREAM_REQUESTS = "upstream_requests";

@@ -298,16 +298,7 @@ public final class LocalSimulation {
       HostFleet fleet, SimulatedNetwork network) {
     List<CounterSampler.Source> sources = new ArrayList<>();
     for (NodeProcess node : nodes) {
-      NodeMonitor monitor = node.getMonitor();
-      sources.add(
-          new CounterSampler.Source(
-              node.getName(),
-              node.node().role().getWireName(),
-              () -> {
-                Map<String, Double> counters = monitor.readCounters();
-                counters.put(Counters.CPU_SECONDS, node.readCpuSeconds());
-                return counters;
-              }));
+      sources.add(new CounterSampler.Source(node.getName(), node.node().role().getWireName(), node.getMonitor()::readCounters));
     }
     if (!options.useProcesses()) {
       sources.add(

@@ -79,7 +79,7 @@ final class PackedHost implements FaultSubject, AutoCloseable {
   }
 
   private CacheRepository openCache() {
-    return CacheRepository.open(upstream, new CacheOptions(Tier.HOST, cacheBytes, null, 0));
+    return CacheRepository.open(upstream, CacheOptions.ofMemory(Tier.HOST, cacheBytes));
   }
 
   @Override
