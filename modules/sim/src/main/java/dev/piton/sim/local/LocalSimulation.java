@@ -20,7 +20,6 @@ import dev.piton.sim.network.SimulatedNetwork;
 import dev.piton.sim.run.CounterSampler;
 import dev.piton.sim.run.JobRunner;
 import dev.piton.sim.run.MainAudit;
-import dev.piton.sim.run.NodeMonitor;
 import dev.piton.sim.run.ProcessReadExecutor;
 import dev.piton.sim.run.Replay;
 import dev.piton.sim.run.RunClock;
@@ -298,7 +297,9 @@ public final class LocalSimulation {
       HostFleet fleet, SimulatedNetwork network) {
     List<CounterSampler.Source> sources = new ArrayList<>();
     for (NodeProcess node : nodes) {
-      sources.add(new CounterSampler.Source(node.getName(), node.node().role().getWireName(), node.getMonitor()::readCounters));
+      sources.add(
+          new CounterSampler.Source(
+              node.getName(), node.node().role().getWireName(), node.getMonitor()::readCounters));
     }
     if (!options.useProcesses()) {
       sources.add(

@@ -19,19 +19,19 @@ public record NodeMonitor(URI url, String token) {
   /** Prefixes of Prometheus lines. A counter is the sum of the lines that match. */
   private static final Map<String, String> COUNTER_BY_METRIC =
       Map.ofEntries(
- Map.entry("piton_cpu_seconds_total", Counters.CPU_SECONDS),
- Map.entry("piton_requests_total", "requests"),
- Map.entry("piton_shed_requests_total", "shed_requests"),
- Map.entry("piton_response_bytes_total", "response_bytes"),
- Map.entry("piton_cache_lookups_total{result=\"memory", Counters.OBJECT_HITS),
- Map.entry("piton_cache_lookups_total{result=\"disk", Counters.OBJECT_HITS),
- Map.entry("piton_cache_lookups_total{result=\"miss", Counters.OBJECT_MISSES),
- Map.entry("piton_upstream_requests_total", Counters.UPSTREAM_REQUESTS),
- Map.entry("piton_upstream_objects_total", Counters.UPSTREAM_OBJECTS),
- Map.entry("piton_land_batches_total", "land_batches"),
- Map.entry("piton_land_swaps_total", "land_swaps"),
- Map.entry("piton_store_fetched_objects_total", "fetched_objects"),
- Map.entry("piton_store_feed_objects_total", "feed_objects"));
+          Map.entry("piton_cpu_seconds_total", Counters.CPU_SECONDS),
+          Map.entry("piton_requests_total", "requests"),
+          Map.entry("piton_shed_requests_total", "shed_requests"),
+          Map.entry("piton_response_bytes_total", "response_bytes"),
+          Map.entry("piton_cache_lookups_total{result=\"memory", Counters.OBJECT_HITS),
+          Map.entry("piton_cache_lookups_total{result=\"disk", Counters.OBJECT_HITS),
+          Map.entry("piton_cache_lookups_total{result=\"miss", Counters.OBJECT_MISSES),
+          Map.entry("piton_upstream_requests_total", Counters.UPSTREAM_REQUESTS),
+          Map.entry("piton_upstream_objects_total", Counters.UPSTREAM_OBJECTS),
+          Map.entry("piton_land_batches_total", "land_batches"),
+          Map.entry("piton_land_swaps_total", "land_swaps"),
+          Map.entry("piton_store_fetched_objects_total", "fetched_objects"),
+          Map.entry("piton_store_feed_objects_total", "feed_objects"));
 
   public boolean isLeader() {
     try {
