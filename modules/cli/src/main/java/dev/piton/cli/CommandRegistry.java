@@ -17,6 +17,7 @@ import dev.piton.cli.sim.DemoCommand;
 import dev.piton.cli.sim.SimCommand;
 import dev.piton.cli.workspace.CheckoutCommand;
 import dev.piton.cli.workspace.CommitCommand;
+import dev.piton.cli.workspace.DiffCommand;
 import dev.piton.cli.workspace.LandCommand;
 import dev.piton.cli.workspace.RebaseCommand;
 import dev.piton.cli.workspace.RevertCommand;
@@ -50,6 +51,7 @@ final class CommandRegistry {
     // Workspaces
     FACTORIES.put("checkout", () -> new CheckoutCommand());
     FACTORIES.put("status", () -> new StatusCommand());
+    FACTORIES.put("diff", () -> new DiffCommand());
     FACTORIES.put("commit", () -> new CommitCommand());
     FACTORIES.put("land", () -> new LandCommand());
     FACTORIES.put("update", () -> new UpdateCommand());

@@ -1,4 +1,5 @@
 package dev.piton.workspace.scan;
+import java.io.IOException;import java.io.OutputStream;
 
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
@@ -43,6 +44,15 @@ public final class LocalFiles implements AutoCloseable {
         throw createChangedError(change);
       }
       return content;
+    }
+  }
+
+  /** Streams a regular file of any size. */
+  void copyContent(LocalChange change, OutputStream output) throws IOException {
+    try (OpenFile file = openFile(change)) {
+      if (file.transferTo(output) != change.sizeBytes()) {
+        throw createChangedError(change);
+      }
     }
   }
 

@@ -1,0 +1,98 @@
+package dev.piton.systemtests.workspace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Map;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import dev.piton.systemtests.harness.CommandResult;
+import dev.piton.systemtests.harness.TestCluster;import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.TestCommand;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+
+class WorkspaceCommandsTest {
+  private static final String LINES = "1\n2\n3\n4\n5\n6\n7\n";
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.startSmall();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static Path checkOut(String path) {
+    Path workspace = cluster.allocatePath();
+    cluster.createCommand("checkout", workspace, path).runSuccessfully();
+    return workspace;
+  }
+
+  private static CommandResult runIn(Path directory, int exitCode, Object... arguments) {
+    return cluster.createCommand(arguments).inDirectory(directory).run().assertExitCode(exitCode);
+  }
+
+  private static String readMain(String path) {
+    return cluster.createCommand("cat", path).runSuccessfully().getStdout();
+  }
+
+  @Test
+  void writesExactNamesInTheCLocaleAndHonorsTheUmask() {
+    cluster.getApi().landFiles("m", Map.of("names/é \"x", "1"));
+    String script = "umask 077; \"$0\" checkout \"$1\" names >/dev/null; cd \"$1\"; stat -c '%a %n' names/*";
+    assertThat(TestCommand.of("sh", "-ec", script, Distribution.getExecutable(), cluster.allocatePath())
+            .withVariables(cluster.getClientVariables()).withVariable("LC_ALL", "C").runSuccessfully().getStdout())
+        .isEqualTo("600 names/é \"x\n");
+  }
+
+  @Test
+  void localDiffAppliesWithGit() throws IOException {
+    cluster.getApi().landFiles("m", Map.of("diff/edited", LINES, "diff/moved", "content\n"));
+    Path edited = checkOut("diff");
+    Path patched = checkOut("diff");
+    Files.writeString(edited.resolve("diff/edited"), LINES + "8");
+    Files.move(edited.resolve("diff/moved"), edited.resolve("diff/renamed"));
+    Files.write(edited.resolve("diff/binary"), new byte[(1 << 20) + 1]);
+    TestCommand.of("git", "apply").inDirectory(patched).withInput(runIn(edited.resolve("diff"), 0, "diff").getStdout()).runSuccessfully();
+    TestCommand.of("diff", "-r", edited.resolve("diff"), patched.resolve("diff")).runSuccessfully();
+    assertThat(runIn(patched, 0, "status").getStdout()).contains("renamed     diff/renamed (from diff/moved)", "modified    diff/edited");
+  }
+
+  @Test
+  void draftIsRebasedLandedAndReverted() throws IOException {
+    cluster.getApi().landFiles("m", Map.of("draft/x", LINES));
+    Path workspace = checkOut("draft");
+    Files.writeString(workspace.resolve("draft/x"), "0\n" + LINES);
+    runIn(workspace, 0, "commit", "-m", "Add a first line");
+    cluster.getApi().landFiles("m", Map.of("draft/x", LINES + "8\n"));
+    runIn(workspace, 3, "land");
+    runIn(workspace, 1, "update");
+    runIn(workspace, 0, "rebase");
+    String landed = runIn(workspace, 0, "land").getStdout().strip();
+    assertThat(readMain("draft/x")).isEqualTo("0\n" + LINES + "8\n");
+    runIn(workspace, 0, "revert", landed);
+    runIn(workspace, 0, "land");
+    assertThat(readMain("draft/x")).isEqualTo(LINES + "8\n");
+  }
+
+  @Test
+  void conflictIsResolvedInTheWorkspace() throws IOException {
+    cluster.getApi().landFiles("m", Map.of("conflict/x", "base\n"));
+    Path workspace = checkOut("conflict");
+    Path file = Files.writeString(workspace.resolve("conflict/x"), "local\n");
+    runIn(workspace, 0, "commit", "-m", "m");
+    cluster.getApi().landFiles("m", Map.of("conflict/x", "main\n"));
+    runIn(workspace, 3, "rebase");
+    assertThat(file).hasContent("local\n");
+    runIn(workspace, 3, "rebase", "--merge");
+    assertThat(file).content().contains("<<<<<<<", "local\n", "main\n");
+    runIn(workspace, 3, "land", "-m", "m");
+    Files.writeString(file, "both\n");
+    runIn(workspace, 0, "land", "-m", "m", "--resolved");
+    assertThat(readMain("conflict/x")).isEqualTo("both\n");
+  }
+}

@@ -1,0 +1,122 @@
+package dev.piton.systemtests.workspace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.RunningCommand;
+import dev.piton.systemtests.harness.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+
+/**
+ * Sends SIGKILL to commands that run in their own JVM. Each kill is timed from a visible step of the
+ * protocol, since most of such a process's life is the JVM's start.
+ */
+class WorkspaceKillTest {
+  private static final int ROUND_COUNT = 6;
+  private static final int FILE_COUNT = 600;
+  private static TestCluster cluster;
+
+  private final Random random = new Random(1);
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.startSmall();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static void landVersion(String directory, int version) {
+    cluster.getApi().landFiles("m", IntStream.range(0, FILE_COUNT).boxed()
+        .collect(Collectors.toMap(index -> directory + "/d" + index % 20 + "/f" + index, _ -> "version " + version)));
+  }
+
+  private static List<String> readContents(Path directory) throws IOException {
+    List<String> contents = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        contents.add(Files.readString(path));
+      }
+    }
+    return contents;
+  }
+
+  private void killAfter(BooleanSupplier hasReachedStep, int maxDelayMillis, Path directory, Object... arguments) throws InterruptedException {
+    try (RunningCommand command = cluster.createCommand(arguments).inDirectory(directory).withVariable("PITON_DAEMON", "off").start()) {
+      while (command.getHandle().isAlive() && !hasReachedStep.getAsBoolean()) {
+        Thread.sleep(1);
+      }
+      Thread.sleep(random.nextInt(maxDelayMillis));
+      command.getHandle().destroyForcibly();
+      command.waitForExit();
+    }
+  }
+
+  @Test
+  void killedCheckoutLeavesTheOldFilesOrTheNewOnes() throws Exception {
+    Path parent = Files.createDirectory(cluster.allocatePath());
+    landVersion("checkout", 0);
+    cluster.createCommand("checkout", "job", "checkout").inDirectory(parent).runSuccessfully();
+    for (int round = 1; round <= ROUND_COUNT; round++) {
+      landVersion("checkout", round);
+      killAfter(() -> requireNonNull(parent.toFile().list()).length > 1, 500, parent, "checkout", "job", "checkout");
+      List<String> contents = readContents(parent.resolve("job/checkout"));
+      assertThat(contents).hasSize(FILE_COUNT).containsOnly(contents.getFirst());
+      cluster.createCommand("checkout", "job", "checkout").inDirectory(parent).runSuccessfully();
+      assertThat(parent.toFile().list()).containsExactly("job");
+    }
+  }
+
+  @Test
+  void killedUpdateNeverMixesChangesetsOrLosesAnEdit() throws Exception {
+    Path workspace = cluster.allocatePath();
+    landVersion("update", 0);
+    cluster.getApi().landFiles("m", Map.of("merged", "top\n1\n2\nversion 0\n"));
+    cluster.createCommand("checkout", workspace, "update", "merged").runSuccessfully();
+    Files.writeString(workspace.resolve("merged"), "edit\n1\n2\nversion 0\n");
+    for (int round = 1; round <= ROUND_COUNT; round++) {
+      landVersion("update", round);
+      cluster.getApi().landFiles("m", Map.of("merged", "top\n1\n2\nversion " + round + "\n"));
+      Path phase = workspace.resolve(round % 2 == 0 ? ".piton/removing" : ".piton/installing");
+      killAfter(() -> Files.exists(phase), 20, workspace, "update");
+      assertThat(Set.copyOf(readContents(workspace.resolve("update")))).hasSizeLessThan(2);
+      cluster.createCommand("update").inDirectory(workspace).runSuccessfully();
+      assertThat(readContents(workspace.resolve("update"))).hasSize(FILE_COUNT).containsOnly("version " + round);
+      assertThat(workspace.resolve("merged")).hasContent("edit\n1\n2\nversion " + round + "\n");
+    }
+  }
+
+  @Test
+  void killedLandLandsOnce() throws Exception {
+    Path workspace = cluster.allocatePath();
+    cluster.getApi().landFiles("m", Map.of("land/x", "base"));
+    cluster.createCommand("checkout", workspace, "land").runSuccessfully();
+    Path state = workspace.resolve(".piton/state");
+    for (int round = 1; round <= ROUND_COUNT; round++) {
+      long sequence = cluster.getApi().getJson("/v1/main").get("sequence").asLong();
+      long stateBytes = Files.size(state);
+      Files.writeString(workspace.resolve("land/x"), "round " + round);
+      killAfter(() -> state.toFile().length() != stateBytes, 100 * round, workspace, "land", "-m", "round " + round);
+      String landed = cluster.createCommand("land", "-m", "round " + round).inDirectory(workspace).runSuccessfully().getStdout().strip();
+      assertThat(cluster.getApi().readTip()).isEqualTo(landed);
+      assertThat(cluster.getApi().getJson("/v1/main").get("sequence").asLong()).isEqualTo(sequence + 1);
+      assertThat(cluster.createCommand("cat", "land/x").runSuccessfully().getStdout()).isEqualTo("round " + round);
+    }
+  }
+}
