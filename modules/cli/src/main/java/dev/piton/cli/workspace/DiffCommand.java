@@ -1,41 +1,52 @@
 package dev.piton.cli.workspace;
+
+import dev.piton.api.Revision;
+import dev.piton.api.query.DiffPage;
 import dev.piton.cli.framework.CommandException;
-import dev.piton.cli.framework.Invocation;
-import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
-import dev.piton.cli.framework.PagedListing;
 import dev.piton.cli.framework.Output;
+import dev.piton.cli.framework.PagedListing;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.Workspace;
+import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.scan.LocalPatch;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-import java.util.ArrayList;
-import dev.piton.model.ChangesetId;
-import java.io.IOException;
-import java.util.List;
-import dev.piton.workspace.scan.LocalFiles;
-import dev.piton.workspace.scan.LocalPatch;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.io.OutputStream;
-import dev.piton.model.PathSelection;
-import dev.piton.model.RepositoryPath;
-import dev.piton.api.Revision;
-import dev.piton.workspace.Workspace;
-import dev.piton.workspace.scan.WorkspaceStatus;
-import dev.piton.api.query.DiffPage;
-
-@Command(name = "diff", description = "Print the workspace's local changes, or those between two revisions, as a patch.")
+@Command(
+    name = "diff",
+    description =
+        "Print the workspace's local changes, or those between two revisions, as a patch.")
 public final class DiffCommand implements Subcommand {
-  @Parameters(paramLabel = "PATH", description = "Files or directories from the repository root (default: all).")
+  @Parameters(
+      paramLabel = "PATH",
+      description = "Files or directories from the repository root (default: all).")
   private List<RepositoryPath> paths = new ArrayList<>();
 
-  @Option(names = "--from", paramLabel = "REV", description = "The old revision. Needs no workspace.")
+  @Option(
+      names = "--from",
+      paramLabel = "REV",
+      description = "The old revision. Needs no workspace.")
   private @Nullable Revision from;
 
-  @Option(names = "--to", paramLabel = "REV", description = "The new revision (default: main). Needs --from.")
+  @Option(
+      names = "--to",
+      paramLabel = "REV",
+      description = "The new revision (default: main). Needs --from.")
   private @Nullable Revision to;
 
   @Option(names = "--name-status", description = "List the files instead of printing a patch.")
@@ -54,15 +65,22 @@ public final class DiffCommand implements Subcommand {
     }
   }
 
-  private void diffRevisions(Invocation invocation, Revision oldRevision, Revision newRevision) throws IOException {
+  private void diffRevisions(Invocation invocation, Revision oldRevision, Revision newRevision)
+      throws IOException {
     PagedListing<DiffPage, DiffPage.File> listing =
-        PagedListing.of(page -> invocation.getQueries().diffFiles(oldRevision, newRevision, paths, page), "files", DiffPage::files);
+        PagedListing.of(
+            page -> invocation.getQueries().diffFiles(oldRevision, newRevision, paths, page),
+            "files",
+            DiffPage::files);
     if (json.isEnabled()) {
       listing.printJson(invocation.out());
     } else if (isListing) {
-      listing.printText(invocation.out(), file -> StatusCommand.formatLine(file.status(), file.path()));
+      listing.printText(
+          invocation.out(), file -> StatusCommand.formatLine(file.status(), file.path()));
     } else {
-      invocation.getQueries().writePatch(oldRevision, newRevision, paths, openPatchStream(invocation.out()));
+      invocation
+          .getQueries()
+          .writePatch(oldRevision, newRevision, paths, openPatchStream(invocation.out()));
     }
   }
 
@@ -73,15 +91,25 @@ public final class DiffCommand implements Subcommand {
         LocalFiles localFiles = workspace.openLocalFiles()) {
       ChangesetId base = workspace.getState().base().changeset();
       WorkspaceStatus status = workspace.getStatus();
-      List<StatusCommand.File> files = StatusCommand.listFiles(status).stream()
-          .filter(file -> selection.contains(file.path()) || (file.from() != null && selection.contains(file.from()))).toList();
+      List<StatusCommand.File> files =
+          StatusCommand.listFiles(status).stream()
+              .filter(file ->
+                  selection.contains(file.path())
+                      || (file.from() != null && selection.contains(file.from())))
+              .toList();
       if (json.isEnabled()) {
         invocation.out().printJson(new Report(base, files));
       } else if (isListing) {
         files.forEach(file -> invocation.out().printLine(StatusCommand.formatFile(file)));
       } else if (!files.isEmpty()) {
-        LocalPatch.writePatch(workspace.getRepository(), base,
-            status.scan().changes().stream().filter(change -> selection.contains(change.path())).toList(), localFiles, openPatchStream(invocation.out()));
+        LocalPatch.writePatch(
+            workspace.getRepository(),
+            base,
+            status.scan().changes().stream()
+                .filter(change -> selection.contains(change.path()))
+                .toList(),
+            localFiles,
+            openPatchStream(invocation.out()));
       }
     }
   }

@@ -1,10 +1,12 @@
 package dev.piton.cli.workspace;
-import dev.piton.cli.framework.TerminalText;
-import dev.piton.cli.framework.Output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.cli.framework.Output;
+import dev.piton.cli.framework.TerminalText;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+
 /** Prints whole lines of a patch to a terminal with their control characters escaped. */
 final class EscapingStream extends OutputStream {
   private final Output output;

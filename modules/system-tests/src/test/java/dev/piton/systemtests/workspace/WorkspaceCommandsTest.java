@@ -1,16 +1,18 @@
 package dev.piton.systemtests.workspace;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+
 import dev.piton.systemtests.harness.CommandResult;
-import dev.piton.systemtests.harness.TestCluster;import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 class WorkspaceCommandsTest {
   private static final String LINES = "1\n2\n3\n4\n5\n6\n7\n";
@@ -43,9 +45,15 @@ class WorkspaceCommandsTest {
   @Test
   void writesExactNamesInTheCLocaleAndHonorsTheUmask() {
     cluster.getApi().landFiles("m", Map.of("names/é \"x", "1"));
-    String script = "umask 077; \"$0\" checkout \"$1\" names >/dev/null; cd \"$1\"; stat -c '%a %n' names/*";
-    assertThat(TestCommand.of("sh", "-ec", script, Distribution.getExecutable(), cluster.allocatePath())
-            .withVariables(cluster.getClientVariables()).withVariable("LC_ALL", "C").runSuccessfully().getStdout())
+    String script =
+        "umask 077; \"$0\" checkout \"$1\" names >/dev/null; cd \"$1\"; stat -c '%a %n' names/*";
+    assertThat(
+            TestCommand.of(
+                    "sh", "-ec", script, Distribution.getExecutable(), cluster.allocatePath())
+                .withVariables(cluster.getClientVariables())
+                .withVariable("LC_ALL", "C")
+                .runSuccessfully()
+                .getStdout())
         .isEqualTo("600 names/é \"x\n");
   }
 
@@ -57,9 +65,13 @@ class WorkspaceCommandsTest {
     Files.writeString(edited.resolve("diff/edited"), LINES + "8");
     Files.move(edited.resolve("diff/moved"), edited.resolve("diff/renamed"));
     Files.write(edited.resolve("diff/binary"), new byte[(1 << 20) + 1]);
-    TestCommand.of("git", "apply").inDirectory(patched).withInput(runIn(edited.resolve("diff"), 0, "diff").getStdout()).runSuccessfully();
+    TestCommand.of("git", "apply")
+        .inDirectory(patched)
+        .withInput(runIn(edited.resolve("diff"), 0, "diff").getStdout())
+        .runSuccessfully();
     TestCommand.of("diff", "-r", edited.resolve("diff"), patched.resolve("diff")).runSuccessfully();
-    assertThat(runIn(patched, 0, "status").getStdout()).contains("renamed     diff/renamed (from diff/moved)", "modified    diff/edited");
+    assertThat(runIn(patched, 0, "status").getStdout())
+        .contains("renamed     diff/renamed (from diff/moved)", "modified    diff/edited");
   }
 
   @Test

@@ -1,29 +1,29 @@
 package dev.piton.systemtests.workspace;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import dev.piton.systemtests.harness.Polling;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.piton.systemtests.harness.RunningCommand;
 import dev.piton.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 
 /**
- * Sends SIGKILL to commands that run in their own JVM. Each kill is timed from a visible step of the
- * protocol, since most of such a process's life is the JVM's start.
+ * Sends SIGKILL to commands that run in their own JVM. Each kill is timed from a visible step of
+ * the protocol, since most of such a process's life is the JVM's start.
  */
 class WorkspaceKillTest {
   private static final int ROUND_COUNT = 6;
@@ -43,8 +43,16 @@ class WorkspaceKillTest {
   }
 
   private static void landVersion(String directory, int version) {
-    cluster.getApi().landFiles("m", IntStream.range(0, FILE_COUNT).boxed()
-        .collect(Collectors.toMap(index -> directory + "/d" + index % 20 + "/f" + index, _ -> "version " + version)));
+    cluster
+        .getApi()
+        .landFiles(
+            "m",
+            IntStream.range(0, FILE_COUNT)
+                .boxed()
+                .collect(
+                    Collectors.toMap(
+                        index -> directory + "/d" + index % 20 + "/f" + index,
+                        _ -> "version " + version)));
   }
 
   private static List<String> readContents(Path directory) throws IOException {
@@ -57,8 +65,15 @@ class WorkspaceKillTest {
     return contents;
   }
 
-  private void killAfter(BooleanSupplier hasReachedStep, int maxDelayMillis, Path directory, Object... arguments) throws InterruptedException {
-    try (RunningCommand command = cluster.createCommand(arguments).inDirectory(directory).withVariable("PITON_DAEMON", "off").start()) {
+  private void killAfter(
+      BooleanSupplier hasReachedStep, int maxDelayMillis, Path directory, Object... arguments)
+      throws InterruptedException {
+    try (RunningCommand command =
+        cluster
+            .createCommand(arguments)
+            .inDirectory(directory)
+            .withVariable("PITON_DAEMON", "off")
+            .start()) {
       while (command.getHandle().isAlive() && !hasReachedStep.getAsBoolean()) {
         Thread.sleep(1);
       }
@@ -75,7 +90,13 @@ class WorkspaceKillTest {
     cluster.createCommand("checkout", "job", "checkout").inDirectory(parent).runSuccessfully();
     for (int round = 1; round <= ROUND_COUNT; round++) {
       landVersion("checkout", round);
-      killAfter(() -> requireNonNull(parent.toFile().list()).length > 1, 500, parent, "checkout", "job", "checkout");
+      killAfter(
+          () -> requireNonNull(parent.toFile().list()).length > 1,
+          500,
+          parent,
+          "checkout",
+          "job",
+          "checkout");
       List<String> contents = readContents(parent.resolve("job/checkout"));
       assertThat(contents).hasSize(FILE_COUNT).containsOnly(contents.getFirst());
       cluster.createCommand("checkout", "job", "checkout").inDirectory(parent).runSuccessfully();
@@ -97,7 +118,9 @@ class WorkspaceKillTest {
       killAfter(() -> Files.exists(phase), 20, workspace, "update");
       assertThat(Set.copyOf(readContents(workspace.resolve("update")))).hasSizeLessThan(2);
       cluster.createCommand("update").inDirectory(workspace).runSuccessfully();
-      assertThat(readContents(workspace.resolve("update"))).hasSize(FILE_COUNT).containsOnly("version " + round);
+      assertThat(readContents(workspace.resolve("update")))
+          .hasSize(FILE_COUNT)
+          .containsOnly("version " + round);
       assertThat(workspace.resolve("merged")).hasContent("edit\n1\n2\nversion " + round + "\n");
     }
   }
@@ -112,11 +135,25 @@ class WorkspaceKillTest {
       long sequence = cluster.getApi().getJson("/v1/main").get("sequence").asLong();
       long stateBytes = Files.size(state);
       Files.writeString(workspace.resolve("land/x"), "round " + round);
-      killAfter(() -> state.toFile().length() != stateBytes, 100 * round, workspace, "land", "-m", "round " + round);
-      String landed = cluster.createCommand("land", "-m", "round " + round).inDirectory(workspace).runSuccessfully().getStdout().strip();
+      killAfter(
+          () -> state.toFile().length() != stateBytes,
+          100 * round,
+          workspace,
+          "land",
+          "-m",
+          "round " + round);
+      String landed =
+          cluster
+              .createCommand("land", "-m", "round " + round)
+              .inDirectory(workspace)
+              .runSuccessfully()
+              .getStdout()
+              .strip();
       assertThat(cluster.getApi().readTip()).isEqualTo(landed);
-      assertThat(cluster.getApi().getJson("/v1/main").get("sequence").asLong()).isEqualTo(sequence + 1);
-      assertThat(cluster.createCommand("cat", "land/x").runSuccessfully().getStdout()).isEqualTo("round " + round);
+      assertThat(cluster.getApi().getJson("/v1/main").get("sequence").asLong())
+          .isEqualTo(sequence + 1);
+      assertThat(cluster.createCommand("cat", "land/x").runSuccessfully().getStdout())
+          .isEqualTo("round " + round);
     }
   }
 }

@@ -1,5 +1,4 @@
 package dev.piton.workspace.scan;
-import java.io.IOException;import java.io.OutputStream;
 
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
@@ -9,6 +8,8 @@ import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.state.FileVersion;
+import java.io.IOException;
+import java.io.OutputStream;
 
 /** Reads the content of local changes. Not thread-safe. */
 public final class LocalFiles implements AutoCloseable {
