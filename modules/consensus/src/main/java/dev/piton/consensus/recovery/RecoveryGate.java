@@ -130,8 +130,10 @@ public final class RecoveryGate {
   }
 
   /**
-   * Runs two rounds. An entry can commit with a forgotten acknowledgement during the first round,
-   * and then disappear from its leader in a crash. The second round finds it on another replica.
+   * Runs two rounds, and takes the higher position. An entry can commit with a forgotten
+   * acknowledgement after the replica that holds it was probed, and then disappear from its leader
+   * in a crash. Either the first round reaches the leader before the crash, or the second round
+   * reaches the holder after the commit.
    */
   private void renewBound() throws IOException {
     knownPeerIds.addAll(replica.readState(false).membership().getAllVoterIds());
@@ -153,14 +155,16 @@ public final class RecoveryGate {
     ProbeRound second =
         createRound(
             prober.probePeers(peerIds, firstBound ? responderIds : Set.of(), _ -> false).join());
-    if (!checkSufficient(second) || !second.states().keySet().equals(responderIds)) {
+    if (!checkSufficient(second)
+        || second.getHighestTerm() < first.getHighestTerm()
+        || !second.states().keySet().equals(responderIds)) {
       return;
     }
     if (firstBound) {
       fence.fenceAllExcept(responderIds);
       replica.forfeitVote(second.getHighestTerm());
     }
-    bound = second.getHighestPosition();
+    bound = LogPosition.max(first.getHighestPosition(), second.getHighestPosition());
   }
 
   private ProbeRound createRound(Map<String, PeerState> peerStates) {
