@@ -3,6 +3,7 @@ package dev.piton.server;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.config.NodeConfig;
+import dev.piton.history.RepositoryQueries;
 import dev.piton.security.TokenVerifier;
 import dev.piton.server.admission.AdmissionController;
 import dev.piton.server.admission.AdmissionLimits;
@@ -73,15 +74,7 @@ final class ApiServer implements AutoCloseable {
 
   private List<Route> createRoutes(NodeConfig config, Backend backend) {
     Repository repository = backend.getRepository();
-    Queries queries =
-        (Queries)
-            java.lang.reflect.Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Queries.class},
-                (_, _, _) -> {
-                  throw dev.piton.model.PitonException.unavailable(
-                      "epoch=" + config.epoch() + " has no history queries yet");
-                });
+    Queries queries = new RepositoryQueries(repository, config.epoch());
     return Stream.of(
             new ReadEndpoints(repository).getRoutes(),
             new QueryEndpoints(repository, queries).getRoutes(),

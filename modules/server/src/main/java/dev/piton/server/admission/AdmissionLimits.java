@@ -26,6 +26,9 @@ public record AdmissionLimits(
     Duration stallTimeout,
     long requestMemoryBytes,
     long responseMemoryBytes) {
+  /** What a grep, a patch or a merge of the largest files holds. */
+  private static final long QUERY_BYTES = 100 << 20;
+
   public AdmissionLimits {
     maxRunning = Map.copyOf(maxRunning);
   }
@@ -49,7 +52,7 @@ public record AdmissionLimits(
             RequestClass.STREAM,
             idleCount,
             RequestClass.QUERY,
-            Math.clamp(heapBytes >> 25, 4, 8 + processorCount)),
+            Math.clamp(heapBytes / QUERY_BYTES, 2, 2 + processorCount)),
         idleCount,
         4 + 2 * processorCount,
         Duration.ofSeconds(8),

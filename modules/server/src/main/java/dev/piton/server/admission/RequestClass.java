@@ -9,11 +9,14 @@ public enum RequestClass {
   READ(64, Duration.ofSeconds(2)),
   /** Lands and drafts. */
   LAND(16, Duration.ofSeconds(1)),
-  /** Archives, fetches and uploads. */
+  /** Archives, fetches, uploads and listings. */
   BULK(8, Duration.ofMillis(500)),
   /** The feed, watches and long polls, which are idle for most of their life. */
   STREAM(4, Duration.ofMillis(500)),
-  /** History queries. They may compute for seconds, so they run on preemptible platform threads. */
+  /**
+   * Diffs, greps and merges. They may compute for seconds, so they run on preemptible platform
+   * threads.
+   */
   QUERY(1, Duration.ofMillis(250));
 
   private final int weight;

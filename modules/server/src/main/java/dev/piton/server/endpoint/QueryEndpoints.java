@@ -1,5 +1,6 @@
 package dev.piton.server.endpoint;
 
+import static dev.piton.server.admission.RequestClass.BULK;
 import static dev.piton.server.admission.RequestClass.QUERY;
 import static dev.piton.server.admission.RequestClass.READ;
 import static dev.piton.server.admission.RequestClass.STREAM;
@@ -36,9 +37,9 @@ public final class QueryEndpoints {
         // missing one.
         Route.ofGet("/v1/blame", READ, this::serveBlame, "rev", "path"),
         Route.ofGet(
-            "/v1/list", QUERY, this::serveList, "rev", "path", "recursive", "limit", "cursor"),
-        Route.ofGet("/v1/show", QUERY, this::serveShow, "rev", "limit", "cursor"),
-        Route.ofGet("/v1/log", QUERY, this::serveLog, "rev", "path", "limit", "cursor"),
+            "/v1/list", BULK, this::serveList, "rev", "path", "recursive", "limit", "cursor"),
+        Route.ofGet("/v1/show", BULK, this::serveShow, "rev", "limit", "cursor"),
+        Route.ofGet("/v1/log", BULK, this::serveLog, "rev", "path", "limit", "cursor"),
         Route.ofGet(
             "/v1/diff", QUERY, this::serveDiff, "from", "to", "path", "format", "limit", "cursor"),
         Route.ofGet(
@@ -52,6 +53,7 @@ public final class QueryEndpoints {
   }
 
   private void serveList(Exchange exchange) throws IOException {
+    exchange.reserveResponseMemory(Long.MAX_VALUE);
     QueryParameters query = exchange.getQuery();
     RepositoryPath path = query.findText("path") == null ? RepositoryPath.ROOT : query.getPath();
     PageRequest page = getPage(query, PageRequest.DEFAULT_LIMIT);
@@ -61,6 +63,7 @@ public final class QueryEndpoints {
   }
 
   private void serveShow(Exchange exchange) throws IOException {
+    exchange.reserveResponseMemory(Long.MAX_VALUE);
     QueryParameters query = exchange.getQuery();
     sendResult(
         exchange,
@@ -68,6 +71,7 @@ public final class QueryEndpoints {
   }
 
   private void serveLog(Exchange exchange) throws IOException {
+    exchange.reserveResponseMemory(Long.MAX_VALUE);
     QueryParameters query = exchange.getQuery();
     PageRequest page = getPage(query, PageRequest.DEFAULT_LOG_LIMIT);
     sendResult(exchange, queries.readLog(query.getRevision("rev"), query.getPaths(), page));

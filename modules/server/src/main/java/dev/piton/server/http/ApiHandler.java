@@ -212,13 +212,14 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         completeRequest(RequestRecord.ABORTED, e);
         return;
       }
+      BodyDiscarder discarder = new BodyDiscarder(request, response);
       ErrorResponses.sendError(
           request,
           response,
           error,
           Callback.from(
               InvocationType.NON_BLOCKING,
-              () -> completeRequest(status, error),
+              () -> discarder.discardBody(() -> completeRequest(status, error)),
               this::abortConnection));
     }
 
