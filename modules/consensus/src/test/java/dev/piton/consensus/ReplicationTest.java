@@ -4,6 +4,7 @@ import static dev.piton.consensus.TestCluster.assertNoLeader;
 import static dev.piton.consensus.TestCluster.awaitFailure;
 import static dev.piton.consensus.TestCluster.readValues;
 import static dev.piton.consensus.TestCluster.waitForLeader;
+import static dev.piton.consensus.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -98,6 +99,25 @@ class ReplicationTest {
       assertThat(awaitFailure(proposal)).isEqualTo(Reason.OUTCOME_UNKNOWN);
       cluster.healPartitions();
       assertThat(readValues(oldLeader)).containsExactly("before", "after");
+    }
+  }
+
+  @Test
+  void followerThatReturnsFromPartitionDoesNotDeposeLeader() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      TestNode leader = cluster.startAll();
+      long term = leader.machine.leaderTerm;
+      TestNode follower = cluster.listOthers(leader).getFirst();
+      for (int i = 0; i < 3; i++) {
+        readValues(follower);
+        cluster.isolateNode(follower);
+        waitUntil("an election timeout", () -> follower.log.getLeaderId().isEmpty());
+        cluster.getLink(follower, leader).stalled = false;
+        Thread.sleep(TestCluster.ELECTION_TIMEOUT);
+        cluster.healPartitions();
+      }
+
+      assertThat(leader.machine.leaderTerm).isEqualTo(term);
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.piton.consensus.TestCluster.readValues;
 import static dev.piton.consensus.TestCluster.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,6 +78,21 @@ class SnapshotTest {
 
       assertThat(readValues(node)).isEqualTo(expected);
       assertThat(node.machine.loadCount).isOne();
+    }
+  }
+
+  @Test
+  void reportsDamagedLocalSnapshotAsCorruption() throws Exception {
+    try (var cluster = createCluster(1)) {
+      Path table = createTableFile(cluster);
+      TestNode node = cluster.startAll();
+      commitUntilCompacted(cluster, node);
+      cluster.stopNode(node);
+      Files.write(table, new byte[TABLE_BYTES]);
+      node.machine = new ListStateMachine();
+
+      assertThatThrownBy(() -> cluster.startNode(node)).isInstanceOf(CorruptLogException.class);
+      assertThat(node.machine.loadCount).isZero();
     }
   }
 

@@ -164,7 +164,10 @@ public final class RecoveryGate {
       fence.fenceAllExcept(responderIds);
       replica.forfeitVote(second.getHighestTerm());
     }
-    bound = LogPosition.max(first.getHighestPosition(), second.getHighestPosition());
+    LogPosition renewed = LogPosition.max(first.getHighestPosition(), second.getHighestPosition());
+    // Every bound is safe. Raising it would chase the end of a growing log.
+    LogPosition current = bound;
+    bound = current != null && renewed.isAtLeast(current) ? current : renewed;
   }
 
   private ProbeRound createRound(Map<String, PeerState> peerStates) {

@@ -44,7 +44,6 @@ final class RaftNodeOptions extends NodeOptions {
     setRpcInstallSnapshotTimeout(Integer.MAX_VALUE); // Heartbeats on its connection detect failure.
     setElectionPriority(ElectionPriority.NotElected); // Until the recovery gate opens.
     setElectionTimeoutMs(Math.toIntExact(options.electionTimeout().toMillis()));
-    setLeaderLeaseTimeRatio(100); // Only decides when a leader steps down; no read uses a lease.
     setCatchupMargin(64);
     setDisableCli(true);
     setTimerPoolSize(2);
@@ -57,6 +56,16 @@ final class RaftNodeOptions extends NodeOptions {
     raft.setMaxReplicatorInflightMsgs(16);
     raft.setMaxLogsInMemoryBytes(
         Math.max(MIN_MEMORY_LOG_BYTES, Runtime.getRuntime().maxMemory() / 4));
+  }
+
+  /**
+   * How long a leader tolerates silence from a majority before it steps down. No read uses a lease,
+   * so this can exceed the election timeout: late responses on a loaded machine then cause no
+   * election.
+   */
+  @Override
+  public int getLeaderLeaseTimeoutMs() {
+    return 2 * getElectionTimeoutMs();
   }
 
   /** Sets the properties that SOFAJRaft reads once, when its classes load. */

@@ -91,9 +91,11 @@ final class RaftRequestHandler implements RequestHandler {
     var position = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     synchronized (voteLock) {
       // SOFAJRaft's own comparison ignores a snapshot that is stored but not yet loaded, which may
-      // be what opened the gate.
+      // be what opened the gate. Its leader would grant a pre-vote to a follower that returns from
+      // a pause.
       if (!gate.allowsVote(candidateId, request.getTerm(), position)
-          || !position.isAtLeast(storage.getSnapshotPosition())) {
+          || !position.isAtLeast(storage.getSnapshotPosition())
+          || (request.getPreVote() && raftNode.isLeader())) {
         return RequestVoteResponse.newBuilder()
             .setTerm(storage.term.getTerm())
             .setGranted(false)

@@ -26,6 +26,7 @@ public final class TransportServer implements AutoCloseable {
   private final MutualTls tls;
   private final AddressBook addressBook;
   private final ServerSocket listener;
+  private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
   private final Set<FrameChannel> channels = ConcurrentHashMap.newKeySet();
 
   /** Binds {@code bindAddress}. Connections wait in the backlog until {@link #start}. */
@@ -72,7 +73,7 @@ public final class TransportServer implements AutoCloseable {
   private void serve(FrameChannel channel, RequestHandler handler) {
     try (channel) {
       DataInputStream input = channel.start(tls.secureSocket(channel.socket, false));
-      Handshake handshake = Handshake.decode(FrameChannel.readFrame(input), nodeId);
+      Handshake handshake = decodeHandshake(FrameChannel.readFrame(input));
       addressBook.mergeAddresses(handshake.senderId(), handshake.addresses());
       channel.send(
           new Handshake(nodeId, handshake.senderId(), addressBook.listAddresses()).encode());
@@ -84,6 +85,18 @@ public final class TransportServer implements AutoCloseable {
       LOG.debug("Raft connection from {} ended", channel.socket.getRemoteSocketAddress(), e);
     } finally {
       channels.remove(channel);
+    }
+  }
+
+  /** An authenticated peer with a wrong handshake is misconfigured, and retries continually. */
+  private Handshake decodeHandshake(Frame frame) throws IOException {
+    try {
+      return Handshake.decode(frame, nodeId);
+    } catch (IOException e) {
+      if (loggedRefusals.size() < MAX_CONNECTIONS && loggedRefusals.add(e.toString())) {
+        LOG.warn("refusing a Raft connection: {}", e.getMessage());
+      }
+      throw e;
     }
   }
 

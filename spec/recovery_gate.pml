@@ -1,0 +1,271 @@
+/*
+ * Raft with restarts from old or empty disks, and the recovery gate of modules/consensus.
+ *
+ * Checked: a term has at most one leader, and every leader has the entries that earlier terms
+ * committed. Assumed: at most a minority of voters have lost state and are not yet recovered.
+ *
+ * Abstractions:
+ * - A leader appends one entry, so a log is a bit set of terms, and comparing two logs as numbers
+ *   is Raft's comparison of their last entries.
+ * - A request and its response are one step. A late response is a late use of the tally, which
+ *   survives the responder's restart. An append can arrive after its leader is gone.
+ * - Renewing a bound is a restart with an intact disk.
+ * - Membership is fixed.
+ *
+ * Parameters: VOTERS, MAX_TERM, MAX_RESTARTS. CAN_RUN(node, term) and CAN_RESTART(node, count)
+ * restrict the roles, to fit five voters in memory. Each of NO_GATE, NO_VOTE_FORFEIT,
+ * NO_RECOVERED_CHECK, NO_LEADER_CHECK, NO_FENCE, NO_FIRST_BOUND and NO_SECOND_ROUND
+ * removes one rule.
+ */
+
+#ifndef CAN_RUN
+#define CAN_RUN(node, term) true
+#endif
+#ifndef CAN_RESTART
+#define CAN_RESTART(node, count) true
+#endif
+
+#define BIT(position) (1 << (position))
+#define ALL (BIT(VOTERS) - 1)
+#define COUNT(set) \
+  (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
+#define IS_MAJORITY(set) (COUNT(set) > VOTERS / 2)
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define FENCED (MAX_TERM + 1)
+
+mtype:Role = { follower, candidate, leader };
+mtype:Phase = { probing, catching_up, open };
+
+typedef Node {
+  /* On disk. */
+  byte term;
+  bool voted;
+  byte log;
+
+  /* In memory. */
+  mtype:Role role = follower;
+  byte tally;                /* a candidate's votes, or a leader's acknowledgements */
+  mtype:Phase phase = open;
+  byte bound;
+  byte denied_term[VOTERS];  /* VoteFence */
+
+  /* ProbeRound. The highest term and log span both rounds. */
+  byte answered;
+  byte responders;           /* those of the first round; 0 during it */
+  byte recovered;
+  byte highest_term;
+  byte highest_log;
+  bool saw_leader;           /* of highest_term */
+};
+
+Node nodes[VOTERS];
+byte leader_log[MAX_TERM + 1];  /* 0 while the term has had no leader */
+byte committed;                 /* entries committed in their own term, and so their prefixes */
+byte damaged;
+byte restart_count;
+hidden byte k;
+
+#define i _pid
+#define self nodes[i]
+#define peer nodes[j]
+
+#ifdef NO_RECOVERED_CHECK
+#define VOUCHING self.answered & ~BIT(i)
+#else
+#define VOUCHING self.recovered
+#endif
+#ifdef NO_LEADER_CHECK
+#define HAS_LEADER true
+#else
+#define HAS_LEADER self.saw_leader
+#endif
+#ifdef NO_SECOND_ROUND
+#define IN_LAST_ROUND true
+#else
+#define IN_LAST_ROUND (self.responders != 0)
+#endif
+
+#define IS_SUFFICIENT (self.answered == ALL || IS_MAJORITY(VOUCHING) && HAS_LEADER)
+#define HAS_UNSYNCED_ENTRY (self.role == leader && !(self.tally & BIT(i)))
+
+inline check_leader_completeness() {
+  for (k : 1 .. MAX_TERM) {
+    assert(leader_log[k] == 0 || (committed & (BIT(k) - 1) & ~leader_log[k]) == 0)
+  };
+  skip /* Spin forbids a loop at the end of a d_step. */
+}
+
+inline follow_term(new_term) {
+  self.voted = (self.voted && self.term == new_term);
+  self.term = new_term;
+  self.role = follower;
+  self.tally = 0
+}
+
+inline start_round() {
+  self.answered = BIT(i);
+  self.recovered = 0;
+  self.saw_leader = false
+}
+
+inline reset_probes() {
+  start_round();
+  self.responders = 0;
+  self.highest_term = 0;
+  self.highest_log = 0
+}
+
+inline fence_all_except(node, responder_set) {
+#ifndef NO_FENCE
+  for (k : 0 .. VOTERS - 1) {
+    node.denied_term[k] = ((responder_set) & BIT(k) -> node.denied_term[k] : FENCED)
+  };
+#endif
+  skip
+}
+
+inline restart() {
+  restart_count++;
+  self.role = follower;
+  self.tally = 0;
+  self.bound = 0;
+  for (k : 0 .. VOTERS - 1) { self.denied_term[k] = 0 };
+  reset_probes();
+#ifdef NO_GATE
+  self.phase = open
+#else
+  self.phase = probing
+#endif
+}
+
+inline take_node_step() {
+  if
+  :: d_step { /* Start an election. */
+       self.phase == open && self.term < MAX_TERM && CAN_RUN(i, self.term + 1) ->
+       self.term++; self.voted = true; self.role = candidate; self.tally = BIT(i)
+     }
+  :: d_step { /* Win it, and append an entry in memory. */
+       self.role == candidate && IS_MAJORITY(self.tally) ->
+       assert(leader_log[self.term] == 0);
+       self.role = leader; self.tally = 0; self.log = self.log | BIT(self.term);
+       leader_log[self.term] = self.log;
+       check_leader_completeness()
+     }
+  :: d_step { /* Sync the entry. Followers can commit it before this step. */
+       HAS_UNSYNCED_ENTRY -> self.tally = self.tally | BIT(i)
+     }
+  :: d_step { /* Commit. */
+       self.role == leader && IS_MAJORITY(self.tally) && !(committed & BIT(self.term)) ->
+       committed = committed | BIT(self.term);
+       check_leader_completeness()
+     }
+  :: d_step { /* End the first round of probes. */
+       self.phase == probing && !IN_LAST_ROUND && IS_SUFFICIENT ->
+#ifdef NO_FIRST_BOUND
+       self.highest_log = 0;
+#endif
+       self.responders = self.answered; start_round()
+     }
+  :: d_step { /* End the second round, and adopt the bound. */
+       self.phase == probing && IN_LAST_ROUND && IS_SUFFICIENT &&
+           (self.responders == 0 || self.answered == self.responders) ->
+       fence_all_except(self, self.answered);
+#ifndef NO_VOTE_FORFEIT
+       self.term = MAX(self.term, self.highest_term); self.voted = true;
+#endif
+       self.phase = catching_up; self.bound = self.highest_log;
+       reset_probes(); self.answered = 0
+     }
+  :: d_step { /* Open the gate. */
+       self.phase == catching_up && self.log >= self.bound ->
+       self.phase = open; self.bound = 0;
+       damaged = damaged & ~BIT(i)
+     }
+  :: atomic { /* Restart. */
+       restart_count < MAX_RESTARTS && CAN_RESTART(i, restart_count) ->
+       self.log = (HAS_UNSYNCED_ENTRY -> self.log & ~BIT(self.term) : self.log);
+       if
+       :: true /* The disk is intact. */
+       :: !IS_MAJORITY(damaged | BIT(i)) ->
+          /* Any older term, and any log that a leader of that term or an earlier one has sent. */
+          damaged = damaged | BIT(i);
+          self.voted = false;
+          do
+          :: self.term > 0 -> self.term--
+          :: break
+          od;
+          old_term = self.term;
+          do
+          :: old_term > 0 -> old_term--
+          :: break
+          od;
+          self.log = leader_log[old_term]; old_term = 0
+       fi;
+       d_step { restart() }
+     }
+  fi
+}
+
+inline take_peer_step(j) {
+  if
+  :: d_step { /* Vote for the peer. */
+       peer.role == candidate && self.phase != probing && peer.log >= self.bound &&
+           peer.term > self.denied_term[j] && peer.log >= self.log &&
+           (peer.term > self.term || peer.term == self.term && !self.voted) ->
+       follow_term(peer.term); self.voted = true; peer.tally = peer.tally | BIT(i)
+     }
+  :: d_step { /* Learn the peer's term from any other message, as a step towards an election. */
+       self.phase != probing && peer.term > self.term && CAN_RUN(i, peer.term + 1) ->
+       follow_term(peer.term)
+     }
+  :: d_step { /* Probe the peer. */
+       self.phase == probing && !(self.answered & BIT(j)) &&
+           (self.responders == 0 || self.responders & BIT(j)) ->
+       if
+       :: self.responders != 0 -> fence_all_except(peer, self.responders)
+       :: else
+       fi;
+       self.answered = self.answered | BIT(j);
+       self.recovered = self.recovered | (peer.phase == open -> BIT(j) : 0);
+       self.saw_leader = (peer.term >= MAX(self.term, self.highest_term) && peer.role == leader ||
+           peer.term <= self.highest_term && self.saw_leader);
+       self.highest_term = MAX(self.highest_term, peer.term);
+       self.highest_log = MAX(self.highest_log, peer.log)
+     }
+  :: d_step { /* Probe a fenced peer. */
+       self.phase != probing && self.denied_term[j] == FENCED -> self.denied_term[j] = peer.term
+     }
+  fi
+}
+
+/* Receives the append of the leader of term j. */
+inline receive_append(j) {
+  d_step {
+    leader_log[j] != 0 && self.phase != probing && self.term <= j &&
+        !(self.role == leader && self.term == j) ->
+    follow_term(j); self.log = leader_log[j];
+    for (k : 0 .. VOTERS - 1) {
+      nodes[k].tally = nodes[k].tally |
+          (nodes[k].role == leader && nodes[k].term == j -> BIT(i) : 0)
+    };
+    skip
+  }
+}
+
+active [VOTERS] proctype run_voter() {
+  byte old_term;
+  do
+  :: take_node_step()
+  :: take_peer_step((_pid + 1) % VOTERS)
+  :: take_peer_step((_pid + 2) % VOTERS)
+#if VOTERS == 5
+  :: take_peer_step((_pid + 3) % VOTERS)
+  :: take_peer_step((_pid + 4) % VOTERS)
+#endif
+  :: receive_append(1)
+  :: receive_append(2)
+#if MAX_TERM == 3
+  :: receive_append(3)
+#endif
+  od
+}
