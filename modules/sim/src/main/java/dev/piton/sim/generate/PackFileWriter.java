@@ -15,7 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
@@ -23,6 +23,7 @@ import org.eclipse.jgit.internal.storage.file.BasePackIndexWriter;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PackedObjectInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes Git objects straight into pack files, without deltas. Thread-safe: callers hash and
@@ -40,13 +41,11 @@ final class PackFileWriter implements AutoCloseable {
   private static final ThreadLocal<Deflater> STORING_DEFLATER =
       ThreadLocal.withInitial(() -> new Deflater(Deflater.NO_COMPRESSION));
 
-  private final Path partialPack;
-  private final List<PackedObjectInfo> entries = new ArrayList<>();
-  private OutputStream output = OutputStream.nullOutputStream();
-  private long offset;
+  private final Path packDirectory;
+  private @Nullable OpenPack current;
 
   PackFileWriter(Path packDirectory) {
-    partialPack = packDirectory.resolve("tmp_pack");
+    this.packDirectory = packDirectory;
   }
 
   ObjectId writeObject(int type, byte[] content, boolean compressible) {
@@ -59,7 +58,10 @@ final class PackFileWriter implements AutoCloseable {
     PackedObjectInfo entry = new PackedObjectInfo(id);
     entry.setCRC((int) checksum.getValue());
     try {
-      appendEntry(entry, encoded);
+      OpenPack full = appendEntry(entry, encoded);
+      if (full != null) {
+        full.finishPack();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -85,49 +87,60 @@ final class PackFileWriter implements AutoCloseable {
     return encoded.toByteArray();
   }
 
-  private synchronized void appendEntry(PackedObjectInfo entry, byte[] encoded) throws IOException {
-    if (entries.isEmpty()) {
-      output = new BufferedOutputStream(Files.newOutputStream(partialPack), BUFFER_SIZE_BYTES);
-      output.write(new byte[HEADER_SIZE_BYTES]);
-      offset = HEADER_SIZE_BYTES;
-    }
-    entry.setOffset(offset);
-    entries.add(entry);
-    output.write(encoded);
-    offset += encoded.length;
-    if (entries.size() == MAX_PACK_OBJECT_COUNT) {
-      finishPack();
-    }
-  }
-
-  /** The header holds the object count, so the checksum needs a second pass over the file. */
-  private void finishPack() throws IOException {
-    output.close();
-    MessageDigest digest = Constants.newMessageDigest();
-    byte[] checksum;
-    try (FileChannel pack = FileChannel.open(partialPack, READ, WRITE)) {
-      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_SIZE_BYTES);
-      pack.write(buffer.put(Constants.PACK_SIGNATURE).putInt(2).putInt(entries.size()).flip(), 0);
-      while (pack.read(buffer.clear()) >= 0) {
-        digest.update(buffer.flip());
-      }
-      checksum = digest.digest();
-      pack.write(ByteBuffer.wrap(checksum));
-    }
-    String name = "pack-" + ObjectId.fromRaw(checksum).name();
-    Files.move(partialPack, partialPack.resolveSibling(name + ".pack"));
-    PackedObjectInfo[] sorted = entries.toArray(PackedObjectInfo[]::new);
-    Arrays.parallelSort(sorted);
-    try (OutputStream index = Files.newOutputStream(partialPack.resolveSibling(name + ".idx"))) {
-      BasePackIndexWriter.createVersion(index, 2).write(Arrays.asList(sorted), checksum);
-    }
-    entries.clear();
+  /** Returns the pack if it is now full. The caller finishes it, without the lock. */
+  private synchronized @Nullable OpenPack appendEntry(PackedObjectInfo entry, byte[] encoded)
+      throws IOException {
+    OpenPack pack =
+        current != null ? current : new OpenPack(packDirectory.resolve("tmp_" + entry.name()));
+    entry.setOffset(pack.offset);
+    pack.entries.add(entry);
+    pack.output.write(encoded);
+    pack.offset += encoded.length;
+    boolean isFull = pack.entries.size() == MAX_PACK_OBJECT_COUNT;
+    current = isFull ? null : pack;
+    return isFull ? pack : null;
   }
 
   @Override
   public synchronized void close() throws IOException {
-    if (!entries.isEmpty()) {
-      finishPack();
+    if (current != null) {
+      current.finishPack();
+      current = null;
+    }
+  }
+
+  private static final class OpenPack {
+    private final Path file;
+    private final OutputStream output;
+    private final List<PackedObjectInfo> entries = new ArrayList<>();
+    private long offset = HEADER_SIZE_BYTES;
+
+    OpenPack(Path file) throws IOException {
+      this.file = file;
+      output = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_SIZE_BYTES);
+      output.write(new byte[HEADER_SIZE_BYTES]);
+    }
+
+    /** The header holds the object count, so the checksum needs a second pass over the file. */
+    void finishPack() throws IOException {
+      output.close();
+      MessageDigest digest = Constants.newMessageDigest();
+      byte[] checksum;
+      try (FileChannel pack = FileChannel.open(file, READ, WRITE)) {
+        ByteBuffer buffer = ByteBuffer.allocate(BUFFER_SIZE_BYTES);
+        pack.write(buffer.put(Constants.PACK_SIGNATURE).putInt(2).putInt(entries.size()).flip(), 0);
+        while (pack.read(buffer.clear()) >= 0) {
+          digest.update(buffer.flip());
+        }
+        checksum = digest.digest();
+        pack.write(ByteBuffer.wrap(checksum));
+      }
+      String name = "pack-" + ObjectId.fromRaw(checksum).name();
+      Files.move(file, file.resolveSibling(name + ".pack"));
+      Collections.sort(entries);
+      try (OutputStream index = Files.newOutputStream(file.resolveSibling(name + ".idx"))) {
+        BasePackIndexWriter.createVersion(index, 2).write(entries, checksum);
+      }
     }
   }
 }

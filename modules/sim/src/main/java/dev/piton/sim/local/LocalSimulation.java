@@ -24,6 +24,7 @@ import dev.piton.sim.run.ProcessReadExecutor;
 import dev.piton.sim.run.Replay;
 import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.SdkReadExecutor;
+import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceReader;
@@ -158,7 +159,7 @@ public final class LocalSimulation {
               options.useProcesses() ? processes : new SdkReadExecutor(),
               cluster.getToken());
       warmUp(runner, fleet);
-      runner.skipChangesets(importedCount, stores.readMain().sequence());
+      runner.skipChangesets(importedCount, Tasks.retryTransient(stores::readMain).sequence());
       runner.prepareHosts(fleet.getHosts(), summary.getMaxLag());
       wiring.network().setRoundTrip(options.roundTrip());
       progress.accept(

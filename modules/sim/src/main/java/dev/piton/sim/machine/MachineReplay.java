@@ -19,6 +19,7 @@ import dev.piton.sim.run.Replay;
 import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.SdkReadExecutor;
 import dev.piton.sim.run.SimulatedHost;
+import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceSummary;
@@ -129,7 +130,7 @@ public final class MachineReplay {
       Map<Integer, SimulatedHost> hosts = new TreeMap<>();
       jobs.forEach(job ->
           hosts.computeIfAbsent(job.host(), number -> new SimulatedHost(number, client, url)));
-      long firstSequence = client.readMain().sequence();
+      long firstSequence = Tasks.retryTransient(client::readMain).sequence();
       long quietMicros = startMicros - TimeUnit.MICROSECONDS.convert(QUIET_PERIOD);
       long warmUpMicros =
           Math.clamp(

@@ -48,12 +48,15 @@ public final class JobRunner {
   public void prepareHosts(Collection<SimulatedHost> hosts, int maxLag)
       throws InterruptedException {
     Repository first = requireNonNull(hosts.iterator().next().getRepository());
-    Tip tip = first.readMain();
+    Tip tip = Tasks.retryTransient(first::readMain);
     knownChangesets.addId(tip.sequence(), tip.changeset());
-    knownChangesets.preloadIds(first, tip.sequence(), maxLag);
+    Tasks.retryTransient(() -> knownChangesets.findRecentIds(first, tip.sequence(), maxLag))
+        .forEach(entry -> knownChangesets.addId(entry.sequence(), entry.changeset()));
     Tasks.runAll(
         hosts,
-        host -> host.observeSequence(requireNonNull(host.getRepository()).readMain().sequence()));
+        host ->
+            host.observeSequence(
+                Tasks.retryTransient(requireNonNull(host.getRepository())::readMain).sequence()));
   }
 
   /** Makes lags pass over the changesets in the range, which leave the tree as it was. */

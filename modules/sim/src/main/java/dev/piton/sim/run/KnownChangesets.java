@@ -2,6 +2,7 @@ package dev.piton.sim.run;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
@@ -37,12 +38,12 @@ final class KnownChangesets {
     }
   }
 
-  /** Learns the ids that the first jobs with a lag up to {@code maxLag} need. */
-  void preloadIds(Repository repository, long tipSequence, int maxLag) {
+  /** Returns the ids that the first jobs with a lag up to {@code maxLag} need. */
+  List<HistoryEntry> findRecentIds(Repository repository, long tipSequence, int maxLag) {
     int limit = (int) Math.min(maxLag + 1L, HistoryQuery.MAX_LIMIT);
     HistoryQuery query =
         new HistoryQuery(List.of(RepositoryPath.ROOT), 0, subtractLag(tipSequence, 0), true, limit);
-    repository.readHistory(query).forEach(entry -> addId(entry.sequence(), entry.changeset()));
+    return repository.readHistory(query);
   }
 
   ChangesetId resolveId(Repository repository, long sequence) {

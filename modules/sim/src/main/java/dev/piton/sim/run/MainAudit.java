@@ -15,7 +15,6 @@ import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +24,6 @@ import java.util.Set;
 public final class MainAudit {
   private static final int PAGE_SIZE = 1000;
   private static final int MAX_AUDITED_PATH_COUNT = 2000;
-  private static final Duration TIMEOUT = Duration.ofSeconds(90);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private MainAudit() {}
 
@@ -36,21 +33,16 @@ public final class MainAudit {
    */
   public static void auditMain(Repository repository, HistoryWriter history, long afterSequence)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (System.nanoTime() - deadlineNanos < 0) {
-      try {
-        readMainBack(repository, history, afterSequence);
-        return;
-      } catch (PitonException e) {
-        if (!e.getCode().isTransient()) {
-          throw e;
-        }
-        Thread.sleep(RETRY_DELAY);
+    try {
+      Tasks.retryTransient(() -> readMainBack(repository, history, afterSequence));
+    } catch (PitonException e) {
+      if (!e.getCode().isTransient()) {
+        throw e;
       }
     }
   }
 
-  private static void readMainBack(Repository repository, HistoryWriter history, long afterSequence)
+  private static Tip readMainBack(Repository repository, HistoryWriter history, long afterSequence)
       throws InterruptedException {
     long startMicros = RunClock.readMicros();
     Tip tip = repository.readMain();
@@ -94,5 +86,6 @@ public final class MainAudit {
                 new TraceEvent.Read(0, -1, Operation.CAT, List.of(path), 0, null),
                 Phase.AUDIT,
                 RunClock.readMicros()));
+    return tip;
   }
 }

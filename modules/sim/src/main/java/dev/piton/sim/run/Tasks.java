@@ -1,7 +1,9 @@
 package dev.piton.sim.run;
 
+import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,13 +15,35 @@ import java.util.concurrent.Future;
 /** Runs blocking set-up work in parallel. */
 public final class Tasks {
   private static final int MAX_CONCURRENCY = 32;
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   /** Work on one item. */
   public interface Task<T> {
     void run(T item) throws IOException, InterruptedException;
   }
 
+  /** Work that can be repeated. */
+  public interface Step<T> {
+    T run() throws InterruptedException;
+  }
+
   private Tasks() {}
+
+  /** Repeats {@code step} while Piton is unavailable or overloaded, for a bounded time. */
+  public static <T> T retryTransient(Step<T> step) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return step.run();
+      } catch (PitonException e) {
+        if (!e.getCode().isTransient() || System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
 
   /** Returns once {@code task} has run for every item, or throws the first failure. */
   public static <T> void runAll(Collection<T> items, Task<T> task) throws InterruptedException {

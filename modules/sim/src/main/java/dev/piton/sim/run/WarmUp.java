@@ -48,7 +48,7 @@ public final class WarmUp {
     runner.prepareHosts(hosts, 0);
     WarmUp warmUp = new WarmUp(runner);
     Repository repository = requireNonNull(hosts.getFirst().getRepository());
-    TreeId root = repository.readMain().root();
+    TreeId root = Tasks.retryTransient(repository::readMain).root();
     SplittableRandom random = new SplittableRandom();
     for (int index = 0; index < DIRECTORY_COUNT; index++) {
       warmUp.samplePaths(repository, root, random);
@@ -58,11 +58,14 @@ public final class WarmUp {
   }
 
   /** Descends at random to a file, and keeps it and the first job-sized path on the way. */
-  private void samplePaths(Repository repository, TreeId root, SplittableRandom random) {
+  private void samplePaths(Repository repository, TreeId root, SplittableRandom random)
+      throws InterruptedException {
     RepositoryPath path = RepositoryPath.ROOT;
     boolean hasCheckoutPath = false;
     while (true) {
-      List<Map.Entry<RepositoryPath, TreeValue>> children = listChildren(repository, root, path);
+      RepositoryPath directory = path;
+      List<Map.Entry<RepositoryPath, TreeValue>> children =
+          Tasks.retryTransient(() -> listChildren(repository, root, directory));
       if (children.isEmpty()) {
         return;
       }
