@@ -3,21 +3,28 @@ package dev.piton.workspace.checkout;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Want;
+import dev.piton.history.read.TreeScanner;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeId;
-import dev.piton.model.TreeSource;
 import dev.piton.model.TreeValue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
-/** Compares two changesets in a number of round trips that does not depend on depth. */
+/** Compares two changesets. For selections of a job's size, round trips do not depend on depth. */
 public final class Differences {
-  /** Larger subtrees are not prefetched: their differing trees are read one by one. */
-  private static final long MAX_PREFETCHED_FILE_COUNT = 50_000;
+  /** Larger subtrees are not prefetched whole: only their differing trees are read, by level. */
+  private static final long MAX_PREFETCHED_FILE_COUNT = 10_000;
+
+  /** What the selected paths hold in one changeset. An absent path has no value. */
+  record Selection(TreeId root, Map<RepositoryPath, TreeValue> values) {}
 
   private Differences() {}
 
@@ -28,43 +35,62 @@ public final class Differences {
       ChangesetId to,
       List<RepositoryPath> paths,
       int maxCount) {
-    PrefetchedTrees spines = fetchBoth(repository, from, to, paths, Want.Depth.PATH);
-    TreeId oldRoot = spines.readChangeset(from).root();
-    TreeId newRoot = spines.readChangeset(to).root();
-    List<RepositoryPath> changedPaths = new ArrayList<>();
-    long fileCount = 0;
-    for (RepositoryPath path : paths) {
-      TreeValue oldValue = spines.findValue(oldRoot, path);
-      TreeValue newValue = spines.findValue(newRoot, path);
-      if (!Objects.equals(oldValue, newValue)) {
-        changedPaths.add(path);
-        fileCount +=
-            Math.max(
-                oldValue == null ? 0 : oldValue.fileCount(),
-                newValue == null ? 0 : newValue.fileCount());
-      }
+    PrefetchedTrees trees = fetchBoth(repository, from, to, paths, Want.Depth.PATH);
+    return compareSelections(
+        repository, readSelection(trees, from, paths), readSelection(trees, to, paths), maxCount);
+  }
+
+  /** Costs no request if the selections hold the same values. */
+  static List<TreeDiff.Difference> compareSelections(
+      Repository repository, Selection from, Selection to, int maxCount) {
+    List<RepositoryPath> paths =
+        Stream.concat(from.values().keySet().stream(), to.values().keySet().stream())
+            .distinct()
+            .filter(path -> !Objects.equals(from.values().get(path), to.values().get(path)))
+            .toList();
+    if (paths.isEmpty()) {
+      return List.of();
+    }
+    if (Math.max(countFiles(from, paths), countFiles(to, paths)) > MAX_PREFETCHED_FILE_COUNT) {
+      return TreeScanner.compareRoots(
+              repository, from.root(), to.root(), paths, RepositoryPath.ROOT)
+          .readDifferences(maxCount);
     }
     List<TreeDiff.Difference> differences = new ArrayList<>();
-    if (!changedPaths.isEmpty()) {
-      TreeSource trees =
-          fileCount > MAX_PREFETCHED_FILE_COUNT
-              ? spines
-              : fetchBoth(repository, from, to, changedPaths, Want.Depth.TREES);
-      TreeDiff.visitDifferences(
-          trees,
-          oldRoot,
-          newRoot,
-          PathSelection.of(changedPaths),
-          null,
-          difference -> differences.add(difference) && differences.size() < maxCount);
-    }
+    TreeDiff.visitDifferences(
+        fetchBoth(repository, from.root(), to.root(), paths, Want.Depth.TREES),
+        from.root(),
+        to.root(),
+        PathSelection.of(paths),
+        null,
+        difference -> differences.add(difference) && differences.size() < maxCount);
     return differences;
+  }
+
+  private static Selection readSelection(
+      PrefetchedTrees trees, ChangesetId changeset, List<RepositoryPath> paths) {
+    Selection selection = new Selection(trees.readChangeset(changeset).root(), new HashMap<>());
+    for (RepositoryPath path : paths) {
+      TreeValue value = trees.findValue(selection.root(), path);
+      if (value != null) {
+        selection.values().put(path, value);
+      }
+    }
+    return selection;
+  }
+
+  private static long countFiles(Selection selection, List<RepositoryPath> paths) {
+    return paths.stream()
+        .map(selection.values()::get)
+        .filter(Objects::nonNull)
+        .mapToLong(TreeValue::fileCount)
+        .sum();
   }
 
   private static PrefetchedTrees fetchBoth(
       Repository repository,
-      ChangesetId from,
-      ChangesetId to,
+      ObjectId from,
+      ObjectId to,
       List<RepositoryPath> paths,
       Want.Depth depth) {
     PathSelection selection = PathSelection.of(paths);

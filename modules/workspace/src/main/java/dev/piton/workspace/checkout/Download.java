@@ -110,17 +110,20 @@ public final class Download implements AutoCloseable {
     Walk actual =
         tip.changeset().equals(speculative.changeset) ? speculative : walkPaths(tip.changeset());
     actual.requireBase();
-    if (actual.selectedValues.equals(speculative.selectedValues)) {
-      return true;
-    }
+
     List<TreeDiff.Difference> differences =
-        Differences.listDifferences(
-            repository, speculative.changeset, tip.changeset(), paths, MAX_CORRECTED_FILE_COUNT);
+        Differences.compareSelections(
+            repository,
+            speculative.getSelection(),
+            actual.getSelection(),
+            MAX_CORRECTED_FILE_COUNT);
     if (differences.size() >= MAX_CORRECTED_FILE_COUNT) {
       return false;
     }
-    sink.applyDifferences(differences);
-    ContentFetcher.fetchNewSides(repository, differences, sink);
+    if (!differences.isEmpty()) {
+      sink.applyDifferences(differences);
+      ContentFetcher.fetchNewSides(repository, differences, sink);
+    }
     return true;
   }
 
@@ -230,6 +233,10 @@ public final class Download implements AutoCloseable {
     void checkFileComplete() {
       Decoder.check(
           remainingBytes == 0, "a file's content does not have the size in its tree entry");
+    }
+
+    Differences.Selection getSelection() {
+      return new Differences.Selection(requireNonNull(header).root(), selectedValues);
     }
 
     Base requireBase() {

@@ -26,9 +26,8 @@ import org.jspecify.annotations.Nullable;
  * batches of consecutive files go to a shared pool while the caller reads on. Not thread-safe.
  */
 final class FileWriter implements AutoCloseable {
-  private static final int THREAD_COUNT =
-      Integer.getInteger("piton.writers", Math.min(Runtime.getRuntime().availableProcessors(), 8));
-  private static final int BATCH_FILE_COUNT = Integer.getInteger("piton.batch", 16);
+  private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
+  private static final int BATCH_FILE_COUNT = 16;
   private static final int BATCH_BYTES = 256 << 10;
   private static final int MAX_PENDING_BATCH_COUNT = 4 * THREAD_COUNT;
 
