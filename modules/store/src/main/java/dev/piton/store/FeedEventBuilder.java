@@ -26,14 +26,16 @@ import java.util.Map;
  * Not thread-safe.
  */
 final class FeedEventBuilder {
-  /** Bounds the pages of an event to about a quarter of its size. */
-  private static final int MAX_FILE_COUNT = 10_000;
+  /** Bounds the files that an event follows, and so the memory of its walk. */
+private static final int MAX_PATH_CHARACTER_COUNT = 512 << 10;
+
+private static final int MIN_CHARACTERS_PER_PATH = 64;
 
   private final Storage storage;
   private final ObjectTable table;
   private final Map<ObjectId, StoredObject> objects = new LinkedHashMap<>();
   private final Map<RepositoryPath, FileChange> lastChanges = new LinkedHashMap<>();
-  private int fileCount;
+  private int pathCharacterCount;
   private long sizeBytes;
 
   FeedEventBuilder(Storage storage) {
@@ -60,9 +62,10 @@ final class FeedEventBuilder {
 
   private void addFiles(Changeset changeset) {
     Iterator<FileChange> files = changeset.files().iterateFiles(this::addObject);
-    for (; fileCount < MAX_FILE_COUNT && hasRoom() && files.hasNext(); fileCount++) {
+    while (pathCharacterCount < MAX_PATH_CHARACTER_COUNT && hasRoom() && files.hasNext()) {
       FileChange file = files.next();
       lastChanges.put(file.path(), file);
+pathCharacterCount += Math.max(MIN_CHARACTERS_PER_PATH, file.path().toString().length());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.piton.store;
 
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryQuery;
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.ADMIN;
@@ -144,7 +146,16 @@ class LandingTest extends ClusterTestBase {
   }
 
   @Test
-  void keepsModeWhenNoneIsGiven() {
+void detectsConflictsOnDeepestPaths() {
+  String deepDirectory = "d/".repeat(2000);
+  ChangesetId first = landOnTip(store, writeText(deepDirectory + "f", "1"));
+
+  assertThat(landOnBase(store, GENESIS, writeText(deepDirectory + "f/g", "1"))).isEqualTo(createConflict(deepDirectory + "f/g"));
+  assertThat(landOnBase(store, GENESIS, writeText(deepDirectory + "g", "1"))).isInstanceOf(LandResult.Landed.class);
+  assertThat(cluster.getStore(1).readHistory(new HistoryQuery(toPaths(deepDirectory + "f"), 0, 2, true, 10))).containsExactly(new HistoryEntry(first, 1));
+}
+
+@Test void keepsModeWhenNoneIsGiven() {
     landOnTip(store, writeFile("tool", "1", FileMode.EXECUTABLE, null));
     landOnTip(store, writeText("tool", "2"));
 

@@ -38,6 +38,10 @@ final class Batch {
     return outcome;
   }
 
+  int getLandCount() {
+    return lands.size();
+  }
+
   boolean isEmpty() {
     return lands.isEmpty();
   }
@@ -59,6 +63,7 @@ final class Batch {
   }
 
   void proposeTo(Quorum quorum) {
+    trees.finishEditing();
     var _ =
         quorum
             .proposeEntry(new LogEntry.Advance(expectedTip, entryLands), trees)

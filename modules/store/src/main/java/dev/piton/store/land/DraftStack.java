@@ -1,5 +1,13 @@
 package dev.piton.store.land;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.Set;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Text;
+import dev.piton.model.Limits;
+import dev.piton.api.Caller;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.Changeset;
@@ -31,7 +39,28 @@ record DraftStack(ChangesetId baseId, Changeset base, SequencedMap<ChangesetId, 
     return new DraftStack(id, changeset, drafts);
   }
 
-  long countFiles() {
+  /**
+ * Returns the sorted paths of the conflict rule, which together may be as long as one request.
+ * Throws FORBIDDEN unless {@code caller} may land every file.
+ */
+List<RepositoryPath> collectPaths(ObjectTable objects, Caller caller) {
+  Set<RepositoryPath> paths = new TreeSet<>();
+  long sizeBytes = 0;
+  for (Changeset draft : drafts.values()) {
+    List<RepositoryPath> draftPaths = new ArrayList<>();
+    draft.files().iterateFiles(objects::readObject).forEachRemaining(file -> draftPaths.add(file.path()));
+    draftPaths.forEach(caller::checkCanLand);
+    draftPaths.addAll(Text.parsePaths(objects.readText(draft.description().requireUnchanged())));
+    for (RepositoryPath path : draftPaths) {
+      sizeBytes += paths.add(path) ? path.toBytes().length : 0;
+    }
+    Limits.checkLimit("stack paths size_bytes", sizeBytes, Limits.MAX_REQUEST_BYTES);
+    Limits.checkLimit("stack paths count", paths.size(), 2L * Limits.MAX_CHANGE_FILE_COUNT);
+  }
+  return List.copyOf(paths);
+}
+
+long countFiles() {
     return drafts.values().stream().mapToLong(draft -> draft.files().getFileCount()).sum();
   }
 }

@@ -57,6 +57,7 @@ public final class DraftWriter {
         new ChangeResolver(storage.objects()).resolveFiles(change, baseRoot, baseRoot, staging);
     DerivedTrees trees = new DerivedTrees(storage);
     TreeId root = trees.applyChanges(storage.objects(), baseRoot, files.iterator());
+    trees.finishEditing();
     Description description =
         new Description(
             change.author(),

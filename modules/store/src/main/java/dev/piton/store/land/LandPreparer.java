@@ -66,7 +66,7 @@ final class LandPreparer {
   long countFiles(LandRequest request) {
     try {
       return switch (request) {
-        case LandRequest.OfChange land -> land.change().files().size();
+        case LandRequest.OfChange land -> land.change().files().size() + (long) land.change().requireUnchanged().size();
         case LandRequest.OfDraft land -> DraftStack.readStack(objects, land.draft()).countFiles();
         case LandRequest.OfImport land ->
             land.commits().stream().mapToLong(commit -> commit.files().getFileCount()).sum();
@@ -93,7 +93,7 @@ final class LandPreparer {
     }
     long baseSequence = base.getLandedSequence();
     List<RepositoryPath> paths = mergePaths(change.files().stream().map(FileEdit::path), change);
-    List<RepositoryPath> conflicts = history.findConflicts(paths, baseSequence, tip.sequence());
+    List<RepositoryPath> conflicts = history.findConflicts(paths, baseSequence, tip);
     if (!conflicts.isEmpty()) {
       // An invalid change is invalid first, and a write that changes nothing cannot conflict.
       List<FileChange> files = resolver.resolveFiles(change, base.root(), base.root(), _ -> {});
@@ -135,21 +135,9 @@ final class LandPreparer {
     if (stack.drafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + topId + " is not a draft: it is on main");
     }
-    Set<RepositoryPath> stackPaths = new TreeSet<>();
-    for (Changeset draft : stack.drafts().values()) {
-      draft
-          .files()
-          .iterateFiles(objects::readObject)
-          .forEachRemaining(file -> {
-            caller.checkCanLand(file.path());
-            stackPaths.add(file.path());
-          });
-      stackPaths.addAll(Text.parsePaths(objects.readText(draft.description().requireUnchanged())));
-      Limits.checkLimit("stack paths count", stackPaths.size(), 2L * Limits.MAX_CHANGE_FILE_COUNT);
-    }
-    List<RepositoryPath> paths = List.copyOf(stackPaths);
+    List<RepositoryPath> paths = stack.collectPaths(objects, caller);
     List<RepositoryPath> conflicts =
-        history.findConflicts(paths, stack.base().getLandedSequence(), tip.sequence());
+        history.findConflicts(paths, stack.base().getLandedSequence(), tip);
     if (!conflicts.isEmpty()) {
       return new Settled(new LandResult.Conflict(conflicts));
     }

@@ -12,15 +12,18 @@ import java.util.function.LongSupplier;
  * touches are dropped a generation at a time. Not thread-safe.
  */
 final class RecentTouches {
-  private static final int MIN_GENERATION_SIZE = 4096;
-  private static final int MAX_GENERATION_SIZE = 300_000;
+  private static final int MIN_GENERATION_BYTES = 1 << 20;
+private static final int MAX_GENERATION_BYTES = 48 << 20;
+private static final int ENTRY_HEAP_BYTES = 128;
 
   private static final class Generation {
     private final long floorSequence;
     private final Map<RepositoryPath, Long> filesAndDirectories = new HashMap<>();
     private final Map<RepositoryPath, Long> files = new HashMap<>();
 
-    Generation(long floorSequence) {
+    private long heapBytes;
+
+Generation(long floorSequence) {
       this.floorSequence = floorSequence;
     }
 
@@ -61,26 +64,31 @@ final class RecentTouches {
     return false;
   }
 
+  /** At the memory limit, forgets every touch through {@code sequence}. */
   void addFile(RepositoryPath path, Long sequence) {
+    if (newer.heapBytes >= MAX_GENERATION_BYTES) {
+      older = new Generation(sequence);
+      newer = new Generation(sequence);
+    }
     newer.files.put(path, sequence);
-    RepositoryPath current = path;
     // The root is its own parent, so the loop ends there at the latest.
-    while (!sequence.equals(newer.filesAndDirectories.put(current, sequence))) {
-      current = current.getParent();
+    for (RepositoryPath current = path; ; current = current.getParent()) {
+      Long previous = newer.filesAndDirectories.put(current, sequence);
+      if (previous == null) {
+        newer.heapBytes += ENTRY_HEAP_BYTES + current.toString().length();
+      } else if (previous.equals(sequence)) {
+        return;
+      }
     }
   }
 
   /**
-   * Drops the older generation once no land in preparation needs it, or at the memory limit.
+   * Drops the older generation once no land in preparation needs it.
    *
-   * @param oldestCheckedSequence the lowest sequence that a present or future land is checked
-   *     through
+   * @param oldestCheckedSequence the lowest sequence that any land in progress is checked through
    */
   void dropOldTouches(long tipSequence, LongSupplier oldestCheckedSequence) {
-    int size = newer.filesAndDirectories.size();
-    if (size >= MAX_GENERATION_SIZE
-        || (size >= MIN_GENERATION_SIZE
-            && oldestCheckedSequence.getAsLong() >= newer.floorSequence)) {
+    if (newer.heapBytes >= MIN_GENERATION_BYTES && oldestCheckedSequence.getAsLong() >= newer.floorSequence) {
       older = newer;
       newer = new Generation(tipSequence);
     }

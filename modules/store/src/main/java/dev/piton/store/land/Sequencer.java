@@ -38,7 +38,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Sequencer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
-  private static final int MAX_BATCHES_IN_FLIGHT = Integer.getInteger("inflight", 3);
+  private static final int MAX_BATCHES_IN_FLIGHT = 3;
+  private static final int MIN_BATCH_LIMIT = 8;
 
   /** The touches of a larger land are not kept; lands checked before it are checked again. */
   private static final int MAX_TRACKED_FILE_COUNT = 20_000;
@@ -80,7 +81,7 @@ final class Sequencer implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       LOGGER.debug("the sequencer has stopped");
-    }
+} catch (RuntimeException | Error e) { quorum.reportFatalError(e); }
   }
 
   /**
@@ -108,7 +109,11 @@ final class Sequencer implements AutoCloseable {
 
   private void sequenceBatch() {
     Batch batch = new Batch(tip.changeset(), new DerivedTrees(storage));
-    for (QueuedLand queued = queue.poll(); queued != null; queued = queue.poll()) {
+    // A batch that took every land would keep the sequencer, the log and the apply thread from
+    // overlapping.
+    int landCount =
+        Math.max(MIN_BATCH_LIMIT, (queue.size() + countLandsInFlight()) / MAX_BATCHES_IN_FLIGHT);
+    for (QueuedLand queued; landCount > 0 && (queued = queue.poll()) != null; landCount--) {
       if (!batch.hasRoomFor(queued.land())) {
         queue.addFirst(queued);
         break;
@@ -123,6 +128,10 @@ final class Sequencer implements AutoCloseable {
       batchesInFlight.addLast(batch);
       batch.proposeTo(quorum);
     }
+  }
+
+  private int countLandsInFlight() {
+    return batchesInFlight.stream().mapToInt(Batch::getLandCount).sum();
   }
 
   private boolean mayConflict(PreparedLand land) {

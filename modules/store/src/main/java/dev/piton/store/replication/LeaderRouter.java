@@ -35,7 +35,7 @@ public final class LeaderRouter {
             ? localWrite.get()
             : forwardWrite(leaderId, remoteWrite, deadline);
       } catch (PitonException e) {
-        if (e.getCode() != ErrorCode.UNAVAILABLE || retryDeadline.isExpired()) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE || retryDeadline.isExpired() || !quorum.isParticipating()) {
           throw e;
         }
         Deadline.after(Quorum.RETRY_INTERVAL).sleepUntilExpired();
@@ -55,7 +55,7 @@ public final class LeaderRouter {
       if (leaderId.isPresent()) {
         return leaderId.get();
       }
-      if (deadline.isExpired()) {
+      if (deadline.isExpired() || !quorum.isParticipating()) {
         throw PitonException.unavailable("store=" + nodeId + " knows no leader");
       }
       Deadline.after(Quorum.RETRY_INTERVAL).sleepUntilExpired();

@@ -1,13 +1,14 @@
 package dev.piton.store.replication;
 
 import dev.piton.store.storage.DerivedTrees;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Passes what the leader computed to its own state machine, and the outcome back. */
 final class Proposal {
   private final LogEntry entry;
   private final @Nullable DerivedTrees trees;
-  private volatile boolean isApplied;
+  private final CompletableFuture<Quorum.Outcome> outcome = new CompletableFuture<>();
 
   Proposal(LogEntry entry, @Nullable DerivedTrees trees) {
     this.entry = entry;
@@ -22,11 +23,8 @@ final class Proposal {
     return trees;
   }
 
-  void markApplied() {
-    isApplied = true;
-  }
-
-  boolean isApplied() {
-    return isApplied;
+  /** The state machine completes it as soon as the entry is applied, ahead of the log's future. */
+  CompletableFuture<Quorum.Outcome> getOutcome() {
+    return outcome;
   }
 }

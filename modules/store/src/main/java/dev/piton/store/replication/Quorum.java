@@ -51,7 +51,10 @@ public final class Quorum {
     return log.getLeaderId();
   }
 
-  /** Returns the applied tip, which may be stale. */
+  /** Stops the node, whose write path cannot continue. */
+public void reportFatalError(Throwable cause) { machine.onFatalError(cause); }
+
+/** Returns the applied tip, which may be stale. */
   public Tip getTip() {
     return machine.getTips().getTip();
   }
@@ -63,15 +66,14 @@ public final class Quorum {
       return CompletableFuture.completedFuture(Outcome.REFUSED);
     }
     Proposal proposal = new Proposal(entry, trees);
-    return log.propose(term.getAsLong(), entry.encode(), proposal)
-        .handle((_, error) -> {
-          if (proposal.isApplied()) {
-            return Outcome.APPLIED;
-          }
-          return error instanceof ConsensusException failure && !failure.isOutcomeUnknown()
-              ? Outcome.REFUSED
-              : Outcome.UNKNOWN;
-        });
+    var _ =
+        log.propose(term.getAsLong(), entry.encode(), proposal)
+            .whenComplete((_, error) -> {
+              boolean isRefused =
+                  error instanceof ConsensusException failure && !failure.isOutcomeUnknown();
+              proposal.getOutcome().complete(isRefused ? Outcome.REFUSED : Outcome.UNKNOWN);
+            });
+    return proposal.getOutcome();
   }
 
   /** Throws UNAVAILABLE unless {@code proposal} is applied in time. */
@@ -91,7 +93,7 @@ public final class Quorum {
       if (isDone && !readIndex.isCompletedExceptionally()) {
         return;
       }
-      if (deadline.isExpired() || log.getStatus().role() == LogStatus.Role.STOPPED) {
+      if (deadline.isExpired() || (isDone && !isParticipating())) {
         throw PitonException.unavailable(
             "no quorum of stores confirmed the read: "
                 + (isDone ? readIndex.exceptionNow().getMessage() : "timeout=" + LEADER_TIMEOUT));
@@ -102,8 +104,14 @@ public final class Quorum {
     }
   }
 
-  /**
-   * Returns whether {@code future} completed before {@code deadline} and before another leader
+  /** Returns false while the replica recovers or after it stopped, when waiting would not help. */
+boolean isParticipating() {
+  LogStatus.Role role = log.getStatus().role();
+  return role != LogStatus.Role.RECOVERING && role != LogStatus.Role.STOPPED;
+}
+
+/**
+ * Returns whether {@code future} completed before {@code deadline} and before another leader
    * replaced {@code leaderId}. A paused leader never answers, so the election ends the wait.
    */
   public boolean awaitUnderLeader(Future<?> future, Optional<String> leaderId, Deadline deadline) {

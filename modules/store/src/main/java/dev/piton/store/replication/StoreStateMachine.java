@@ -18,23 +18,28 @@ import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies each log entry as one atomic write that includes its index. Only trees and history
- * records of a large entry are written earlier; a replay writes the same ones again.
+ * Applies each log entry as one atomic write that includes its index. Trees and history records are
+ * written before it, in parallel; a replay writes the same ones again.
  *
  * <p>The callbacks run on the log's apply thread. The getters are thread-safe.
  */
 public final class StoreStateMachine implements ReplicatedStateMachine {
   /** Requests that started at a recent tip still read the trees that these batches replaced. */
   private static final int EVICTION_DELAY_BATCH_COUNT = 32;
+
+  /** One changeset of a batch. */
+  private record Step(Tip parent, Tip tip, Changeset changeset, List<StoredObject> entryObjects) {}
 
   private final Storage storage;
   private final StoreCounters counters;
@@ -99,7 +104,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       tips.publishTip(newTip);
     }
     if (hasMainMoved || !(proposal.getEntry() instanceof LogEntry.Advance)) {
-      proposal.markApplied();
+      proposal.getOutcome().complete(Quorum.Outcome.APPLIED);
     }
   }
 
@@ -111,8 +116,9 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       TreeId parentRoot =
           storage.objects().readChangeset(requireNonNull(changeset.parent())).root();
       deriveTrees(trees, parentRoot, changeset, draft.objects());
+      trees.finishEditing();
     }
-    trees.addTo(buffer);
+    trees.awaitWrites();
     draft.objects().forEach(object -> storage.objects().addObject(buffer, object));
     storage.objects().addObject(buffer, draft.changeset());
   }
@@ -122,28 +128,27 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       Tip oldTip,
       LogEntry.Advance advance,
       @Nullable DerivedTrees leaderTrees) {
+    List<Step> steps = decodeSteps(oldTip, advance);
+    CompletableFuture<Void> historyWrite =
+        storage.writeAhead(historyBuffer ->
+            steps.forEach(step ->
+                storage
+                    .history()
+                    .addChangeset(
+                        historyBuffer,
+                        step.tip().sequence(),
+                        iterateFiles(step.changeset(), step.entryObjects()))));
     DerivedTrees trees = leaderTrees != null ? leaderTrees : new DerivedTrees(storage);
-    Tip tip = oldTip;
-    for (LogEntry.Land land : advance.lands()) {
-      for (StoredObject object : land.changesets()) {
-        Changeset changeset = Changeset.decode(object);
-        if (!tip.changeset().equals(changeset.parent())
-            || changeset.getLandedSequence() != tip.sequence() + 1) {
-          throw new IllegalStateException(object.id().describe() + " does not follow tip=" + tip);
-        }
-        if (leaderTrees == null) {
-          deriveTrees(trees, tip.root(), changeset, land.objects());
-        }
-        tip = Tip.of((ChangesetId) object.id(), changeset);
-        storage
-            .history()
-            .addChangeset(buffer, tip.sequence(), iterateFiles(changeset, land.objects()));
-      }
+    if (leaderTrees == null) {
+      steps.forEach(
+          step -> deriveTrees(trees, step.parent().root(), step.changeset(), step.entryObjects()));
+      trees.finishEditing();
     }
-    // The buffer does not spill from here on, so these records appear together with the tip.
-    trees.addTo(buffer);
+    Tip tip = steps.getLast().tip();
     addLands(buffer, oldTip.sequence(), advance.lands());
     storage.main().setTip(buffer, tip);
+    historyWrite.join();
+    trees.awaitWrites();
     replacedTreeIds.addLast(trees.getReplacedIds());
     if (replacedTreeIds.size() > EVICTION_DELAY_BATCH_COUNT) {
       storage.objects().evictTrees(replacedTreeIds.removeFirst());
@@ -151,6 +156,28 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     return tip;
   }
 
+  private static List<Step> decodeSteps(Tip oldTip, LogEntry.Advance advance) {
+    List<Step> steps = new ArrayList<>();
+    for (LogEntry.Land land : advance.lands()) {
+      for (StoredObject object : land.changesets()) {
+        Tip parent = steps.isEmpty() ? oldTip : steps.getLast().tip();
+        Changeset changeset = Changeset.decode(object);
+        if (!parent.changeset().equals(changeset.parent())
+            || changeset.getLandedSequence() != parent.sequence() + 1) {
+          throw new IllegalStateException(
+              object.id().describe() + " does not follow tip=" + parent);
+        }
+        steps.add(
+            new Step(
+                parent, Tip.of((ChangesetId) object.id(), changeset), changeset, land.objects()));
+      }
+    }
+    return steps;
+  }
+
+  /**
+   * Each record follows those that it refers to, because a reader may see a prefix of the write.
+   */
   private void addLands(WriteBuffer buffer, long parentSequence, List<LogEntry.Land> lands) {
     long sequence = parentSequence;
     for (LogEntry.Land land : lands) {

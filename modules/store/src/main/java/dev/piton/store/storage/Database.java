@@ -22,8 +22,10 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /**
- * A RocksDB instance that a snapshot can replace while it is being read. Writes are atomic and
- * ordered but not synced: the Raft log is the durable copy.
+ * A RocksDB instance that a snapshot can replace while it is being read. Writes are not synced: the
+ * Raft log is the durable copy. A crash keeps a write whole or not at all, and only together with
+ * every write that ended before it began. A concurrent reader may see the first records of a write
+ * without the rest.
  *
  * <p>Thread-safe. Each operation holds a shared lock that keeps the native handles open, and must
  * not start another. Failures are UNAVAILABLE, and corruption also goes to the fatal error handler.

@@ -42,6 +42,8 @@ final class DatabaseOptions implements AutoCloseable {
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
           .setAtomicFlush(true)
+          // Lets several threads fill the write buffers. A reader may then see a prefix of a write.
+          .setUnorderedWrite(true)
           .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
           .setBytesPerSync(1 << 20)
           .setMaxOpenFiles(4096)

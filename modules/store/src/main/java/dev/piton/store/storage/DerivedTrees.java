@@ -6,28 +6,32 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The trees that consecutive changesets create, before they are stored. Past a memory limit they
- * are written early, which is harmless if the changesets never commit, because a tree is addressed
- * by its content and clients cannot refer to one.
+ * The trees that consecutive changesets create. They are written in the background as they appear,
+ * on the leader even before the changesets commit. That is harmless, because a tree is addressed by
+ * its content and a client cannot refer to one.
  *
- * <p>One thread edits; afterwards any thread may read.
+ * <p>One thread edits and calls {@link #finishEditing}; afterwards any thread may use the rest.
  */
 public final class DerivedTrees {
-  private static final long SPILL_HEAP_BYTES = 32L << 20;
-
-  private record NewTree(StoredObject object, Tree tree) {}
+  private static final long MAX_HEAP_BYTES = 32L << 20;
+  private static final int WRITE_TREE_COUNT = 64;
 
   private final Storage storage;
-  private final Map<TreeId, NewTree> newTrees = new HashMap<>();
+  private final Map<TreeId, Tree> newTrees = new HashMap<>();
   private final Set<TreeId> replacedIds = new HashSet<>();
+  private final List<CompletableFuture<Void>> writes = new ArrayList<>();
+  private List<StoredObject> unwrittenTrees = new ArrayList<>();
   private long heapBytes;
 
   public DerivedTrees(Storage storage) {
@@ -47,8 +51,7 @@ public final class DerivedTrees {
   }
 
   public @Nullable Tree findTree(TreeId id) {
-    NewTree newTree = newTrees.get(id);
-    return newTree == null ? null : newTree.tree();
+    return newTrees.get(id);
   }
 
   /** Returns the ids of the trees that the changes made obsolete. */
@@ -56,26 +59,44 @@ public final class DerivedTrees {
     return replacedIds;
   }
 
-  /** Adds every tree to {@code buffer}, and caches those that the last root is made of. */
-  public void addTo(WriteBuffer buffer) {
-    newTrees.forEach((id, newTree) -> {
-      storage.objects().addObject(buffer, newTree.object());
-      if (!replacedIds.contains(id)) {
-        storage.objects().cacheTree(id, newTree.tree());
-      }
-    });
+  /** Starts writing the remaining trees, and caches those that the last root is made of. */
+  public void finishEditing() {
+    startWrite();
+    writes.add(
+        storage.writeAhead(_ ->
+            newTrees.forEach((id, tree) -> {
+              if (!replacedIds.contains(id)) {
+                storage.objects().cacheTree(id, tree);
+              }
+            })));
+  }
+
+  /** Returns once every tree is in the database. */
+  public void awaitWrites() {
+    writes.forEach(CompletableFuture::join);
   }
 
   private void addTree(StoredObject object, Tree tree) {
-    newTrees.put((TreeId) object.id(), new NewTree(object, tree));
+    newTrees.put((TreeId) object.id(), tree);
+    unwrittenTrees.add(object);
     heapBytes += ObjectTable.estimateHeapBytes(tree);
-    if (heapBytes >= SPILL_HEAP_BYTES) {
-      WriteBuffer buffer = storage.createBuffer();
-      addTo(buffer);
-      buffer.writeRecords();
+    if (heapBytes >= MAX_HEAP_BYTES) {
+      startWrite();
+      awaitWrites();
+      writes.clear();
       newTrees.clear();
       replacedIds.clear();
       heapBytes = 0;
+    } else if (unwrittenTrees.size() >= WRITE_TREE_COUNT) {
+      startWrite();
     }
+  }
+
+  private void startWrite() {
+    List<StoredObject> trees = unwrittenTrees;
+    unwrittenTrees = new ArrayList<>();
+    writes.add(
+        storage.writeAhead(
+            buffer -> trees.forEach(tree -> storage.objects().addObject(buffer, tree))));
   }
 }

@@ -15,7 +15,9 @@ final class Keys {
   /** Shorter than every key of {@link #encodePathAtSequence}. */
   static final byte[] BLAME_CURSOR = {'c'};
 
-  private Keys() {}
+  private static final int MAX_PLAIN_PATH_BYTES = 255;
+
+private Keys() {}
 
   static byte[] encodeSequence(long sequence) {
     return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 's').putLong(sequence).array();
@@ -30,12 +32,12 @@ final class Keys {
   }
 
   static byte[] encodeFileTouch(RepositoryPath path) {
-    return addPrefix('f', path.toBytes());
+    return addPrefix('f', encodePath(path));
   }
 
-  /** The keys of one path are adjacent, newest first, because no path contains NUL. */
+  /** The keys of one path are adjacent, newest first. */
   static byte[] encodePathAtSequence(RepositoryPath path, long sequence) {
-    byte[] pathBytes = path.toBytes();
+    byte[] pathBytes = encodePath(path);
     return ByteBuffer.allocate(pathBytes.length + 1 + Long.BYTES)
         .put(pathBytes)
         .put((byte) 0)
@@ -52,7 +54,16 @@ final class Keys {
         : -1;
   }
 
-  private static byte[] addPrefix(char prefix, byte[] suffix) {
+  /**
+ * A long path is replaced by its digest, or the keys of a deep file's directories would grow with
+ * the square of its depth. No path starts with a slash or contains NUL, so keys stay unambiguous.
+ */
+private static byte[] encodePath(RepositoryPath path) {
+  byte[] bytes = path.toBytes();
+  return bytes.length <= MAX_PLAIN_PATH_BYTES ? bytes : addPrefix('/', Digest.compute(bytes).toBytes());
+}
+
+private static byte[] addPrefix(char prefix, byte[] suffix) {
     return ByteBuffer.allocate(1 + suffix.length).put((byte) prefix).put(suffix).array();
   }
 }

@@ -23,6 +23,7 @@ import dev.piton.model.TreeSource;
 import java.io.ByteArrayOutputStream;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
 
 /**
@@ -149,7 +150,7 @@ public final class ObjectTable implements TreeSource {
 
   /** Evicts trees that main has replaced, whose past hits would otherwise keep new ones out. */
   public void evictTrees(Collection<TreeId> ids) {
-    parsedTrees.invalidateAll(ids);
+    ForkJoinPool.commonPool().execute(() -> parsedTrees.invalidateAll(ids));
   }
 
   private <T> T readVerified(ObjectId id, Function<StoredObject, T> verifyingParser) {

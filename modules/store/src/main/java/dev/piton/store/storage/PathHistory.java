@@ -2,10 +2,12 @@ package dev.piton.store.storage;
 
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
+import dev.piton.api.Tip;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -62,14 +64,37 @@ public final class PathHistory {
 
   /**
    * Applies the conflict rule. Returns those of the sorted {@code paths} at or under which, or at a
-   * file above which, a changeset in {@code (afterSequence, throughSequence]} made a change. The
-   * cost does not depend on the length of that range.
+   * file above which, a changeset after {@code afterSequence} and through {@code tip} made a
+   * change. The cost does not depend on the length of that range.
    */
   public List<RepositoryPath> findConflicts(
-      List<RepositoryPath> paths, long afterSequence, long throughSequence) {
-    if (afterSequence >= throughSequence) {
+      List<RepositoryPath> paths, long afterSequence, Tip tip) {
+    if (afterSequence >= tip.sequence()) {
       return List.of();
     }
+    List<RepositoryPath> suspects =
+        paths.stream()
+            .filter(path ->
+                 !isUntouchedFile(path, afterSequence, tip))
+            .toList();
+    return suspects.isEmpty()
+        ? List.of()
+        : searchConflicts(suspects, afterSequence, tip.sequence());
+  }
+
+  /** A path that was a file throughout the range had nothing above or under it to touch. */
+  private boolean isUntouchedFile(RepositoryPath path, long afterSequence, Tip tip) {
+    return objects.findValue(tip.root(), path) instanceof TreeValue.File
+        && readLastFileTouch(path) <= afterSequence;
+  }
+
+  private long readLastFileTouch(RepositoryPath path) {
+    byte[] value = database.readValue(Column.LOOKUPS, Keys.encodeFileTouch(path));
+    return value == null ? 0 : new Decoder(value).readVarint();
+  }
+
+  private List<RepositoryPath> searchConflicts(
+      List<RepositoryPath> paths, long afterSequence, long throughSequence) {
     Set<RepositoryPath> touchedPaths =
         database.scanColumn(
             Column.HISTORY,
@@ -118,8 +143,7 @@ public final class PathHistory {
   }
 
   private boolean isFileTouched(RepositoryPath path, long afterSequence, long throughSequence) {
-    byte[] value = database.readValue(Column.LOOKUPS, Keys.encodeFileTouch(path));
-    long lastSequence = value == null ? 0 : new Decoder(value).readVarint();
+    long lastSequence = readLastFileTouch(path);
     if (lastSequence <= throughSequence) {
       return lastSequence > afterSequence;
     }

@@ -6,17 +6,24 @@ import dev.piton.model.Tree;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /** The persistent state of one replica. Thread-safe. */
 public final class Storage implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
+  private static final int WRITER_THREAD_COUNT = 3;
 
   private final Database database;
   private final ObjectTable objects;
   private final MainTable main;
   private final PathHistory history;
   private final BlameTable blame;
+  private final ExecutorService writerThreads =
+      Executors.newFixedThreadPool(
+          WRITER_THREAD_COUNT, Thread.ofPlatform().name("piton-writer-", 0).daemon().factory());
 
   private Storage(Database database) {
     this.database = database;
@@ -62,6 +69,20 @@ public final class Storage implements AutoCloseable {
     return new WriteBuffer(database);
   }
 
+  /**
+   * Fills and writes a buffer on another thread, since inserting records is most of the cost of
+   * applying a batch. The records must be harmless without the rest of their entry.
+   */
+  public CompletableFuture<Void> writeAhead(Consumer<WriteBuffer> filler) {
+    return CompletableFuture.runAsync(
+        () -> {
+          WriteBuffer buffer = createBuffer();
+          filler.accept(buffer);
+          buffer.writeRecords();
+        },
+        writerThreads);
+  }
+
   public void saveSnapshot(Path directory) {
     database.saveCheckpoint(directory);
   }
@@ -95,6 +116,7 @@ public final class Storage implements AutoCloseable {
 
   @Override
   public void close() {
+    writerThreads.close();
     database.close();
   }
 }

@@ -28,7 +28,9 @@ public final class WriteBuffer {
   }
 
   public void writeRecords() {
-    database.writeAtomically(puts);
+    if (!puts.isEmpty()) {
+      database.writeAtomically(puts);
+    }
     puts.clear();
     sizeBytes = 0;
   }
