@@ -27,9 +27,9 @@ import java.util.Map;
  */
 final class FeedEventBuilder {
   /** Bounds the files that an event follows, and so the memory of its walk. */
-private static final int MAX_PATH_CHARACTER_COUNT = 512 << 10;
+  private static final int MAX_PATH_CHARACTER_COUNT = 512 << 10;
 
-private static final int MIN_CHARACTERS_PER_PATH = 64;
+  private static final int MIN_CHARACTERS_PER_PATH = 64;
 
   private final Storage storage;
   private final ObjectTable table;
@@ -65,7 +65,7 @@ private static final int MIN_CHARACTERS_PER_PATH = 64;
     while (pathCharacterCount < MAX_PATH_CHARACTER_COUNT && hasRoom() && files.hasNext()) {
       FileChange file = files.next();
       lastChanges.put(file.path(), file);
-pathCharacterCount += Math.max(MIN_CHARACTERS_PER_PATH, file.path().toString().length());
+      pathCharacterCount += Math.max(MIN_CHARACTERS_PER_PATH, file.path().toString().length());
     }
   }
 

@@ -72,7 +72,8 @@ final class LandBenchmark {
       assertThat(cluster.getFatalErrors()).isEmpty();
       System.out.println(benchmark.leader.getStatus());
       cluster.stopStore(leaderId);
-      try (Stream<Path> files = Files.walk(directory.resolve(leaderId).resolve("database"))) {
+      try (Stream<Path> files =
+          Files.walk(directory.resolve(leaderId).resolve("database/current"))) {
         System.out.println(
             "database bytes per land: "
                 + files.mapToLong(file -> file.toFile().length()).sum() / tip.sequence());

@@ -1,7 +1,5 @@
 package dev.piton.store;
 
-import dev.piton.api.HistoryEntry;
-import dev.piton.api.HistoryQuery;
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.ADMIN;
@@ -25,6 +23,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Scope;
@@ -146,16 +146,23 @@ class LandingTest extends ClusterTestBase {
   }
 
   @Test
-void detectsConflictsOnDeepestPaths() {
-  String deepDirectory = "d/".repeat(2000);
-  ChangesetId first = landOnTip(store, writeText(deepDirectory + "f", "1"));
+  void detectsConflictsOnDeepestPaths() {
+    String deepDirectory = "d/".repeat(2000);
+    ChangesetId first = landOnTip(store, writeText(deepDirectory + "f", "1"));
 
-  assertThat(landOnBase(store, GENESIS, writeText(deepDirectory + "f/g", "1"))).isEqualTo(createConflict(deepDirectory + "f/g"));
-  assertThat(landOnBase(store, GENESIS, writeText(deepDirectory + "g", "1"))).isInstanceOf(LandResult.Landed.class);
-  assertThat(cluster.getStore(1).readHistory(new HistoryQuery(toPaths(deepDirectory + "f"), 0, 2, true, 10))).containsExactly(new HistoryEntry(first, 1));
-}
+    assertThat(landOnBase(store, GENESIS, writeText(deepDirectory + "f/g", "1")))
+        .isEqualTo(createConflict(deepDirectory + "f/g"));
+    assertThat(landOnBase(store, GENESIS, writeText(deepDirectory + "g", "1")))
+        .isInstanceOf(LandResult.Landed.class);
+    assertThat(
+            cluster
+                .getStore(1)
+                .readHistory(new HistoryQuery(toPaths(deepDirectory + "f"), 0, 2, true, 10)))
+        .containsExactly(new HistoryEntry(first, 1));
+  }
 
-@Test void keepsModeWhenNoneIsGiven() {
+  @Test
+  void keepsModeWhenNoneIsGiven() {
     landOnTip(store, writeFile("tool", "1", FileMode.EXECUTABLE, null));
     landOnTip(store, writeText("tool", "2"));
 

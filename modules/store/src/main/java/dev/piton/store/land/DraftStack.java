@@ -1,20 +1,20 @@
 package dev.piton.store.land;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.Set;
-import dev.piton.model.RepositoryPath;
-import dev.piton.model.Text;
-import dev.piton.model.Limits;
-import dev.piton.api.Caller;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Caller;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Limits;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Text;
 import dev.piton.store.storage.ObjectTable;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * A draft and the drafts below it.
@@ -40,27 +40,30 @@ record DraftStack(ChangesetId baseId, Changeset base, SequencedMap<ChangesetId, 
   }
 
   /**
- * Returns the sorted paths of the conflict rule, which together may be as long as one request.
- * Throws FORBIDDEN unless {@code caller} may land every file.
- */
-List<RepositoryPath> collectPaths(ObjectTable objects, Caller caller) {
-  Set<RepositoryPath> paths = new TreeSet<>();
-  long sizeBytes = 0;
-  for (Changeset draft : drafts.values()) {
-    List<RepositoryPath> draftPaths = new ArrayList<>();
-    draft.files().iterateFiles(objects::readObject).forEachRemaining(file -> draftPaths.add(file.path()));
-    draftPaths.forEach(caller::checkCanLand);
-    draftPaths.addAll(Text.parsePaths(objects.readText(draft.description().requireUnchanged())));
-    for (RepositoryPath path : draftPaths) {
-      sizeBytes += paths.add(path) ? path.toBytes().length : 0;
+   * Returns the sorted paths of the conflict rule, which together may be as long as one request.
+   * Throws FORBIDDEN unless {@code caller} may land every file.
+   */
+  List<RepositoryPath> collectPaths(ObjectTable objects, Caller caller) {
+    Set<RepositoryPath> paths = new TreeSet<>();
+    long sizeBytes = 0;
+    for (Changeset draft : drafts.values()) {
+      List<RepositoryPath> draftPaths = new ArrayList<>();
+      draft
+          .files()
+          .iterateFiles(objects::readObject)
+          .forEachRemaining(file -> draftPaths.add(file.path()));
+      draftPaths.forEach(caller::checkCanLand);
+      draftPaths.addAll(Text.parsePaths(objects.readText(draft.description().requireUnchanged())));
+      for (RepositoryPath path : draftPaths) {
+        sizeBytes += paths.add(path) ? path.toBytes().length : 0;
+      }
+      Limits.checkLimit("stack paths size_bytes", sizeBytes, Limits.MAX_REQUEST_BYTES);
+      Limits.checkLimit("stack paths count", paths.size(), 2L * Limits.MAX_CHANGE_FILE_COUNT);
     }
-    Limits.checkLimit("stack paths size_bytes", sizeBytes, Limits.MAX_REQUEST_BYTES);
-    Limits.checkLimit("stack paths count", paths.size(), 2L * Limits.MAX_CHANGE_FILE_COUNT);
+    return List.copyOf(paths);
   }
-  return List.copyOf(paths);
-}
 
-long countFiles() {
+  long countFiles() {
     return drafts.values().stream().mapToLong(draft -> draft.files().getFileCount()).sum();
   }
 }

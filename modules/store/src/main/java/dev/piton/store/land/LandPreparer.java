@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -66,7 +65,8 @@ final class LandPreparer {
   long countFiles(LandRequest request) {
     try {
       return switch (request) {
-        case LandRequest.OfChange land -> land.change().files().size() + (long) land.change().requireUnchanged().size();
+        case LandRequest.OfChange land ->
+            land.change().files().size() + (long) land.change().requireUnchanged().size();
         case LandRequest.OfDraft land -> DraftStack.readStack(objects, land.draft()).countFiles();
         case LandRequest.OfImport land ->
             land.commits().stream().mapToLong(commit -> commit.files().getFileCount()).sum();

@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
  */
 final class RecentTouches {
   private static final int MIN_GENERATION_BYTES = 1 << 20;
-private static final int MAX_GENERATION_BYTES = 48 << 20;
-private static final int ENTRY_HEAP_BYTES = 128;
+  private static final int MAX_GENERATION_BYTES = 48 << 20;
+  private static final int ENTRY_HEAP_BYTES = 128;
 
   private static final class Generation {
     private final long floorSequence;
@@ -23,7 +23,7 @@ private static final int ENTRY_HEAP_BYTES = 128;
 
     private long heapBytes;
 
-Generation(long floorSequence) {
+    Generation(long floorSequence) {
       this.floorSequence = floorSequence;
     }
 
@@ -88,7 +88,8 @@ Generation(long floorSequence) {
    * @param oldestCheckedSequence the lowest sequence that any land in progress is checked through
    */
   void dropOldTouches(long tipSequence, LongSupplier oldestCheckedSequence) {
-    if (newer.heapBytes >= MIN_GENERATION_BYTES && oldestCheckedSequence.getAsLong() >= newer.floorSequence) {
+    if (newer.heapBytes >= MIN_GENERATION_BYTES
+        && oldestCheckedSequence.getAsLong() >= newer.floorSequence) {
       older = newer;
       newer = new Generation(tipSequence);
     }

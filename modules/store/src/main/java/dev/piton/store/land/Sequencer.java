@@ -81,7 +81,9 @@ final class Sequencer implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       LOGGER.debug("the sequencer has stopped");
-} catch (RuntimeException | Error e) { quorum.reportFatalError(e); }
+    } catch (RuntimeException | Error e) {
+      quorum.reportFatalError(e);
+    }
   }
 
   /**

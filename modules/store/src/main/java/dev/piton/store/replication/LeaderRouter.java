@@ -35,7 +35,9 @@ public final class LeaderRouter {
             ? localWrite.get()
             : forwardWrite(leaderId, remoteWrite, deadline);
       } catch (PitonException e) {
-        if (e.getCode() != ErrorCode.UNAVAILABLE || retryDeadline.isExpired() || !quorum.isParticipating()) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE
+            || retryDeadline.isExpired()
+            || !quorum.isParticipating()) {
           throw e;
         }
         Deadline.after(Quorum.RETRY_INTERVAL).sleepUntilExpired();

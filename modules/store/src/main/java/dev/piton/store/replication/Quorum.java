@@ -52,9 +52,11 @@ public final class Quorum {
   }
 
   /** Stops the node, whose write path cannot continue. */
-public void reportFatalError(Throwable cause) { machine.onFatalError(cause); }
+  public void reportFatalError(Throwable cause) {
+    machine.onFatalError(cause);
+  }
 
-/** Returns the applied tip, which may be stale. */
+  /** Returns the applied tip, which may be stale. */
   public Tip getTip() {
     return machine.getTips().getTip();
   }
@@ -105,13 +107,13 @@ public void reportFatalError(Throwable cause) { machine.onFatalError(cause); }
   }
 
   /** Returns false while the replica recovers or after it stopped, when waiting would not help. */
-boolean isParticipating() {
-  LogStatus.Role role = log.getStatus().role();
-  return role != LogStatus.Role.RECOVERING && role != LogStatus.Role.STOPPED;
-}
+  boolean isParticipating() {
+    LogStatus.Role role = log.getStatus().role();
+    return role != LogStatus.Role.RECOVERING && role != LogStatus.Role.STOPPED;
+  }
 
-/**
- * Returns whether {@code future} completed before {@code deadline} and before another leader
+  /**
+   * Returns whether {@code future} completed before {@code deadline} and before another leader
    * replaced {@code leaderId}. A paused leader never answers, so the election ends the wait.
    */
   public boolean awaitUnderLeader(Future<?> future, Optional<String> leaderId, Deadline deadline) {

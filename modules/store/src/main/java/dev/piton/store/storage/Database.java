@@ -46,7 +46,7 @@ final class Database implements AutoCloseable {
 
   private final DatabaseDirectory directory;
   private final Consumer<Throwable> fatalErrorHandler;
-  private final DatabaseOptions options = new DatabaseOptions();
+  private final DatabaseOptions options;
   private final StampedLock lock = new StampedLock();
   private final Map<Column, ColumnFamilyHandle> handles = new EnumMap<>(Column.class);
 
@@ -54,6 +54,8 @@ final class Database implements AutoCloseable {
   private volatile @Nullable RocksDB openRocks;
 
   Database(Path dataDirectory, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    DatabaseOptions.loadNativeLibrary(dataDirectory);
+    this.options = new DatabaseOptions();
     this.directory = new DatabaseDirectory(dataDirectory);
     this.fatalErrorHandler = fatalErrorHandler;
     try {

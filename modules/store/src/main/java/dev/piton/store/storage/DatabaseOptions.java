@@ -1,5 +1,8 @@
 package dev.piton.store.storage;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,6 +17,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteOptions;
 
@@ -25,10 +29,6 @@ final class DatabaseOptions implements AutoCloseable {
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
 
   private static final int MIN_BLOB_FILE_VALUE_BYTES = 128;
-
-  static {
-    RocksDB.loadLibrary();
-  }
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final Cache blockCache = addResource(new LRUCache(BLOCK_CACHE_BYTES, 4, false, 0.5));
@@ -50,6 +50,21 @@ final class DatabaseOptions implements AutoCloseable {
           .setMaxLogFileSize(8 << 20)
           .setKeepLogFileNum(4);
   private final WriteOptions writeOptions = addResource(new WriteOptions()).setDisableWAL(true);
+
+  /**
+   * Must precede the constructor. The default extracts the library to a new temporary file at every
+   * start, which a killed process leaves behind; a file in {@code directory} is reused.
+   */
+  static void loadNativeLibrary(Path directory) throws IOException {
+    try {
+      NativeLibraryLoader.getInstance()
+          .loadLibrary(Files.createDirectories(directory).toAbsolutePath().toString());
+    } catch (UnsatisfiedLinkError e) {
+      throw new IOException(
+          "cannot load RocksDB from directory=" + directory + ": " + e.getMessage(), e);
+    }
+    RocksDB.loadLibrary();
+  }
 
   DBOptions getDatabaseOptions() {
     return databaseOptions;

@@ -17,7 +17,7 @@ final class Keys {
 
   private static final int MAX_PLAIN_PATH_BYTES = 255;
 
-private Keys() {}
+  private Keys() {}
 
   static byte[] encodeSequence(long sequence) {
     return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 's').putLong(sequence).array();
@@ -55,15 +55,17 @@ private Keys() {}
   }
 
   /**
- * A long path is replaced by its digest, or the keys of a deep file's directories would grow with
- * the square of its depth. No path starts with a slash or contains NUL, so keys stay unambiguous.
- */
-private static byte[] encodePath(RepositoryPath path) {
-  byte[] bytes = path.toBytes();
-  return bytes.length <= MAX_PLAIN_PATH_BYTES ? bytes : addPrefix('/', Digest.compute(bytes).toBytes());
-}
+   * A long path is replaced by its digest, or the keys of a deep file's directories would grow with
+   * the square of its depth. No path starts with a slash or contains NUL, so keys stay unambiguous.
+   */
+  private static byte[] encodePath(RepositoryPath path) {
+    byte[] bytes = path.toBytes();
+    return bytes.length <= MAX_PLAIN_PATH_BYTES
+        ? bytes
+        : addPrefix('/', Digest.compute(bytes).toBytes());
+  }
 
-private static byte[] addPrefix(char prefix, byte[] suffix) {
+  private static byte[] addPrefix(char prefix, byte[] suffix) {
     return ByteBuffer.allocate(1 + suffix.length).put((byte) prefix).put(suffix).array();
   }
 }

@@ -73,10 +73,7 @@ public final class PathHistory {
       return List.of();
     }
     List<RepositoryPath> suspects =
-        paths.stream()
-            .filter(path ->
-                 !isUntouchedFile(path, afterSequence, tip))
-            .toList();
+        paths.stream().filter(path -> !isUntouchedFile(path, afterSequence, tip)).toList();
     return suspects.isEmpty()
         ? List.of()
         : searchConflicts(suspects, afterSequence, tip.sequence());

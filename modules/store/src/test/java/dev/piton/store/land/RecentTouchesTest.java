@@ -1,9 +1,11 @@
 package dev.piton.store.land;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+
 import dev.piton.model.RepositoryPath;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+
 class RecentTouchesTest {
   private static final List<RepositoryPath> UNTOUCHED = List.of(RepositoryPath.of("untouched"));
 
