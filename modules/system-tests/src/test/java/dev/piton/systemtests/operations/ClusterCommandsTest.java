@@ -1,0 +1,96 @@
+package dev.piton.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.systemtests.harness.CommandResult;
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The cluster and token commands against one real cluster. */
+class ClusterCommandsTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.startSmall();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void statusNamesPausedAndStoppedNodes() {
+    TestNode host = cluster.getFirstHost();
+    Signal.STOP.sendTo(cluster.getProcess(host));
+    Polling.waitUntil("a paused host", () -> readProblems().contains("paused"));
+    assertThat(readProblems()).startsWith("[\"host-0: paused").doesNotContain("GET");
+    cluster.stopNode(host, Signal.KILL);
+    assertThat(readProblems()).contains("host-0: stopped");
+
+    cluster.runClusterCommand("up");
+    assertThat(readProblems()).isEqualTo("[]");
+  }
+
+  @Test
+  void upRefusesAnotherShape() {
+    CommandResult result =
+        cluster.createCommand("cluster", "up", cluster.getDirectory(), "--stores", 7).run();
+    assertThat(result.assertExitCode(2).stderr()).contains("omit the options");
+  }
+
+  @Test
+  void issuedTokenLandsOnlyWithinItsScope() {
+    HttpApi reader = issueToken();
+    HttpApi writer = issueToken("--land", "docs/");
+
+    String changeset = writer.landFiles("inside", Map.of("docs/a", "1"));
+
+    assertThatThrownBy(() -> writer.landFiles("outside", Map.of("docs2/a", "1")))
+        .hasMessageContaining("forbidden");
+    assertThatThrownBy(() -> reader.landFiles("read only", Map.of("docs/b", "1")))
+        .hasMessageContaining("forbidden");
+    assertThat(reader.readTip()).isEqualTo(changeset);
+  }
+
+  @Test
+  void runningNodesFollowRotationAndRevocation() {
+    HttpApi oldHolder = issueToken();
+    cluster.createCommand("token", "rotate", cluster.getDirectory()).runSuccessfully();
+    HttpApi newHolder = issueToken("--land", ".");
+    String changeset = newHolder.landFiles("new key", Map.of("rotated", "1"));
+    assertThat(oldHolder.readTip()).isEqualTo(changeset);
+
+    cluster.createCommand("token", "revoke", cluster.getDirectory()).runSuccessfully();
+
+    Polling.waitUntil(
+        "refusal of the old token",
+        () -> oldHolder.sendRequest("GET", "/v1/main", new byte[0]).statusCode() == 401);
+    assertThat(newHolder.readTip()).isEqualTo(changeset);
+    cluster.runClusterCommand("up");
+    assertThat(cluster.getApi().readTip()).isEqualTo(changeset);
+  }
+
+  private static String readProblems() {
+    return cluster.runClusterCommand("status", "--json").parseJson().get("problems").toString();
+  }
+
+  private static HttpApi issueToken(Object... options) {
+    List<Object> arguments =
+        new ArrayList<>(List.of("token", "issue", cluster.getDirectory(), "--subject", "ci"));
+    arguments.addAll(List.of(options));
+    String token = cluster.createCommand(arguments.toArray()).runSuccessfully().getStdout().strip();
+    return new HttpApi(cluster.getFirstHost().url(), token);
+  }
+}

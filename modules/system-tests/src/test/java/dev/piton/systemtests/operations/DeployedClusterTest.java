@@ -1,0 +1,121 @@
+package dev.piton.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.LocalCluster;
+import dev.piton.config.NodeConfig;
+import dev.piton.security.KeyStores;
+import dev.piton.security.TlsContexts;
+import dev.piton.systemtests.harness.CommandResult;
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.RunningCommand;
+import dev.piton.systemtests.harness.ScratchDirectory;
+import dev.piton.systemtests.harness.TestCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Follows docs/deployment.md, with each machine a loopback address. */
+class DeployedClusterTest {
+  private static final List<String> ROLES = List.of("store", "central", "region", "host");
+
+  private final ScratchDirectory scratch = ScratchDirectory.create();
+  private final Path deployment = scratch.getPath().resolve("deployment");
+  private final Path topology = scratch.getPath().resolve("topology.toml");
+  private final List<RunningCommand> nodes = new ArrayList<>();
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(RunningCommand::close);
+    scratch.close();
+  }
+
+  @Test
+  void servesFromCopiedDirectoriesAndRenewsCertificatesWhileRunning() throws Exception {
+    // A local cluster that never starts reserves the ports.
+    LocalCluster ports =
+        LocalCluster.create(scratch.getPath().resolve("ports"), ClusterShape.of(1, 1, 1, 1, 1));
+    StringBuilder text = new StringBuilder();
+    ROLES.forEach(role -> text.append(formatNode(role, ports.readConfig(role + "-0"))));
+    Files.writeString(topology, text);
+    runPiton("deploy", topology, deployment);
+    for (String role : ROLES) {
+      Path configFile = copyNodeDirectory(role).resolve("node.toml");
+      nodes.add(
+          TestCommand.of(Distribution.getExecutable(), "serve", "--config", configFile).start());
+    }
+    String token = runPiton("token", "issue", deployment, "--subject", "ci", "--land", ".").strip();
+    HttpApi host = new HttpApi(ports.getNode("host-0").url().toString(), token);
+    Polling.waitUntil(
+        "a ready host", () -> host.sendRequest("GET", "/healthz", new byte[0]).statusCode() == 200);
+    host.landFiles("before", Map.of("a", "1"));
+
+    runPiton("deploy", topology, deployment, "--renew");
+    ROLES.forEach(this::copyNodeDirectory);
+
+    int regionPort = ports.getNode("region-0").tlsUrl().getPort();
+    Certificate renewed = KeyStores.readCertificate(deployment.resolve("nodes/region/node.p12"));
+    Polling.waitUntil(
+        "the renewed certificate", () -> renewed.equals(readCertificate("region", regionPort)));
+    host.landFiles("after", Map.of("a", "2"));
+    CommandResult file =
+        TestCommand.of(Distribution.getExecutable(), "cat", "a")
+            .withVariable("PITON_URL", "https://" + getAddress("region") + ":" + regionPort)
+            .withVariable("PITON_TOKEN", token)
+            .withVariable("PITON_CA_FILE", deployment.resolve("authority/ca.pem"))
+            .runSuccessfully();
+    assertThat(file.getStdout()).isEqualTo("2");
+  }
+
+  private String formatNode(String role, NodeConfig ports) {
+    return """
+    [[nodes]]
+    name = "%1$s"
+    role = "%1$s"
+    address = "%2$s"
+    data_directory = "%3$s/data-%1$s"
+    socket = "%3$s/%1$s.sock"
+    http_port = %4$d
+    tls_port = %5$d
+    """
+            .formatted(
+                role,
+                getAddress(role),
+                scratch.getPath(),
+                ports.listeners().http().port(),
+                ports.listeners().tls().port())
+        + (ports.raft() == null ? "" : "raft_port = " + ports.raft().listen().port() + "\n");
+  }
+
+  private Path copyNodeDirectory(String name) {
+    TestCommand.of("cp", "-r", deployment.resolve("nodes").resolve(name), scratch.getPath())
+        .runSuccessfully();
+    return scratch.getPath().resolve(name);
+  }
+
+  private Certificate readCertificate(String role, int port) throws IOException {
+    var sockets =
+        TlsContexts.createClientContext(deployment.resolve("authority/ca.pem")).getSocketFactory();
+    try (SSLSocket socket = (SSLSocket) sockets.createSocket(getAddress(role), port)) {
+      return socket.getSession().getPeerCertificates()[0];
+    }
+  }
+
+  private static String getAddress(String role) {
+    return "127.0.0." + (2 + ROLES.indexOf(role));
+  }
+
+  private static String runPiton(Object... arguments) {
+    return TestCommand.of(Distribution.getExecutable(), arguments).runSuccessfully().getStdout();
+  }
+}
