@@ -8,6 +8,7 @@ import org.eclipse.jetty.client.transport.HttpClientTransportOverHTTP;
 import org.eclipse.jetty.http.HttpCookieStore;
 import org.eclipse.jetty.http2.client.HTTP2Client;
 import org.eclipse.jetty.http2.client.transport.HttpClientTransportOverHTTP2;
+import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.io.ClientConnector;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpTransport implements AutoCloseable {
   private static final int MAX_PLAIN_CONNECTIONS = 2048;
   private static final int MAX_QUEUED_REQUESTS = 65_536;
+  private static final int MAX_REQUEST_HEADER_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
   // A stream sustains 50 MB/s across 80 ms, and a few stalled readers cannot stop the connection.
   private static final int STREAM_WINDOW_BYTES = 4 << 20;
@@ -85,7 +87,11 @@ public final class HttpTransport implements AutoCloseable {
     client.setMaxConnectionsPerDestination(maxConnections);
     client.setMaxRequestsQueuedPerDestination(MAX_QUEUED_REQUESTS);
     client.setResponseBufferSize(BUFFER_BYTES);
-    client.setMaxRequestHeadersSize(1 << 20);
+    client.setMaxRequestHeadersSize(MAX_REQUEST_HEADER_BYTES);
+    // HTTP/2 encodes each request's headers into a direct buffer of the maximum size. The default
+    // pool stops at 64 KiB, so every request would allocate and zero a new one.
+    client.setByteBufferPool(
+        new ArrayByteBufferPool.Quadratic(0, MAX_REQUEST_HEADER_BYTES, Integer.MAX_VALUE));
     client.setIdleTimeout(IDLE_TIMEOUT.toMillis());
     client.setConnectTimeout(CONNECT_TIMEOUT.toMillis());
     client.setHttpCookieStore(new HttpCookieStore.Empty());
