@@ -11,21 +11,25 @@ import java.net.Proxy;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reads a node's status and metrics from its loopback listener. */
 public record NodeMonitor(URI url, String token) {
   private static final int TIMEOUT_MILLIS = 900;
+  private static final Pattern SERIES =
+      Pattern.compile("(piton_\\w+_total)\\{(?:.*\\bresult=\"(\\w+)\")?.* (\\S+)");
 
-  /** Prefixes of Prometheus lines. A counter is the sum of the lines that match. */
+  /** By metric name, followed by its result label if it has one. Other labels are summed over. */
   private static final Map<String, String> COUNTER_BY_METRIC =
       Map.ofEntries(
           Map.entry("piton_cpu_seconds_total", Counters.CPU_SECONDS),
           Map.entry("piton_requests_total", "requests"),
           Map.entry("piton_shed_requests_total", "shed_requests"),
           Map.entry("piton_response_bytes_total", "response_bytes"),
-          Map.entry("piton_cache_lookups_total{result=\"memory", Counters.OBJECT_HITS),
-          Map.entry("piton_cache_lookups_total{result=\"disk", Counters.OBJECT_HITS),
-          Map.entry("piton_cache_lookups_total{result=\"miss", Counters.OBJECT_MISSES),
+          Map.entry("piton_cache_lookups_total/memory", Counters.OBJECT_HITS),
+          Map.entry("piton_cache_lookups_total/disk", Counters.OBJECT_HITS),
+          Map.entry("piton_cache_lookups_total/miss", Counters.OBJECT_MISSES),
           Map.entry("piton_upstream_requests_total", Counters.UPSTREAM_REQUESTS),
           Map.entry("piton_upstream_objects_total", Counters.UPSTREAM_OBJECTS),
           Map.entry("piton_land_batches_total", "land_batches"),
@@ -43,17 +47,17 @@ public record NodeMonitor(URI url, String token) {
 
   public Map<String, Double> readCounters() throws IOException {
     Map<String, Double> counters = new HashMap<>();
-    get("/metrics")
-        .lines()
-        .forEach(line ->
-            COUNTER_BY_METRIC.forEach((metric, counter) -> {
-              if (line.startsWith(metric)) {
-                counters.merge(
-                    counter,
-                    Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
-                    Double::sum);
-              }
-            }));
+    for (String line : get("/metrics").lines().toList()) {
+      Matcher series = SERIES.matcher(line);
+      if (series.matches()) {
+        String counter =
+            COUNTER_BY_METRIC.get(
+                series.group(1) + (series.group(2) == null ? "" : "/" + series.group(2)));
+        if (counter != null) {
+          counters.merge(counter, Double.parseDouble(series.group(3)), Double::sum);
+        }
+      }
+    }
     return counters;
   }
 
