@@ -71,20 +71,6 @@ final class LandBenchmark {
       cluster.getStores().values().forEach(store -> assertThat(store.readMain()).isEqualTo(tip));
       assertThat(cluster.getFatalErrors()).isEmpty();
       System.out.println(benchmark.leader.getStatus());
-      long startNanos = System.nanoTime();
-      for (int index = 1; index <= 1000; index++) {
-        benchmark.leader.readObject(
-            benchmark
-                .leader
-                .readChangeset(benchmark.leader.resolveSequence(1 + index * 7919L % tip.sequence()))
-                .root());
-      }
-      System.out.println("old root read, us: " + (System.nanoTime() - startNanos) / 1_000_000);
-      try (Stream<Path> files = Files.walk(directory.resolve(leaderId).resolve("raft"))) {
-        System.out.println(
-            "log bytes per land: "
-                + files.mapToLong(file -> file.toFile().length()).sum() / tip.sequence());
-      }
       cluster.stopStore(leaderId);
       try (Stream<Path> files =
           Files.walk(directory.resolve(leaderId).resolve("database/current"))) {

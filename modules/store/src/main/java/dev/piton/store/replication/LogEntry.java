@@ -19,12 +19,7 @@ public sealed interface LogEntry {
   record Draft(StoredObject changeset, List<StoredObject> objects) implements LogEntry {}
 
   /** Appends to main if its tip is {@code expectedTip}, and otherwise does nothing. */
-  record Advance(ChangesetId expectedTip, List<Land> lands, List<StoredObject> trees)
-      implements LogEntry {
-    public Advance(ChangesetId expectedTip, List<Land> lands) {
-      this(expectedTip, lands, List.of());
-    }
-  }
+  record Advance(ChangesetId expectedTip, List<Land> lands) implements LogEntry {}
 
   /**
    * One request in an {@link Advance}. Replicas derive its trees.
@@ -65,9 +60,6 @@ public sealed interface LogEntry {
               .writeDigest(advance.expectedTip().digest())
               .writeList(advance.lands(), Land::writeTo);
     }
-    if (this instanceof Advance advance && !advance.trees().isEmpty()) {
-      encoder.writeList(advance.trees(), StoredObject::writeTo);
-    }
     return encoder.toByteArray();
   }
 
@@ -80,11 +72,7 @@ public sealed interface LogEntry {
           return switch (type) {
             case 1 -> new Upload(decoder.readVarint(), readObjects(decoder));
             case 2 -> new Draft(StoredObject.readFrom(decoder), readObjects(decoder));
-            case 3 ->
-                new Advance(
-                    decoder.readChangesetId(),
-                    decoder.readList(Land::readFrom),
-                    decoder.hasRemaining() ? readObjects(decoder) : List.of());
+            case 3 -> new Advance(decoder.readChangesetId(), decoder.readList(Land::readFrom));
             default -> throw new CorruptDataException("log entry type=" + type + " is unknown");
           };
         });

@@ -139,13 +139,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
                         step.tip().sequence(),
                         iterateFiles(step.changeset(), step.entryObjects()))));
     DerivedTrees trees = leaderTrees != null ? leaderTrees : new DerivedTrees(storage);
-    if (leaderTrees == null && !advance.trees().isEmpty()) {
-      trees.addCarriedTrees(advance.trees());
-    } else if (leaderTrees == null) {
+    if (leaderTrees == null) {
       steps.forEach(
           step -> deriveTrees(trees, step.parent().root(), step.changeset(), step.entryObjects()));
-      trees.finishBatch(
-          steps.getLast().tip().root(), steps.getLast().tip().sequence(), steps.size());
+      trees.finishEditing();
     }
     Tip tip = steps.getLast().tip();
     addLands(buffer, oldTip.sequence(), advance.lands());

@@ -18,18 +18,13 @@ import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.Tree;
-import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
 import java.io.ByteArrayOutputStream;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of this replica, verified on every read. NOT_FOUND here only means that the replica
@@ -149,42 +144,6 @@ public final class ObjectTable implements TreeSource {
     buffer.addRecord(Column.LOOKUPS, Keys.encodeUpload(id), value.toByteArray());
   }
 
-  void addRecipe(WriteBuffer buffer, ObjectId id, long parentSequence, long lastSequence) {
-    buffer.addRecord(
-        Column.LOOKUPS,
-        id.toKey(),
-        new Encoder(20).writeVarint(parentSequence).writeVarint(lastSequence).toByteArray());
-  }
-
-  private byte @Nullable [] rebuildTree(ObjectId id) {
-    byte[] recipe = database.readValue(Column.LOOKUPS, id.toKey());
-    if (recipe == null) {
-      return null;
-    }
-    Decoder decoder = new Decoder(recipe);
-    long sequence = decoder.readVarint();
-    long lastSequence = decoder.readVarint();
-    MainTable main = new MainTable(database);
-    Map<ObjectId, StoredObject> objects = new HashMap<>();
-    Map<ObjectId, Tree> trees = new HashMap<>();
-    TreeId root = readChangeset(main.readChangesetId(sequence)).root();
-    while (sequence < lastSequence && !objects.containsKey(id)) {
-      root =
-          TreeEditor.applyChanges(
-              treeId -> Objects.requireNonNullElseGet(trees.get(treeId), () -> readTree(treeId)),
-              root,
-              readChangeset(main.readChangesetId(++sequence))
-                  .files()
-                  .iterateFiles(this::readObject),
-              (object, tree) -> {
-                objects.put(object.id(), object);
-                trees.put(object.id(), tree);
-              });
-    }
-    StoredObject object = objects.get(id);
-    return object == null ? null : object.encoded();
-  }
-
   void cacheTree(TreeId id, Tree tree) {
     parsedTrees.put(id, tree);
   }
@@ -196,9 +155,6 @@ public final class ObjectTable implements TreeSource {
 
   private <T> T readVerified(ObjectId id, Function<StoredObject, T> verifyingParser) {
     byte[] encoded = database.readValue(Column.OBJECTS, id.toKey());
-    if (encoded == null && id instanceof TreeId) {
-      encoded = rebuildTree(id);
-    }
     if (encoded == null) {
       throw PitonException.notFound(id.describe() + " does not exist");
     }
