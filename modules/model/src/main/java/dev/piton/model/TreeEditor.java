@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class TreeEditor {
   private record EntryEdit(String name, @Nullable TreeValue value) {}
 
+  /** A directory on the current path, and the file that the changes leave at the same path. */
+  private record OpenDirectory(
+      RepositoryPath path, Tree tree, @Nullable TreeValue file, Deque<EntryEdit> edits) {}
+
+  private final Deque<OpenDirectory> openDirectories = new ArrayDeque<>();
   private final TreeSource source;
   private final TreeSharder sharder;
   private final Iterator<FileChange> changes;
@@ -35,24 +40,37 @@ public final class TreeEditor {
       TreeSource source, TreeId root, Iterator<FileChange> changes, TreeSink sink) {
     TreeEditor editor = new TreeEditor(source, sink, changes);
     Tree tree = root.equals(Tree.EMPTY_ID) ? Tree.EMPTY : source.readTree(root);
-    return editor.sharder.buildDirectory(editor.editDirectory(RepositoryPath.ROOT, tree)).id();
+    return editor.editRoot(tree);
   }
 
-  /** Consumes the changes below {@code directory} and returns its new members. */
-  private List<Tree.Member> editDirectory(RepositoryPath directory, Tree tree) {
-    Deque<EntryEdit> edits = new ArrayDeque<>();
-    while (nextChange != null && nextChange.path().isBelow(directory)) {
-      String name = nextChange.path().getComponentBelow(directory);
-      edits.add(
-          new EntryEdit(name, editEntry(directory.resolve(name), source.findEntry(tree, name))));
+  /** Does not recurse, because a path of 2,048 components would overflow the stack. */
+  private TreeId editRoot(Tree root) {
+    openDirectories.push(new OpenDirectory(RepositoryPath.ROOT, root, null, new ArrayDeque<>()));
+    while (true) {
+      OpenDirectory directory = openDirectories.getFirst();
+      if (nextChange != null && nextChange.path().isBelow(directory.path())) {
+        editEntry(directory, nextChange.path().getComponentBelow(directory.path()));
+        continue;
+      }
+      openDirectories.pop();
+      List<Tree.Member> members =
+          new ArrayList<>(directory.tree().members().size() + directory.edits().size());
+      mergeEdits(directory.tree(), directory.edits(), members);
+      directory.edits().forEach(edit -> addEntry(edit, members));
+      if (openDirectories.isEmpty()) {
+        return sharder.buildDirectory(members).id();
+      }
+      finishEntry(
+          directory.path(),
+          directory.file(),
+          members.isEmpty() ? null : sharder.buildDirectory(members));
     }
-    List<Tree.Member> members = new ArrayList<>(tree.members().size() + edits.size());
-    mergeEdits(tree, edits, members);
-    edits.forEach(edit -> addEntry(edit, members));
-    return members;
   }
 
-  private @Nullable TreeValue editEntry(RepositoryPath path, @Nullable TreeValue oldValue) {
+  /** Consumes the change of the entry itself, and opens the entry if changes lie below it. */
+  private void editEntry(OpenDirectory parent, String name) {
+    RepositoryPath path = parent.path().resolve(name);
+    TreeValue oldValue = source.findEntry(parent.tree(), name);
     TreeValue.Directory directory = oldValue instanceof TreeValue.Directory value ? value : null;
     TreeValue file = directory == null ? oldValue : null;
     if (nextChange != null && nextChange.path().equals(path)) {
@@ -66,17 +84,25 @@ public final class TreeEditor {
       advanceChange();
     }
     if (nextChange != null && nextChange.path().isBelow(path)) {
-      List<Tree.Member> members =
-          editDirectory(path, directory == null ? Tree.EMPTY : source.readTree(directory.id()));
-      directory = members.isEmpty() ? null : sharder.buildDirectory(members);
+      Tree tree = directory == null ? Tree.EMPTY : source.readTree(directory.id());
+      openDirectories.push(new OpenDirectory(path, tree, file, new ArrayDeque<>()));
+    } else {
+      finishEntry(path, file, directory);
     }
+  }
+
+  private void finishEntry(
+      RepositoryPath path, @Nullable TreeValue file, @Nullable TreeValue directory) {
     if (file != null && directory != null) {
       throw PitonException.invalidRequest(
           "path="
               + PitonException.quoteValue(path.toString())
               + " would be both a file and a directory");
     }
-    return file != null ? file : directory;
+    openDirectories
+        .getFirst()
+        .edits()
+        .add(new EntryEdit(path.getName(), file != null ? file : directory));
   }
 
   /** Appends the members of {@code tree}, consuming the edits up to its last name. */
