@@ -28,7 +28,11 @@ public final class Main {
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     openJarsLater();
-    if (arguments.length == 2 && arguments[0].equals("--daemon")) {
+    boolean isDaemon = arguments.length == 2 && arguments[0].equals("--daemon");
+    if (isDaemon || (arguments.length > 0 && arguments[0].equals("checkout"))) {
+      Preloading.startPreloading();
+    }
+    if (isDaemon) {
       Daemon.serveCommands(Path.of(arguments[1]), getHome());
       System.exit(0);
     }

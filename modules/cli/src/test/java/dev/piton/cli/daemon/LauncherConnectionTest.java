@@ -1,0 +1,83 @@
+package dev.piton.cli.daemon;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class LauncherConnectionTest {
+  @AutoClose private SocketChannel launcherChannel;
+  @AutoClose private SocketChannel daemonChannel;
+  private DataOutputStream launcherOutput;
+  private LauncherConnection connection;
+
+  @BeforeEach
+  void connectChannels(@TempDir Path directory) throws IOException {
+    UnixDomainSocketAddress address = UnixDomainSocketAddress.of(directory.resolve("socket"));
+    try (ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      listener.bind(address);
+      launcherChannel = SocketChannel.open(address);
+      daemonChannel = listener.accept();
+    }
+    launcherOutput = new DataOutputStream(Channels.newOutputStream(launcherChannel));
+    connection = new LauncherConnection(daemonChannel);
+  }
+
+  @Test
+  void requestKeepsEmptyArgumentsAndEqualsSigns() throws IOException {
+    byte[] strings = "/job\0cat\0\0a=b\0NAME=x=y\0malformed\0".getBytes(UTF_8);
+    writeHeader(3, strings.length);
+    launcherOutput.write(strings);
+
+    LauncherRequest request = connection.readRequest();
+    assertThat(request.arguments()).containsExactly("cat", "", "a=b");
+    assertThat(request.environment()).isEqualTo(Map.of("NAME", "x=y"));
+    assertThat(request.isStdoutTerminal()).isFalse();
+    assertThat(request.isStderrTerminal()).isTrue();
+  }
+
+  @Test
+  void oversizedRequestIsRefusedBeforeItIsRead() throws IOException {
+    writeHeader(1, Integer.MAX_VALUE);
+    assertThatThrownBy(connection::readRequest).hasMessageContaining("maxSizeBytes");
+  }
+
+  @Test
+  void standardInputIsRequestedAChunkAtATime() throws Exception {
+    Thread.startVirtualThread(connection::receiveUntilCancelled);
+    FutureTask<byte[]> input = new FutureTask<>(connection.openStdin()::readAllBytes);
+    Thread.startVirtualThread(input);
+
+    DataInputStream frames = new DataInputStream(Channels.newInputStream(launcherChannel));
+    for (String chunk : new String[] {"first ", "second", ""}) {
+      assertThat(frames.readNBytes(5)).containsExactly('R', 0, 0, 0, 0);
+      launcherOutput.writeInt(chunk.length());
+      launcherOutput.writeBytes(chunk);
+    }
+    assertThat(input.get()).asString(UTF_8).isEqualTo("first second");
+  }
+
+  private void writeHeader(int argumentCount, int stringBytes) throws IOException {
+    launcherOutput.writeLong(1);
+    launcherOutput.writeInt(2);
+    launcherOutput.writeInt(argumentCount);
+    launcherOutput.writeInt(stringBytes);
+  }
+}
