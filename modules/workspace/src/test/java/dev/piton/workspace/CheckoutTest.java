@@ -14,6 +14,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
 import dev.piton.workspace.checkout.Download;
+import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.Base;
 import java.io.IOException;
@@ -208,6 +209,41 @@ class CheckoutTest {
     checkOut(false);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
         .isEqualTo("rwx------");
+  }
+
+  @Test
+  void worksInPlaceWhereTheFileSystemCannotExchange() throws IOException {
+    SystemCalls withoutRenameFlags =
+        (call, first, second, third, fourth, fifth) ->
+            call == SystemCalls.Call.RENAMEAT2 && fifth != 0
+                ? -Errno.EINVAL
+                : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+    for (String path : List.of("a", "b")) {
+      Checkout.checkOut(
+          repository, createRequest(false, false, path), (_, _, _) -> {}, withoutRenameFlags);
+      assertThat(readFiles(target)).isEqualTo(selectFiles(FILES, path));
+    }
+    assertThat(listNames(parent)).containsExactly("job");
+  }
+
+  @Test
+  void fileWrittenAfterAnInterruptedCleanIsKept() throws IOException {
+    Checkout.checkOut(repository, createRequest(false, false, "a"));
+    boolean wasReached = true;
+    for (int callIndex = 0; wasReached; callIndex++) {
+      Failpoint failpoint = new Failpoint(Failpoint.Fault.CRASH, callIndex);
+      wasReached =
+          failpoint.runCommand(() ->
+              Checkout.checkOut(
+                  repository, createRequest(true, true, "a"), (_, _, _) -> {}, failpoint));
+      writeFile(target, "later", "edit");
+      assertThatThrownBy(() -> checkOut(true, "a")).hasMessageContaining("--clean");
+      try (Stream<Path> paths = Files.walk(target)) {
+        assertThat(paths).as("call %d", callIndex).anyMatch(path -> path.endsWith("later"));
+      }
+      Checkout.checkOut(repository, createRequest(true, true, "a"));
+      assertThat(readFiles(target)).isEqualTo(selectFiles(FILES, "a"));
+    }
   }
 
   @Test

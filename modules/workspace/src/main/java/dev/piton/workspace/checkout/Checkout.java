@@ -157,10 +157,10 @@ public final class Checkout {
       if (request.discardsLocalData() && wasWorkspace) {
         transaction.commitDiscardingAll();
       } else if (state == null) {
-        transaction.commit(_ -> {});
+        transaction.commit(false, _ -> {});
       } else {
         try (IndexReader index = workspace.openIndex(state, () -> repository)) {
-          transaction.commit(outgoing -> index.copyEntries(List.of(), outgoing));
+          transaction.commit(false, outgoing -> index.copyEntries(List.of(), outgoing));
         }
       }
       return base;

@@ -12,14 +12,12 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.PathSelection;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.WorkspaceException;
-import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.Base;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -97,7 +95,7 @@ public final class Download implements AutoCloseable {
         }
         sink.clear();
       }
-    } catch (PitonException | SystemCallException | WorkspaceException _) {
+    } catch (RuntimeException _) {
       // If the failure also concerns the real tip, it recurs below.
       WorkspaceException.checkNotInterrupted();
       sink.clear();

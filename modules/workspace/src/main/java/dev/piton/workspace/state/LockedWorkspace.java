@@ -109,12 +109,16 @@ public final class LockedWorkspace implements AutoCloseable {
     try {
       return bytes == null ? null : WorkspaceState.decode(bytes);
     } catch (CorruptDataException e) {
-      throw new WorkspaceException(
-          getMetadata().describeChild(Layout.STATE)
-              + " is damaged ("
-              + e.getMessage()
-              + "); copy any edits elsewhere and run piton checkout --clean");
+      throw createDamageError(Layout.STATE, e);
     }
+  }
+
+  WorkspaceException createDamageError(String name, CorruptDataException cause) {
+    return new WorkspaceException(
+        getMetadata().describeChild(name)
+            + " is damaged ("
+            + cause.getMessage()
+            + "); copy any edits elsewhere and run piton checkout --clean");
   }
 
   public void writeState(WorkspaceState state) {

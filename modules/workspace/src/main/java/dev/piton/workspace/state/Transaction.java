@@ -1,5 +1,6 @@
 package dev.piton.workspace.state;
 
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.files.Directories;
@@ -47,24 +48,31 @@ public final class Transaction implements AutoCloseable {
     return staging;
   }
 
-  /** Applies the transaction. {@code outgoing} lists, in order, the files to remove. */
-  public void commit(Consumer<IndexWriter> outgoing) {
+  /**
+   * Applies the transaction. {@code outgoing} lists, in order, the files to remove. With {@code
+   * isDurable} the intent survives a power failure, which only a workspace with local edits needs.
+   */
+  public void commit(boolean isDurable, Consumer<IndexWriter> outgoing) {
     try (Directory intent = staging.openDirectory(Layout.METADATA);
         IndexWriter writer = new IndexWriter(intent, OUTGOING, OUTGOING_GENERATION);
         OpenFile state = intent.openFile(Layout.STATE)) {
       outgoing.accept(writer);
       writer.finishIndex();
-      writer.sync();
-      state.sync();
-      intent.sync();
+      if (isDurable) {
+        writer.sync();
+        state.sync();
+        intent.sync();
+        staging.sync();
+      }
     }
-    staging.sync();
     WorkspaceException.checkNotInterrupted();
     workspace
         .getMetadata()
         .renameChild(STAGING, workspace.getMetadata(), REMOVING, RenameMode.REPLACE);
-    workspace.getMetadata().sync();
-    finishInterrupted(workspace);
+    if (isDurable) {
+      workspace.getMetadata().sync();
+    }
+    finishPhases(workspace, false);
   }
 
   /** Applies the transaction, removing whatever the workspace holds. */
@@ -82,15 +90,23 @@ public final class Transaction implements AutoCloseable {
       }
     }
     Directories.removeTree(workspace.getMetadata(), SUPERSEDED);
-    commit(_ -> {});
+    commit(false, _ -> {});
   }
 
   static void finishInterrupted(LockedWorkspace workspace) {
+    try {
+      finishPhases(workspace, true);
+    } catch (CorruptDataException e) {
+      throw workspace.createDamageError(REMOVING, e);
+    }
+  }
+
+  private static void finishPhases(LockedWorkspace workspace, boolean isRecovery) {
     Directory metadata = workspace.getMetadata();
     try (Directory incoming = metadata.findDirectory(REMOVING)) {
       if (incoming != null) {
         metadata.removeFile(Layout.STATE);
-        removeOutgoing(workspace, incoming);
+        removeOutgoing(workspace, incoming, isRecovery);
         metadata.renameChild(REMOVING, metadata, INSTALLING, RenameMode.REPLACE);
       }
     }
@@ -109,19 +125,15 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  private static void removeOutgoing(LockedWorkspace workspace, Directory incoming) {
+  private static void removeOutgoing(
+      LockedWorkspace workspace, Directory incoming, boolean isRecovery) {
     Directory root = workspace.getRoot();
     try (Directory intent = incoming.openDirectory(Layout.METADATA);
         IndexReader outgoing = new IndexReader(intent, OUTGOING, OUTGOING_GENERATION);
         DirectoryCursor cursor = new DirectoryCursor(root);
         DirectoryCursor incomingCursor = new DirectoryCursor(incoming)) {
       if (intent.findStatus(DISCARD_ALL) != null) {
-        for (String name : root.listNames()) {
-          if (!Layout.isReserved(root, name)) {
-            Directories.removeTree(root, name);
-          }
-        }
-        Directories.removeTree(workspace.getMetadata(), Layout.SAVED);
+        removeAll(workspace, isRecovery);
       }
       for (IndexEntry entry; (entry = outgoing.readEntry()) != null; ) {
         Directory parent = cursor.findParent(entry.path());
@@ -138,6 +150,24 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  /** Consent to discard covers the files of that moment, and not those written after a crash. */
+  private static void removeAll(LockedWorkspace workspace, boolean isRecovery) {
+    Directory root = workspace.getRoot();
+    if (!isRecovery) {
+      Directories.removeTree(workspace.getMetadata(), Layout.SAVED);
+    }
+    for (String name : root.listNames()) {
+      if (Layout.isReserved(root, name)) {
+        continue;
+      }
+      if (isRecovery) {
+        saveFile(workspace, root, RepositoryPath.ROOT, name);
+      } else {
+        Directories.removeTree(root, name);
+      }
+    }
+  }
+
   private static void removeEntry(LockedWorkspace workspace, Directory parent, IndexEntry entry) {
     String name = entry.path().getName();
     FileStatus status = parent.findStatus(name);
@@ -149,7 +179,7 @@ public final class Transaction implements AutoCloseable {
     } else if (entry.matchesFile(parent, status)) {
       parent.removeFile(name);
     } else {
-      saveFile(workspace, parent, entry.path());
+      saveFile(workspace, parent, entry.path().getParent(), name);
     }
   }
 
@@ -167,14 +197,15 @@ public final class Transaction implements AutoCloseable {
             break;
           }
           if (!Directories.removeEmptyTree(destination, name)) {
-            saveFile(workspace, destination, path.resolve(name));
+            saveFile(workspace, destination, path, name);
           }
         }
       }
     }
   }
 
-  private static void saveFile(LockedWorkspace workspace, Directory parent, RepositoryPath path) {
+  private static void saveFile(
+      LockedWorkspace workspace, Directory parent, RepositoryPath parentPath, String name) {
     try (Directory saved = workspace.getMetadata().ensureDirectory(Layout.SAVED)) {
       int number = saved.listNames().size() + 1;
       while (!saved.createDirectory(Integer.toString(number), 0777)) {
@@ -182,8 +213,9 @@ public final class Transaction implements AutoCloseable {
       }
       try (Directory slot = saved.openDirectory(Integer.toString(number));
           DirectoryCursor cursor = new DirectoryCursor(slot)) {
+        // The name may be one that a RepositoryPath cannot hold, so a placeholder stands for it.
         parent.renameChild(
-            path.getName(), cursor.ensureParent(path), path.getName(), RenameMode.REPLACE);
+            name, cursor.ensureParent(parentPath.resolve("_")), name, RenameMode.REPLACE);
       }
     }
   }

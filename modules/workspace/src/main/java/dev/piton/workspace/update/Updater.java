@@ -87,9 +87,11 @@ public final class Updater {
                 WorkspaceState.of(base, paths, sink.getGeneration())
                     .withUnresolvedPaths(unresolvedPaths)));
       }
-      transaction.commit(writer ->
-          plan.outgoing.forEach(
-              (path, version) -> writer.appendEntry(new IndexEntry(path, version))));
+      transaction.commit(
+          true,
+          writer ->
+              plan.outgoing.forEach(
+                  (path, version) -> writer.appendEntry(new IndexEntry(path, version))));
       return new UpdateResult(
           base, differences.size(), plan.mergedPaths, List.copyOf(plan.conflictPaths));
     }
