@@ -29,7 +29,7 @@ public record ReplicatedLogOptions(
     Duration electionTimeout,
     long snapshotThresholdBytes) {
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(500);
-  public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 256L << 20;
+  public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 128L << 20;
 
   public ReplicatedLogOptions {
     voters = List.copyOf(voters);

@@ -54,8 +54,10 @@ final class RaftNodeOptions extends NodeOptions {
     raft.setApplyBatch(256);
     raft.setMaxAppendBufferSize(4 << 20);
     raft.setMaxReplicatorInflightMsgs(16);
+    // Entries stay in memory until they are applied. A new leader commits nothing until a majority
+    // has its whole log since its snapshot, so this must exceed snapshotThresholdBytes.
     raft.setMaxLogsInMemoryBytes(
-        Math.max(MIN_MEMORY_LOG_BYTES, Runtime.getRuntime().maxMemory() / 4));
+        Math.max(2 * options.snapshotThresholdBytes(), MIN_MEMORY_LOG_BYTES));
   }
 
   /**

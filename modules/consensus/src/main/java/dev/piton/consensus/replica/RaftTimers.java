@@ -15,10 +15,12 @@ import java.util.concurrent.TimeUnit;
 @SPI(priority = 1)
 public final class RaftTimers extends DefaultRaftTimerFactory {
   private static final int ELECTION_CHECKS_PER_TIMEOUT = 4;
+  private static final int MAX_BACKOFF_FACTOR = 16;
+  private static final long BACKOFF_RESET_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   @Override
   public Timer createTimer(String name) {
-    return new SleepingTimer(name, 1);
+    return new SleepingTimer(name, false, 1);
   }
 
   /**
@@ -28,14 +30,28 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
    */
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new SleepingTimer(name, ELECTION_CHECKS_PER_TIMEOUT);
+    return new SleepingTimer(name, false, ELECTION_CHECKS_PER_TIMEOUT);
+  }
+
+  /** An election needs three syncs in a row, which on slow disks outlast any fixed timeout. */
+  @Override
+  public Timer getVoteTimer(boolean shared, String name) {
+    return new SleepingTimer(name, true, 1);
   }
 
   private static final class SleepingTimer implements Timer {
     private final ScheduledThreadPoolExecutor executor;
     private final int delayDivisor;
 
-    SleepingTimer(String name, int delayDivisor) {
+    private final boolean backingOff;
+    private int backoffFactor = 1;
+    private long lastExpiryNanos = System.nanoTime();
+
+    /**
+     * @param backingOff whether each recent expiry doubles the delay
+     */
+    SleepingTimer(String name, boolean backingOff, int delayDivisor) {
+      this.backingOff = backingOff;
       this.delayDivisor = delayDivisor;
       executor =
           new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name(name).factory());
@@ -49,12 +65,24 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
       timeout.future =
           executor.schedule(
               () -> {
+                recordExpiry();
                 task.run(timeout);
                 return timeout;
               },
-              unit.toNanos(delay) / delayDivisor,
+              unit.toNanos(delay) * getBackoffFactor() / delayDivisor,
               TimeUnit.NANOSECONDS);
       return timeout;
+    }
+
+    private synchronized void recordExpiry() {
+      if (backingOff) {
+        backoffFactor = Math.min(2 * getBackoffFactor(), MAX_BACKOFF_FACTOR);
+        lastExpiryNanos = System.nanoTime();
+      }
+    }
+
+    private synchronized int getBackoffFactor() {
+      return System.nanoTime() - lastExpiryNanos > BACKOFF_RESET_NANOS ? 1 : backoffFactor;
     }
 
     @Override
