@@ -15,6 +15,7 @@ import java.util.List;
  */
 final class Attribution {
   static final Attribution EMPTY = new Builder().build();
+  private static final int TAIL_BLOCK_BYTES = 1024;
 
   /** The index after each run's last line. */
   private final int[] ends;
@@ -34,11 +35,11 @@ final class Attribution {
 
   /** Returns the delta that gives {@code origin} to the lines that {@code newContent} adds. */
   static Attribution ofChange(byte[] oldContent, byte[] newContent, long origin) {
-    Lines newLines = new Lines(newContent);
+    int tailBytes = measureCommonTail(oldContent, newContent);
     List<Edit> edits =
-        Arrays.equals(oldContent, newContent)
-            ? List.of()
-            : TextDiff.findEdits(new Lines(oldContent), newLines);
+        TextDiff.findEdits(
+            new Lines(Arrays.copyOf(oldContent, oldContent.length - tailBytes)),
+            new Lines(Arrays.copyOf(newContent, newContent.length - tailBytes)));
     Builder builder = new Builder();
     int oldIndex = 0;
     int newIndex = 0;
@@ -49,7 +50,31 @@ final class Attribution {
       oldIndex = edit.oldEnd();
       newIndex = edit.newEnd();
     }
-    return builder.addRun(newLines.getCount() - newIndex, ~oldIndex).build();
+    return builder.addRun(Lines.countLines(newContent) - newIndex, ~oldIndex).build();
+  }
+
+  /**
+   * Returns the size of the whole lines within the equal blocks at the end. Git's blame leaves
+   * exactly these out of its diff, which affects the line frequencies that the diff sees.
+   */
+  private static int measureCommonTail(byte[] oldContent, byte[] newContent) {
+    int oldEnd = oldContent.length;
+    int newEnd = newContent.length;
+    while (Math.min(oldEnd, newEnd) >= TAIL_BLOCK_BYTES
+        && Arrays.equals(
+            oldContent,
+            oldEnd - TAIL_BLOCK_BYTES,
+            oldEnd,
+            newContent,
+            newEnd - TAIL_BLOCK_BYTES,
+            newEnd)) {
+      oldEnd -= TAIL_BLOCK_BYTES;
+      newEnd -= TAIL_BLOCK_BYTES;
+    }
+    while (newEnd < newContent.length && newContent[newEnd] != '\n') {
+      newEnd++;
+    }
+    return Math.max(0, newContent.length - newEnd - 1);
   }
 
   int getRunCount() {

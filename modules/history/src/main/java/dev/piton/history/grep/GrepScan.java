@@ -137,7 +137,7 @@ public final class GrepScan {
    */
   private boolean scanLines(
       RepositoryPath path, byte[] content, long baseOffset, int end, boolean isWindow) {
-    IntUnaryOperator candidates = pattern.createCandidateFinder(content);
+    IntUnaryOperator candidates = pattern.getPrefilter().createCandidateFinder(content);
     int offset = (int) (position.offset - baseOffset);
     for (int candidate = candidates.applyAsInt(offset);
         candidate < end;

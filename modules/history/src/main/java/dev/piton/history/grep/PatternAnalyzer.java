@@ -1,20 +1,26 @@
 package dev.piton.history.grep;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans an RE2 pattern, without compiling it, for the size of its program and for literals that
- * every match contains. The answer is conservative for a valid pattern, and arbitrary for an
- * invalid one, which the compiler then refuses. Not thread-safe.
+ * Scans an RE2 pattern, without compiling it, for the size of its program and for its factors: byte
+ * sequences of which every match contains one. The answer is conservative for a valid pattern, and
+ * arbitrary for an invalid one, which the compiler then refuses. Not thread-safe.
  */
 final class PatternAnalyzer {
-  private static final int MAX_LITERAL_COUNT = 16;
+  private static final int MAX_FACTOR_COUNT = 16;
+  private static final int MAX_UNROLLED_COUNT = 64;
   private static final long MAX_SIZE = 1L << 30;
-  private static final int NO_LITERAL = -1;
+  private static final int END = -1;
+  private static final Pattern FOLDING_FLAG = Pattern.compile("\\(\\?[a-zA-Z-]*i[a-zA-Z-]*[:)]");
   private static final Pattern REPETITION =
       Pattern.compile("(?:([*+?])|\\{([0-9]{1,9})(?:,([0-9]{0,9}))?\\})\\??");
   private static final Pattern GROUP_PREFIX =
@@ -24,48 +30,51 @@ final class PatternAnalyzer {
    * What is known about a subexpression.
    *
    * @param size about the number of instructions that it compiles to
-   * @param literals every match contains one of these; empty if nothing is known
+   * @param factors empty if nothing is known
    */
-  record Summary(long size, List<String> literals) {
-    private int getShortestLength() {
-      return literals.stream().mapToInt(String::length).min().orElse(0);
+  record Summary(long size, List<List<ByteClass>> factors) {
+    /** Returns the summary with the more selective factors. */
+    private Summary chooseBetter(Summary other) {
+      return other.estimateSelectivity() > estimateSelectivity() ? other : this;
+    }
+
+    private int estimateSelectivity() {
+      return factors.stream()
+          .mapToInt(factor -> factor.stream().mapToInt(ByteClass::estimateSelectivity).sum())
+          .min()
+          .orElse(0);
+    }
+  }
+
+  /** One operand of a sequence. {@code bytes} describes its whole match, or is empty. */
+  private record Atom(List<ByteClass> bytes, Summary summary) {
+    static Atom of(List<ByteClass> bytes) {
+      return new Atom(bytes, new Summary(1, bytes.isEmpty() ? List.of() : List.of(bytes)));
     }
   }
 
   private final String pattern;
-  private final boolean foldsCase;
+  private final boolean mayFoldCase;
   private int position;
 
   PatternAnalyzer(String pattern) {
     this.pattern = pattern;
-    foldsCase = Pattern.compile("\\(\\?[a-zA-Z-]*i[a-zA-Z-]*[:)]").matcher(pattern).find();
-  }
-
-  /** Returns whether the literals are lowercase, and must be sought in lowercased text. */
-  boolean isFoldingCase() {
-    return foldsCase;
+    mayFoldCase = FOLDING_FLAG.matcher(pattern).find();
   }
 
   /** Consumes alternatives up to a closing parenthesis or the end. */
   Summary analyzeAlternatives() {
-    List<String> literals = new ArrayList<>();
-    boolean hasLiterals = true;
+    List<List<ByteClass>> factors = new ArrayList<>();
+    boolean hasFactors = true;
     long size = 0;
     do {
       Summary branch = analyzeSequence();
       size += branch.size + 1;
-      hasLiterals &= !branch.literals.isEmpty();
-      literals.addAll(branch.literals);
+      hasFactors &= !branch.factors.isEmpty();
+      factors.addAll(branch.factors);
     } while (consumeText("|"));
     return new Summary(
-        size, hasLiterals && literals.size() <= MAX_LITERAL_COUNT ? literals : List.of());
-  }
-
-  /** One operand of a sequence; {@code codePoint} is set if it matches exactly that character. */
-  private record Atom(int codePoint, Summary summary) {
-    static Atom of(int codePoint) {
-      return new Atom(codePoint, new Summary(1, List.of()));
-    }
+        size, hasFactors && factors.size() <= MAX_FACTOR_COUNT ? factors : List.of());
   }
 
   private Summary analyzeSequence() {
@@ -82,52 +91,53 @@ final class PatternAnalyzer {
       }
     }
     Summary best = new Summary(0, List.of());
-    StringBuilder run = new StringBuilder();
+    List<ByteClass> run = new ArrayList<>();
     long size = 0;
     for (Atom atom : atoms) {
       size += atom.summary.size;
-      Summary candidate = atom.summary;
-      if (isUsableLiteral(atom.codePoint)) {
-        run.appendCodePoint(foldsCase ? Character.toLowerCase(atom.codePoint) : atom.codePoint);
-        candidate = new Summary(0, List.of(run.toString()));
-      } else {
-        run.setLength(0);
+      run.addAll(atom.bytes);
+      if (atom.bytes.isEmpty()) {
+        best = best.chooseBetter(Atom.of(run).summary).chooseBetter(atom.summary);
+        run = new ArrayList<>();
       }
-      best = candidate.getShortestLength() > best.getShortestLength() ? candidate : best;
     }
-    return new Summary(size, best.literals);
+    return new Summary(size, best.chooseBetter(Atom.of(run).summary).factors);
   }
 
   private static Atom repeatAtom(Atom atom, Matcher repetition) {
     long minCount = "+".equals(repetition.group(1)) ? 1 : parseCount(repetition.group(2));
     long maxCount = Math.max(1, Math.max(minCount, parseCount(repetition.group(3))));
     long size = Math.min(MAX_SIZE, (Math.min(MAX_SIZE, atom.summary.size) + 1) * maxCount);
-    return new Atom(
-        NO_LITERAL, new Summary(size, minCount > 0 ? atom.summary.literals : List.of()));
+    List<ByteClass> bytes =
+        atom.bytes.size() == 1
+            ? Collections.nCopies(
+                (int) Math.min(minCount, MAX_UNROLLED_COUNT),
+                new ByteClass(atom.bytes.getFirst().values(), true))
+            : List.of();
+    return new Atom(bytes, new Summary(size, minCount > 0 ? atom.summary.factors : List.of()));
   }
 
   private static long parseCount(@Nullable String digits) {
     return digits == null || digits.isEmpty() ? 0 : Long.parseLong(digits);
   }
 
-  /** U+FFFD also matches malformed bytes, and k and s fold to characters outside ASCII. */
-  private boolean isUsableLiteral(int codePoint) {
-    return codePoint != NO_LITERAL
-        && codePoint != 0xfffd
-        && (!foldsCase || (codePoint < 0x80 && "kKsS".indexOf(codePoint) < 0));
-  }
-
   /** Adds no atom for a flag group or an empty quotation, which a repetition skips. */
   private void consumeAtoms(List<Atom> atoms) {
+    int start = position;
     if (consumeText("\\Q")) {
       while (position < pattern.length() && !consumeText("\\E")) {
-        atoms.add(Atom.of(consumeCodePoint()));
+        atoms.add(createLiteral(consumeCodePoint()));
       }
     } else if (consumeText("\\")) {
-      atoms.add(Atom.of(consumeEscape()));
+      atoms.add(
+          consumeEscape() ? createClass(pattern.substring(start, position)) : Atom.of(List.of()));
     } else if (consumeText("[")) {
       consumeClass();
-      atoms.add(Atom.of(NO_LITERAL));
+      atoms.add(createClass(pattern.substring(start, position)));
+    } else if (consumeText(".")) {
+      atoms.add(createClass("."));
+    } else if (consumeText("^") || consumeText("$")) {
+      atoms.add(Atom.of(List.of()));
     } else if (consumeText("(")) {
       Matcher prefix = GROUP_PREFIX.matcher(pattern).region(position, pattern.length());
       if (prefix.lookingAt()) {
@@ -136,16 +146,29 @@ final class PatternAnalyzer {
           return;
         }
       }
-      atoms.add(new Atom(NO_LITERAL, analyzeAlternatives()));
+      atoms.add(new Atom(List.of(), analyzeAlternatives()));
       consumeText(")");
     } else {
-      int codePoint = consumeCodePoint();
-      atoms.add(Atom.of(".^$".indexOf(codePoint) >= 0 ? NO_LITERAL : codePoint));
+      atoms.add(createLiteral(consumeCodePoint()));
     }
   }
 
-  /** Returns the escaped punctuation character, or {@link #NO_LITERAL} for any other escape. */
-  private int consumeEscape() {
+  private Atom createClass(String source) {
+    return Atom.of(List.of(ByteClass.probeElement(source, mayFoldCase)));
+  }
+
+  private Atom createLiteral(int codePoint) {
+    // U+FFFD also matches malformed bytes.
+    if (mayFoldCase || codePoint == 0xfffd) {
+      return createClass("\\Q" + Character.toString(codePoint) + "\\E");
+    }
+    byte[] bytes = Character.toString(codePoint).getBytes(UTF_8);
+    return Atom.of(
+        IntStream.range(0, bytes.length).mapToObj(index -> ByteClass.of(bytes[index])).toList());
+  }
+
+  /** Returns whether the consumed text is known to match exactly one character. */
+  private boolean consumeEscape() {
     int codePoint = consumeCodePoint();
     if (codePoint == 'x' || codePoint == 'p' || codePoint == 'P') {
       if (consumeText("{")) {
@@ -157,8 +180,9 @@ final class PatternAnalyzer {
       while (position < pattern.length() && Character.isDigit(pattern.charAt(position))) {
         position++;
       }
+      return false;
     }
-    return Character.isLetterOrDigit(codePoint) ? NO_LITERAL : codePoint;
+    return "AbBz".indexOf(codePoint) < 0;
   }
 
   private void consumeClass() {
@@ -195,7 +219,7 @@ final class PatternAnalyzer {
 
   private int consumeCodePoint() {
     if (position == pattern.length()) {
-      return NO_LITERAL;
+      return END;
     }
     int codePoint = pattern.codePointAt(position);
     position += Character.charCount(codePoint);

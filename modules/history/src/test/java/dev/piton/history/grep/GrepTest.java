@@ -68,12 +68,21 @@ class GrepTest {
           "\\x61",
           "\\141",
           "\\pL",
+          "\\W",
+          "\\w",
+          "\\S",
+          "[a-k]",
+          "[^a]",
+          "abab",
+          "{1,2}",
           "\\d",
           "\\Q",
           "\\E",
           "\\");
   private static final List<String> TEXT_TOKENS =
-      List.of("a", "a", "b", "A", "B", "ab", "K", "\u212a", "é", "É", ".", "{", "]", "-", "1", " ");
+      List.of(
+          "a", "a", "b", "A", "B", "ab", "abab", "K", "\u212a", "é", "É", ".", "{", "]", "-", "1",
+          " ");
 
   private final InMemoryRepository repository = new InMemoryRepository();
   private final Queries queries = new RepositoryQueries(repository, "epoch");
@@ -94,7 +103,7 @@ class GrepTest {
       String line = joinTokens(TEXT_TOKENS, random);
       byte[] content = line.getBytes(UTF_8);
       if (pattern.matcher(line).find()) {
-        assertThat(linePattern.createCandidateFinder(content).applyAsInt(0))
+        assertThat(linePattern.getPrefilter().createCandidateFinder(content).applyAsInt(0))
             .as("%s in %s", source, line)
             .isLessThan(content.length);
       }
