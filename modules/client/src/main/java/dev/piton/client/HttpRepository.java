@@ -12,6 +12,7 @@ import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.client.wire.Bodies;
+import dev.piton.client.wire.ContentUploader;
 import dev.piton.client.wire.FeedProtocol;
 import dev.piton.client.wire.FetchProtocol;
 import dev.piton.client.wire.Headers;

@@ -10,7 +10,7 @@ import java.util.List;
 interface Backend extends AutoCloseable {
   Repository getRepository();
 
-  /** Must not block, because health checks call it on an I/O thread. */
+  /** Contacts no other node. */
   NodeStatus getStatus();
 
   /** Returns the operations that only this role has. */

@@ -3,6 +3,7 @@ package dev.piton.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Blame;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
@@ -10,7 +11,9 @@ import dev.piton.client.wire.FetchProtocol;
 import dev.piton.client.wire.Headers;
 import dev.piton.client.wire.Json;
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
+import dev.piton.model.RepositoryPath;
 import dev.piton.server.http.Route;
 import dev.piton.testing.InMemoryRepository;
 import java.net.http.HttpRequest;
@@ -34,7 +37,14 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 /** Holds the served OpenAPI file to the routes and to real answers. */
 @Timeout(60)
 class OpenApiTest {
-  private final InMemoryRepository repository = new InMemoryRepository();
+  private final InMemoryRepository repository =
+      new InMemoryRepository() {
+        @Override
+        public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
+          Blame.Origin origin = Blame.Origin.of(changeset, readChangeset(changeset));
+          return new Blame(origin.point(), List.of(new Blame.Range(1, origin)));
+        }
+      };
   private final Set<String> calledOperations = new HashSet<>();
   private TestServer server;
   private JsonNode document;

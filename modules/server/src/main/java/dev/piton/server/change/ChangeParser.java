@@ -8,6 +8,7 @@ import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.Repository;
+import dev.piton.client.wire.ContentUploader;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
@@ -154,7 +155,9 @@ public final class ChangeParser {
 
     private FileEdit.Content createContent() {
       if (blob == null) {
-        return uploader.addContent(requireNonNull(content));
+        return requireNonNull(content).getSizeBytes() > Limits.MAX_OBJECT_BYTES
+            ? uploader.uploadStream(content.computeId(), content.openStream())
+            : uploader.addContent(content.toByteArray());
       }
       return mode == FileMode.SUBMODULE
           ? new FileEdit.Submodule(new GitCommitId(blob))

@@ -51,7 +51,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   private final AtomicInteger unfinishedCount = new AtomicInteger();
   private volatile boolean isDraining;
 
-  /** Neither {@code readiness} nor {@code observer} may block. */
+  /** {@code observer} is called once for each request, on any thread. */
   public ApiHandler(
       List<Route> routes,
       Authenticator authenticator,
@@ -67,16 +67,23 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
-    if (!"/healthz".equals(request.getHttpURI().getPath())) {
+    if ("/healthz".equals(request.getHttpURI().getPath())) {
+      // Readiness may wait for a lock of the replicated log.
+      Thread.startVirtualThread(() -> reportHealth(request, response, callback));
+    } else {
       new Call(request, response, callback).admitRequest();
-    } else if (!isDraining && readiness.getAsBoolean()) {
+    }
+    return true;
+  }
+
+  private void reportHealth(Request request, Response response, Callback callback) {
+    if (!isDraining && readiness.getAsBoolean()) {
       response.getHeaders().put(HttpHeader.CONTENT_TYPE, Headers.JSON_TYPE);
       response.write(true, ByteBuffer.wrap(READY_BODY), callback);
     } else {
       ErrorResponses.sendError(
           request, response, PitonException.unavailable("the node is not ready"), callback);
     }
-    return true;
   }
 
   /**

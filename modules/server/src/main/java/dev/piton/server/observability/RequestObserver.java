@@ -135,10 +135,12 @@ public final class RequestObserver implements Consumer<RequestRecord> {
   }
 
   private static void logRequest(LoggingEventBuilder line, String endpoint, RequestRecord request) {
-    // The URL of a request that was not understood may hold a misplaced token.
+    // The URL of a request that was not understood may hold a misplaced token, and its error quotes
+    // it.
     boolean isUnderstood =
         request.route() != null
             && request.status() != ErrorBody.getStatus(ErrorCode.INVALID_REQUEST);
+    boolean mayQuoteError = isUnderstood || request.subject() == null;
     String target = request.target();
     line.addKeyValue("endpoint", endpoint)
         .addKeyValue(
@@ -148,7 +150,9 @@ public final class RequestObserver implements Consumer<RequestRecord> {
         .addKeyValue("status", request.status())
         .addKeyValue("duration_ms", TimeUnit.NANOSECONDS.toMillis(request.durationNanos()))
         .addKeyValue("sent_bytes", request.sentBytes())
-        .addKeyValue("error", request.failure() == null ? null : request.failure().getMessage())
+        .addKeyValue(
+            "error",
+            mayQuoteError && request.failure() != null ? request.failure().getMessage() : null)
         .log(Objects.requireNonNullElse(request.outcome(), "request"));
   }
 }
