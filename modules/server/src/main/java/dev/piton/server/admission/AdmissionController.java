@@ -47,9 +47,22 @@ public final class AdmissionController implements AutoCloseable {
 
   private AdmissionController(AdmissionLimits limits) {
     this.limits = limits;
-    requestMemory = new MemoryBudget("request", limits.requestMemoryBytes(), limits.burstTimeout());
+    MemoryBudget.Dispatcher budgetDispatcher =
+        new MemoryBudget.Dispatcher() {
+          @Override
+          public boolean isBusy(RequestClass requestClass) {
+            return getRunningCount(requestClass) > limits.startWindow();
+          }
+
+          @Override
+          public void wakeUp() {
+            LockSupport.unpark(dispatcher);
+          }
+        };
+    requestMemory =
+        new MemoryBudget("request", limits.requestMemoryBytes(), limits, budgetDispatcher);
     responseMemory =
-        new MemoryBudget("response", limits.responseMemoryBytes(), limits.burstTimeout());
+        new MemoryBudget("response", limits.responseMemoryBytes(), limits, budgetDispatcher);
     for (RequestClass requestClass : RequestClass.values()) {
       queues.put(requestClass, new ClassQueue(requestClass, limits));
     }
@@ -152,6 +165,8 @@ public final class AdmissionController implements AutoCloseable {
   private void dispatchRequests() {
     long nextSweepNanos = System.nanoTime();
     while (!isClosed) {
+      requestMemory.grantWaiters();
+      responseMemory.grantWaiters();
       Admissible request = takeNextRequest();
       if (request != null) {
         startThread(request);

@@ -48,7 +48,7 @@ public record AdmissionLimits(
             RequestClass.LAND,
             runningCount,
             RequestClass.BULK,
-            Math.min(runningCount, 512 * processorCount),
+            Math.min(runningCount, 128 * processorCount),
             RequestClass.STREAM,
             idleCount,
             RequestClass.QUERY,

@@ -3,7 +3,6 @@ package dev.piton.server.admission;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.PitonException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -16,9 +15,24 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the memory that running requests hold. The waiting subject that holds least is served
- * first, and each subject's requests are served in order. Thread-safe.
+ * first, and each subject's requests are served in order.
+ *
+ * <p>A request reserves just before its expensive part. One answer from upstream can make hundreds
+ * of them runnable at once, so on a busy node a reservation also passes through a start window.
+ *
+ * <p>Thread-safe.
  */
 public final class MemoryBudget {
+  /** The thread that calls {@link #grantWaiters}. */
+  interface Dispatcher {
+    /**
+     * Returns whether so many requests of the class run that they could saturate the processors.
+     */
+    boolean isBusy(RequestClass requestClass);
+
+    void wakeUp();
+  }
+
   private static final class Account {
     final Deque<Waiter> waiters = new ArrayDeque<>();
     long reservedBytes;
@@ -28,52 +42,68 @@ public final class MemoryBudget {
 
   private final String name;
   private final long capacityBytes;
-  private final Duration timeout;
+  private final AdmissionLimits limits;
+  private final Dispatcher dispatcher;
   private final SequencedMap<String, Account> accounts = new LinkedHashMap<>();
   private final Map<Admissible, Long> holders = new HashMap<>();
   private long reservedBytes;
   private int waiterCount;
+  private int wakingCount;
 
-  MemoryBudget(String name, long capacityBytes, Duration timeout) {
+  MemoryBudget(String name, long capacityBytes, AdmissionLimits limits, Dispatcher dispatcher) {
     this.name = name;
     this.capacityBytes = capacityBytes;
-    this.timeout = timeout;
+    this.limits = limits;
+    this.dispatcher = dispatcher;
   }
 
   /**
    * Waits until {@code sizeBytes} are free, and holds them until {@code request} ends. A request
    * reserves at most once, so that none waits while it holds. One that exceeds the capacity runs
-   * alone. Throws OVERLOADED after the timeout.
+   * alone. Throws OVERLOADED after the burst timeout.
    */
   public void reserveBytes(Admissible request, long sizeBytes) {
     Waiter waiter = new Waiter(request, Math.min(sizeBytes, capacityBytes), new CountDownLatch(1));
+    boolean isBusy = dispatcher.isBusy(request.getRequestClass());
     Account account;
     synchronized (this) {
       if (holders.containsKey(request)) {
         throw new IllegalStateException("the request already holds " + name + " memory");
       }
       account = accounts.computeIfAbsent(request.getSubject(), _ -> new Account());
-      account.waiters.addLast(waiter);
-      waiterCount++;
-      grantWaiters();
-    }
-    try {
-      if (waiter.granted().await(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+      if (!isBusy && waiterCount == 0 && canGrant(account, waiter)) {
+        recordGrant(account, waiter);
         return;
       }
+      account.waiters.addLast(waiter);
+      waiterCount++;
+    }
+    dispatcher.wakeUp();
+    if (!awaitGrant(account, waiter)) {
+      throw PitonException.overloaded(
+          "the %s memory of capacity_bytes=%d is in use".formatted(name, capacityBytes));
+    }
+  }
+
+  private boolean awaitGrant(Account account, Waiter waiter) {
+    try {
+      var _ = waiter.granted().await(limits.burstTimeout().toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    boolean isGranted;
     synchronized (this) {
-      if (!account.waiters.remove(waiter)) {
-        return;
+      isGranted = waiter.granted().getCount() == 0;
+      if (isGranted) {
+        wakingCount--;
+      } else {
+        account.waiters.remove(waiter);
+        waiterCount--;
+        removeIfIdle(waiter.request().getSubject(), account);
       }
-      waiterCount--;
-      removeIfIdle(request.getSubject(), account);
-      grantWaiters();
     }
-    throw PitonException.overloaded(
-        "the %s memory of capacity_bytes=%d is in use".formatted(name, capacityBytes));
+    dispatcher.wakeUp();
+    return isGranted;
   }
 
   public synchronized long getReservedBytes() {
@@ -87,40 +117,54 @@ public final class MemoryBudget {
       account.reservedBytes -= sizeBytes;
       reservedBytes -= sizeBytes;
       removeIfIdle(request.getSubject(), account);
-      grantWaiters();
+      if (waiterCount > 0) {
+        dispatcher.wakeUp();
+      }
     }
   }
 
-  /** Returns the holders if another request is waiting. */
+  /** Wakes the waiters that fit, as far as the start window allows. Called by the dispatcher. */
+  synchronized void grantWaiters() {
+    while (waiterCount > 0 && wakingCount < limits.startWindow()) {
+      Account account = findNextAccount();
+      if (!canGrant(account, account.waiters.getFirst())) {
+        return;
+      }
+      Waiter waiter = account.waiters.removeFirst();
+      waiterCount--;
+      wakingCount++;
+      recordGrant(account, waiter);
+      waiter.granted().countDown();
+    }
+  }
+
+  /** Returns the holders if the next waiter needs memory that they hold. */
   synchronized List<Admissible> getContendedRequests() {
-    return waiterCount > 0 ? List.copyOf(holders.keySet()) : List.of();
+    Account next = waiterCount > 0 ? findNextAccount() : null;
+    return next == null || canGrant(next, next.waiters.getFirst())
+        ? List.of()
+        : List.copyOf(holders.keySet());
+  }
+
+  private boolean canGrant(Account account, Waiter waiter) {
+    boolean isWithinShare =
+        account.reservedBytes == 0
+            || account.reservedBytes + waiter.sizeBytes()
+                <= AdmissionLimits.getSubjectShare(capacityBytes);
+    return isWithinShare && reservedBytes + waiter.sizeBytes() <= capacityBytes;
+  }
+
+  private void recordGrant(Account account, Waiter waiter) {
+    account.reservedBytes += waiter.sizeBytes();
+    reservedBytes += waiter.sizeBytes();
+    holders.put(waiter.request(), waiter.sizeBytes());
+    // Among subjects that hold equally much, the one that was served longest ago is next.
+    accounts.putLast(waiter.request().getSubject(), account);
   }
 
   private void removeIfIdle(String subject, Account account) {
     if (account.reservedBytes == 0 && account.waiters.isEmpty()) {
       accounts.remove(subject);
-    }
-  }
-
-  private void grantWaiters() {
-    while (waiterCount > 0) {
-      Account account = findNextAccount();
-      Waiter waiter = account.waiters.getFirst();
-      boolean exceedsShare =
-          account.reservedBytes > 0
-              && account.reservedBytes + waiter.sizeBytes()
-                  > AdmissionLimits.getSubjectShare(capacityBytes);
-      if (exceedsShare || reservedBytes + waiter.sizeBytes() > capacityBytes) {
-        return;
-      }
-      account.waiters.removeFirst();
-      waiterCount--;
-      account.reservedBytes += waiter.sizeBytes();
-      reservedBytes += waiter.sizeBytes();
-      holders.put(waiter.request(), waiter.sizeBytes());
-      // Among subjects that hold equally much, the one that was served longest ago is next.
-      accounts.putLast(waiter.request().getSubject(), account);
-      waiter.granted().countDown();
     }
   }
 

@@ -12,9 +12,8 @@ import java.util.Arrays;
 
 /**
  * Writes ustar entries, with GNU long-name entries for names that do not fit. Names are raw bytes,
- * so no locale can alter them. Commons Compress is not used because it takes longer for a header
- * than the node needs to decompress and verify a typical file (journal/archive-format.md). Not
- * thread-safe.
+ * so no locale can alter them. Commons Compress is not used because it takes eight times as long,
+ * which adds a third to the cost of an archive (journal/archive-format.md). Not thread-safe.
  */
 final class TarWriter {
   private static final int BLOCK_BYTES = 512;
