@@ -13,10 +13,6 @@
   <dependencies>
     <dependency>
       <groupId>dev.piton</groupId>
-      <artifactId>piton-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.piton</groupId>
       <artifactId>piton-security</artifactId>
     </dependency>
     <dependency>
