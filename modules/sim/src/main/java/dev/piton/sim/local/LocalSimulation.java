@@ -51,6 +51,10 @@ public final class LocalSimulation {
   private static final long START_DELAY_MICROS = 300_000;
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
   private static final double IDLE_CORES_PER_NODE = 0.1;
+  private static final long MIN_HEAP_BYTES = 1L << 30;
+
+  /** About what a job allocates. A quarter of it may stay in its host's cache. */
+  private static final long HEAP_BYTES_PER_JOB = 6 << 20;
 
   /** Source code compresses to about a third, and a host caches a tenth of that. */
   private static final int TIP_BYTES_PER_HOST_CACHE_BYTE = 30;
@@ -164,7 +168,7 @@ public final class LocalSimulation {
       wiring.network().setRoundTrip(options.roundTrip());
       progress.accept(
           "Replaying %d jobs over %d s"
-              .formatted(summary.getJobCount(), summary.getDurationMicros() / 1_000_000 + 1));
+              .formatted(summary.getJobCount(), summary.getDurationSeconds()));
       long startMicros = RunClock.readMicros() + START_DELAY_MICROS;
       try (CounterSampler _ =
           new CounterSampler(listCounterSources(fleet, wiring.network()), history, startMicros)) {
@@ -243,6 +247,10 @@ public final class LocalSimulation {
                     Math.max(1 << 20, readRoot(stores).sizeBytes() / TIP_BYTES_PER_HOST_CACHE_BYTE),
                     Runtime.getRuntime().maxMemory() / 3 / hostCount));
     summary.getHosts().forEach(host -> fleet.addPackedHost(host, cacheBytes));
+    long jobsPerSecond = summary.getJobCount() / summary.getDurationSeconds();
+    long cachedBytes =
+        Math.min(2 * cacheBytes * hostCount, summary.getJobCount() * HEAP_BYTES_PER_JOB / 4);
+    MachineResources.reserveHeap(MIN_HEAP_BYTES + cachedBytes + jobsPerSecond * HEAP_BYTES_PER_JOB);
     setup.put(
         "hosts",
         "%d packed into one process, each with its own connections and a %d KiB cache, empty at the start"
@@ -289,8 +297,7 @@ public final class LocalSimulation {
       faults.waitUntilHealed();
       replay.drain();
       // The last second's counters are sampled at its end.
-      RunClock.sleepUntil(
-          startMicros + (summary.getDurationMicros() / 1_000_000 + 1) * 1_000_000 + 100_000);
+      RunClock.sleepUntil(startMicros + summary.getDurationSeconds() * 1_000_000 + 100_000);
     }
   }
 

@@ -1,15 +1,19 @@
 package dev.piton.sim.local;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import dev.piton.sim.history.Counters;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** The size of this machine, and what this JVM uses of it. */
 final class MachineResources {
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final int BALLAST_BLOCK_BYTES = 128 << 10;
 
   private MachineResources() {}
 
@@ -20,6 +24,23 @@ final class MachineResources {
   static String describeMachine() {
     return "one machine, %d cores, %d GiB"
         .formatted(SYSTEM.getAvailableProcessors(), getMemoryBytes() >> 30);
+  }
+
+  /**
+   * Makes the heap grow now to {@code sizeBytes}, or as far as it can, and tells the collector to
+   * stay within that. Growing during a replay stalls every packed host while the kernel maps new
+   * pages.
+   */
+  static void reserveHeap(long sizeBytes) {
+    long reservedBytes = Math.min(sizeBytes, Runtime.getRuntime().maxMemory() / 4 * 3);
+    Reference.reachabilityFence(
+        LongStream.range(0, reservedBytes / BALLAST_BLOCK_BYTES)
+            .parallel()
+            .mapToObj(_ -> new byte[BALLAST_BLOCK_BYTES])
+            .toList());
+    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .setVMOption("SoftMaxHeapSize", Long.toString(reservedBytes));
+    System.gc();
   }
 
   static Map<String, Double> readOwnCounters() {

@@ -12,6 +12,7 @@ import dev.piton.sim.history.ContentDigest.Mode;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.DirectoryStream;
@@ -20,24 +21,30 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Runs each read as a {@code piton} process, timed until it exits. A checkout writes real files
- * into a new directory. They are hashed and deleted afterwards on threads of the lowest priority,
- * so that checking takes only CPU time that no job wants.
+ * into a new directory. They are hashed and deleted afterwards, at the lowest priority and while no
+ * job runs. Priority alone is not enough: Linux's autogroups apply it only among the processes of
+ * one session.
  */
 public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   private static final int EXIT_ERROR = 1;
   private static final int EXIT_UNAVAILABLE = 4;
+  private static final long MAX_INSPECTION_DELAY_MICROS = 5_000_000;
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final String METADATA_DIRECTORY = ".piton";
 
   /** The process exited with code 1: the path is absent, or the request is invalid. */
@@ -52,6 +59,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   private final Path executable;
   private final String token;
   private final Path workDirectory;
+  private final AtomicInteger runningJobCount = new AtomicInteger();
   private final AtomicLong jobCounter = new AtomicLong();
   private final ExecutorService inspectors =
       Executors.newFixedThreadPool(
@@ -94,13 +102,14 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(jobDirectory.toFile())
+            .redirectInput(new File("/dev/null"))
             .redirectOutput(jobDirectory.resolve("output").toFile())
             .redirectError(jobDirectory.resolve("error").toFile());
     builder.environment().put("PITON_URL", host.getUrl());
     builder.environment().put("PITON_TOKEN", token);
     // The simulator's own JVM options are not the job's.
     builder.environment().remove("PITON_JAVA_OPTIONS");
-    int exitCode = waitForExit(builder.start());
+    int exitCode = runProcess(builder);
     if (exitCode == 0) {
       return () -> inspectAtLowPriority(read.operation(), jobDirectory);
     }
@@ -117,24 +126,40 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
   }
 
-  private static int waitForExit(Process process) throws IOException, InterruptedException {
+  private int runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
+    runningJobCount.incrementAndGet();
     try {
-      process.getOutputStream().close();
-      return process.waitFor();
-    } catch (InterruptedException e) {
-      process.destroyForcibly();
-      throw e;
+      Process process = builder.start();
+      try {
+        return process.waitFor();
+      } catch (InterruptedException e) {
+        process.destroyForcibly();
+        throw e;
+      }
+    } finally {
+      runningJobCount.decrementAndGet();
+    }
+  }
+
+  /** The deadline keeps a host that is never idle from filling its disk. */
+  private void waitUntilIdle(long deadlineMicros) {
+    while (runningJobCount.get() > 0 && RunClock.readMicros() < deadlineMicros) {
+      LockSupport.parkNanos(IDLE_POLL_INTERVAL.toNanos());
     }
   }
 
   private Answer inspectAtLowPriority(Operation operation, Path jobDirectory)
       throws IOException, InterruptedException {
+    long deadlineMicros = RunClock.readMicros() + MAX_INSPECTION_DELAY_MICROS;
+    Runnable yieldToJobs = () -> waitUntilIdle(deadlineMicros);
     try {
       return inspectors
           .submit(() -> {
             try {
-              return inspectJob(operation, jobDirectory);
+              yieldToJobs.run();
+              return inspectJob(operation, jobDirectory, yieldToJobs);
             } finally {
+              yieldToJobs.run();
               FileTrees.deleteTree(jobDirectory);
             }
           })
@@ -144,7 +169,8 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
   }
 
-  private static Answer inspectJob(Operation operation, Path jobDirectory) throws IOException {
+  private static Answer inspectJob(Operation operation, Path jobDirectory, Runnable yieldToJobs)
+      throws IOException {
     Path output = jobDirectory.resolve("output");
     if (operation == Operation.CAT) {
       return new Answer(null, hashFile(output, Files.size(output)), 1, Files.size(output), null);
@@ -166,15 +192,17 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
     ContentDigest digest = new ContentDigest();
     Path root = jobDirectory.resolve("files");
-    digestDirectory(root, "", digest);
+    digestDirectory(root, "", digest, yieldToJobs);
     return new Answer(
         position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
   }
 
-  private static void digestDirectory(Path directory, String prefix, ContentDigest digest)
+  private static void digestDirectory(
+      Path directory, String prefix, ContentDigest digest, Runnable yieldToJobs)
       throws IOException {
     try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
       for (Path child : children) {
+        yieldToJobs.run();
         String path = prefix + child.getFileName();
         PosixFileAttributes attributes =
             Files.readAttributes(child, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
@@ -188,7 +216,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
                   : Mode.FILE;
           digest.addFile(path, mode, hashFile(child, attributes.size()), attributes.size());
         } else if (!path.equals(METADATA_DIRECTORY)) {
-          digestDirectory(child, path + "/", digest);
+          digestDirectory(child, path + "/", digest, yieldToJobs);
         }
       }
     }

@@ -81,6 +81,11 @@ public final class TraceSummary {
     return durationMicros;
   }
 
+  /** Returns the number of seconds that the trace reaches into, which is at least 1. */
+  public long getDurationSeconds() {
+    return durationMicros / 1_000_000 + 1;
+  }
+
   /** Returns the largest {@code lag} or {@code base_lag}. */
   public int getMaxLag() {
     return maxLag;
