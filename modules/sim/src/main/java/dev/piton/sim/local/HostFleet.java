@@ -23,7 +23,7 @@ final class HostFleet implements AutoCloseable {
   private static final Duration UPSTREAM_TIMEOUT = Duration.ofSeconds(8);
 
   /** Small enough that the warm-up exercises misses as well as hits. */
-  private static final long WARM_UP_CACHE_BYTES = 4 << 20;
+  private static final long WARM_UP_CACHE_BYTES = 512 << 10;
 
   private final ClusterWiring wiring;
   private final HttpTransport transport;

@@ -24,6 +24,7 @@ import dev.piton.sim.run.ProcessReadExecutor;
 import dev.piton.sim.run.Replay;
 import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.SdkReadExecutor;
+import dev.piton.sim.run.SimulatedHost;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.TraceEvent;
@@ -50,6 +51,8 @@ public final class LocalSimulation {
   private static final int MAX_PROCESS_HOST_COUNT = 192;
   private static final long START_DELAY_MICROS = 300_000;
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(8);
+  private static final int WARM_UP_HOST_COUNT = 30;
   private static final double IDLE_CORES_PER_NODE = 0.1;
   private static final long MIN_HEAP_BYTES = 1L << 30;
 
@@ -154,7 +157,12 @@ public final class LocalSimulation {
                 cluster.getToken(),
                 options.workDirectory().resolve("jobs"))) {
       long importedCount = importRepository(stores, branch);
-      waitUntilIdle();
+      progress.accept("Waiting for the cluster to become idle");
+      if (!waitUntilIdle(SETTLE_TIMEOUT)) {
+        setup.put(
+            "background",
+            "the cluster was still busy " + SETTLE_TIMEOUT.toSeconds() + " s after the import");
+      }
       faults.prepareRollbacks();
       addHosts(fleet, stores);
       JobRunner runner =
@@ -162,10 +170,12 @@ public final class LocalSimulation {
               history,
               options.useProcesses() ? processes : new SdkReadExecutor(),
               cluster.getToken());
-      warmUp(runner, fleet);
+      // Connecting first keeps the handshakes, and the compilation that they cause, from the start.
+      runner.prepareHosts(fleet.getHosts(), 0);
+      warmUp(runner, fleet, wiring.network());
+      waitUntilIdle(COMPILATION_TIMEOUT);
       runner.skipChangesets(importedCount, Tasks.retryTransient(stores::readMain).sequence());
       runner.prepareHosts(fleet.getHosts(), summary.getMaxLag());
-      wiring.network().setRoundTrip(options.roundTrip());
       progress.accept(
           "Replaying %d jobs over %d s"
               .formatted(summary.getJobCount(), summary.getDurationSeconds()));
@@ -208,12 +218,11 @@ public final class LocalSimulation {
   }
 
   /**
-   * After an import, caches load the tip and stores derive blame, which a running cluster has
-   * behind it.
+   * Waits for work that a long-running cluster has behind it: loading the tip and deriving blame
+   * after an import, and compilation after the warm-up. Returns false on timeout.
    */
-  private void waitUntilIdle() throws IOException, InterruptedException {
-    progress.accept("Waiting for the cluster to become idle");
-    long deadlineNanos = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
+  private boolean waitUntilIdle(Duration timeout) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     double previousSeconds = Double.NEGATIVE_INFINITY;
     while (System.nanoTime() - deadlineNanos < 0) {
       double cpuSeconds = 0;
@@ -221,14 +230,12 @@ public final class LocalSimulation {
         cpuSeconds += node.readCpuSeconds();
       }
       if (cpuSeconds - previousSeconds < IDLE_CORES_PER_NODE * nodes.size()) {
-        return;
+        return true;
       }
       previousSeconds = cpuSeconds;
       Thread.sleep(Duration.ofSeconds(1));
     }
-    setup.put(
-        "background",
-        "the cluster was still busy " + SETTLE_TIMEOUT.toSeconds() + " s after the import");
+    return false;
   }
 
   private void addHosts(HostFleet fleet, Repository stores) {
@@ -258,24 +265,31 @@ public final class LocalSimulation {
     setup.put("jobs", "in-process: they receive, verify and hash every file, and write none");
   }
 
-  private void warmUp(JobRunner runner, HostFleet fleet) throws InterruptedException {
+  private void warmUp(JobRunner runner, HostFleet fleet, SimulatedNetwork network)
+      throws InterruptedException {
     progress.accept("Warming up for " + options.warmUp().toSeconds() + " s");
     setup.put(
         "warm_up",
         options.warmUp().toSeconds()
             + " s of reads and merges unrelated to the trace, checked but not timed");
-    int hostCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, TraceEvent.REGION_COUNT, 12);
-    if (options.useProcesses()) {
-      WarmUp.runLoad(runner, fleet.getHosts(), options.warmUp());
-      return;
-    }
-    List<PackedHost> hosts =
-        IntStream.range(0, hostCount).mapToObj(fleet::createWarmUpHost).toList();
+    List<PackedHost> packedHosts =
+        IntStream.range(0, options.useProcesses() ? 0 : WARM_UP_HOST_COUNT)
+            .mapToObj(fleet::createWarmUpHost)
+            .toList();
+    List<SimulatedHost> hosts =
+        options.useProcesses()
+            ? fleet.getHosts()
+            : packedHosts.stream().map(PackedHost::getHost).toList();
     try {
-      WarmUp.runLoad(runner, hosts.stream().map(PackedHost::getHost).toList(), options.warmUp());
+      // With no delay a few hosts run the most jobs. Only with the delay do reads overlap, wait and
+      // get batched, which takes other branches.
+      int fastHostCount =
+          Math.min(hosts.size(), Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 3, 12));
+      WarmUp.runLoad(runner, hosts.subList(0, fastHostCount), options.warmUp().dividedBy(2));
+      network.setRoundTrip(options.roundTrip());
+      WarmUp.runLoad(runner, hosts, options.warmUp().dividedBy(2));
     } finally {
-      hosts.forEach(PackedHost::close);
+      packedHosts.forEach(PackedHost::close);
     }
   }
 
