@@ -2,6 +2,8 @@ package dev.piton.history.blame;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Blobs;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
@@ -12,6 +14,8 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
+import dev.piton.model.FileListId;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
@@ -36,7 +40,13 @@ final class FileHistory {
   /** Where the predecessor is found: the copy source, or the same path in the parent. */
   record Source(ChangesetId changeset, RepositoryPath path) {}
 
+  private static final int CACHED_PAGE_COUNT = 64;
+
   private final Repository repository;
+
+  /** Many files share a large last change, and decoding one of its pages costs more than a diff. */
+  private final Cache<FileListId, FileList> pages =
+      Caffeine.newBuilder().maximumSize(CACHED_PAGE_COUNT).executor(Runnable::run).build();
 
   FileHistory(Repository repository) {
     this.repository = repository;
@@ -47,7 +57,7 @@ final class FileHistory {
     ChangesetId currentId = id;
     Changeset changeset = repository.readChangeset(id);
     while (changeset.isDraft()) {
-      FileChange change = changeset.files().findFile(repository::readObject, path);
+      FileChange change = findChange(changeset, path);
       if (change != null) {
         return toWrite(currentId, changeset, change);
       }
@@ -63,8 +73,21 @@ final class FileHistory {
     Changeset lastChange =
         lastChangeId.equals(currentId) ? changeset : repository.readChangeset(lastChangeId);
     // For a directory, the last change is that of a file beneath it.
-    FileChange change = lastChange.files().findFile(repository::readObject, path);
+    FileChange change = findChange(lastChange, path);
     return change == null ? null : toWrite(lastChangeId, lastChange, change);
+  }
+
+  private @Nullable FileChange findChange(Changeset changeset, RepositoryPath path) {
+    FileList node = changeset.files();
+    while (!node.pages().isEmpty()) {
+      node =
+          node.pages().stream()
+              .filter(page -> page.lastPath().compareTo(path) >= 0)
+              .findFirst()
+              .map(page -> pages.get(page.id(), id -> FileList.decode(repository.readObject(id))))
+              .orElse(FileList.EMPTY);
+    }
+    return node.files().stream().filter(file -> file.path().equals(path)).findFirst().orElse(null);
   }
 
   /** Returns null if {@code write} created its file, or if the predecessor is past the limit. */

@@ -1,10 +1,11 @@
 package dev.piton.systemtests.history;
 
+import dev.piton.history.text.Lines;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
-import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.TestCommand;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -70,8 +71,23 @@ final class GitHistory implements AutoCloseable {
   }
 
   String readText(Object... arguments) {
-    CommandResult result = createCommand(arguments).runSuccessfully();
-    return result.getStdout();
+    return createCommand(arguments).runSuccessfully().getStdout();
+  }
+
+  /** Reads a pipe, since the temporary files of a {@link TestCommand} would add to a timing. */
+  long countOutputLines(Object... arguments) {
+    List<String> command =
+        Stream.concat(Stream.of("git"), Stream.of(arguments).map(String::valueOf)).toList();
+    try (InputStream output =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .start()
+            .getInputStream()) {
+      return Lines.countLines(output.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   Map<String, Entry> listFiles(String commit) {

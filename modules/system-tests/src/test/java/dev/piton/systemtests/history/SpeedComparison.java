@@ -100,7 +100,7 @@ final class SpeedComparison {
     Map.Entry<RepositoryPath, Integer> nearest =
         Collections.min(
             fileCounts.entrySet(),
-            Comparator.comparing(entry -> Math.abs(entry.getValue() - GREP_FILE_COUNT)));
+            Comparator.comparingInt(entry -> Math.abs(entry.getValue() - GREP_FILE_COUNT)));
     report.add(
         nearest.getKey() + " has " + nearest.getValue() + " files; times are min/median/max in ms");
     return nearest.getKey().toString();
@@ -117,31 +117,24 @@ final class SpeedComparison {
   }
 
   private void measureQuery(String name, LongSupplier query, Object... gitArguments) {
-    LongSupplier gitQuery =
-        () ->
-            git.createCommand(gitArguments)
-                .run()
-                .getStdout()
-                .chars()
-                .filter(unit -> unit == '\n')
-                .count();
+    LongSupplier gitQuery = () -> git.countOutputLines(gitArguments);
     long itemCount = gitQuery.getAsLong();
     IntStream.range(0, WARM_UP_COUNT)
         .forEach(_ -> assertThat(query.getAsLong()).as(name).isEqualTo(itemCount));
     List<Double> pitonTimes = new ArrayList<>();
     List<Double> gitTimes = new ArrayList<>();
     for (int index = 0; index < SAMPLE_COUNT; index++) {
-      pitonTimes.add(measureMillis(query));
-      gitTimes.add(measureMillis(gitQuery));
+      pitonTimes.add(measureMillis(query, itemCount));
+      gitTimes.add(measureMillis(gitQuery, itemCount));
     }
     report.add(
         "%s (%d items): Piton %s, Git %s"
             .formatted(name, itemCount, formatTimes(pitonTimes), formatTimes(gitTimes)));
   }
 
-  private static double measureMillis(LongSupplier query) {
+  private static double measureMillis(LongSupplier query, long expectedCount) {
     long startNanos = System.nanoTime();
-    query.getAsLong();
+    assertThat(query.getAsLong()).isEqualTo(expectedCount);
     return (System.nanoTime() - startNanos) / 1e6;
   }
 
