@@ -68,7 +68,14 @@ final class LandBenchmark {
       benchmark.importFiles();
       benchmark.runLoad(numbers[0], numbers[1], numbers[3]);
       Tip tip = benchmark.leader.readMain();
-      cluster.getStores().values().forEach(store -> assertThat(store.readMain()).isEqualTo(tip));
+      cluster
+          .getStores()
+          .forEach((nodeId, store) ->
+              System.out.println(
+                  nodeId + " lags by " + (tip.sequence() - store.readRecentTip().sequence())));
+      for (Store store : cluster.getStores().values()) {
+        assertThat(store.awaitTip(tip.sequence() - 1, Duration.ofMinutes(1))).isEqualTo(tip);
+      }
       assertThat(cluster.getFatalErrors()).isEmpty();
       System.out.println(benchmark.leader.getStatus());
       cluster.stopStore(leaderId);

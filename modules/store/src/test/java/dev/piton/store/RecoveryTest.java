@@ -6,10 +6,12 @@ import static dev.piton.store.Lands.assertFailsWith;
 import static dev.piton.store.Lands.createRequest;
 import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.store.Lands.readFileAtMain;
+import static dev.piton.store.Lands.toPaths;
 import static dev.piton.store.Lands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Blobs;
+import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.consensus.CorruptLogException;
@@ -19,11 +21,14 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.RepositoryPath;
+import dev.piton.store.storage.Storage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +59,34 @@ class RecoveryTest extends ClusterTestBase {
     assertThat(follower.readMain().changeset()).isEqualTo(second);
     assertThat(follower.getStatus().batchCount()).isEqualTo(1);
     assertThat(Blobs.readBytes(follower, readFileAtMain(follower, "f").blob())).hasSize(1000);
+  }
+
+  @Test
+  void savesSnapshotsWithoutHistoryAheadOfTheirTip() throws IOException {
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int version = 0; isRunning.get(); version++) {
+                landOnTip(store, writeText("f", "" + version));
+              }
+            },
+            Thread::startVirtualThread);
+    try {
+      for (int index = 0; index < 10; index++) {
+        Path restored = Files.createDirectory(directory.resolve("restored" + index));
+        cluster.getMachine(1).saveSnapshot(restored.resolve("current"));
+        try (Storage storage = Storage.open(restored, cluster.getFatalError()::complete)) {
+          HistoryQuery query =
+              new HistoryQuery(
+                  toPaths("f"), storage.main().readTip().sequence(), Long.MAX_VALUE, true, 1);
+          assertThat(storage.history().readHistory(query)).isEmpty();
+        }
+      }
+    } finally {
+      isRunning.set(false);
+      writer.join();
+    }
   }
 
   @Test

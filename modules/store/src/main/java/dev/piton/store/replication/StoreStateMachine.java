@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * Applies each log entry as one atomic write that includes its index. Trees and history records are
  * written before it, in parallel; a replay writes the same ones again.
  *
- * <p>The callbacks run on the log's apply thread. The getters are thread-safe.
+ * <p>The callbacks run on the log's apply thread, except {@link #saveSnapshot}. The getters are
+ * thread-safe.
  */
 public final class StoreStateMachine implements ReplicatedStateMachine {
   /** Requests that started at a recent tip still read the trees that these batches replaced. */
@@ -46,6 +48,13 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   private final Consumer<Throwable> fatalErrorHandler;
   private final AppliedTips tips;
   private final Deque<Set<TreeId>> replacedTreeIds = new ArrayDeque<>();
+
+  /**
+   * Keeps a snapshot between two entries. History written ahead of its tip would be wrong in a
+   * cluster that is restored from the snapshot, which gives those sequences to other changesets.
+   */
+  private final ReentrantLock applyLock = new ReentrantLock(true);
+
   private volatile OptionalLong leaderTerm = OptionalLong.empty();
 
   public StoreStateMachine(
@@ -71,7 +80,14 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void applyEntries(List<CommittedEntry> entries) {
-    entries.forEach(this::applyEntry);
+    for (CommittedEntry entry : entries) {
+      applyLock.lock();
+      try {
+        applyEntry(entry);
+      } finally {
+        applyLock.unlock();
+      }
+    }
   }
 
   private void applyEntry(CommittedEntry committed) {
@@ -224,7 +240,13 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   @Override
   public void saveSnapshot(Path directory) throws IOException {
     try {
-      storage.saveSnapshot(directory);
+      storage.flushWrites(); // Applying then waits only for what it wrote during this flush.
+      applyLock.lock();
+      try {
+        storage.saveSnapshot(directory);
+      } finally {
+        applyLock.unlock();
+      }
     } catch (PitonException e) {
       throw new IOException("cannot save a snapshot in directory=" + directory, e);
     }

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -86,6 +87,15 @@ final class Database implements AutoCloseable {
         }
         rocks.write(options.getWriteOptions(), batch);
         return batch;
+      }
+    });
+  }
+
+  void flushWrites() {
+    runOperation(rocks -> {
+      try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+        rocks.flush(flushOptions, List.copyOf(handles.values()));
+        return rocks;
       }
     });
   }

@@ -83,6 +83,10 @@ public final class Storage implements AutoCloseable {
         writerThreads);
   }
 
+  public void flushWrites() {
+    database.flushWrites();
+  }
+
   public void saveSnapshot(Path directory) {
     database.saveCheckpoint(directory);
   }
