@@ -65,3 +65,9 @@ helps (6 in flight made smaller batches and was no faster). Timing each change a
 The sequencer takes 54 µs per land, 42 of them editing and encoding trees, which caps main near 18,000 lands a second.
 With 64 writers the limit is latency through the chain of threads. Background blame keeps one core busy and derives about
 1,000 changesets a second on a freshly imported repository, so it lags at these rates; queries derive what is missing.
+
+Followers are not yet held to the leader's rate. In a 60 s run with 256 writers at a load average of 90 (2,679 lands a
+second, p99 399 ms), the two followers ended 4,883 and 8,022 changesets behind, and after a 100 s run a follower's read of
+main timed out. RocksDB logged no write stall in that run. A commit needs only a follower's log, and a follower derives
+and writes one entry at a time, at about the sequencer's cost. The cure to try is for a follower to delay its
+acknowledgements while it has many unapplied entries.
