@@ -129,7 +129,9 @@ class LargeContentTest {
     HttpResponse<InputStream> response =
         CLIENT.send(
             createRequest(reader, target).build(), HttpResponse.BodyHandlers.ofInputStream());
-    assertThat(response.statusCode()).isEqualTo(200);
+    if (response.statusCode() != 200) {
+      throw new AssertionError(new String(response.body().readAllBytes(), UTF_8));
+    }
     return response.body();
   }
 
