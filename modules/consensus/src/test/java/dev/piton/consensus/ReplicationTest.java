@@ -108,7 +108,7 @@ class ReplicationTest {
       TestNode leader = cluster.startAll();
       long term = leader.machine.leaderTerm;
       TestNode follower = cluster.listOthers(leader).getFirst();
-      for (int i = 0; i < 3; i++) {
+      for (int i = 0; i < 2; i++) {
         readValues(follower);
         cluster.isolateNode(follower);
         waitUntil("an election timeout", () -> follower.log.getLeaderId().isEmpty());

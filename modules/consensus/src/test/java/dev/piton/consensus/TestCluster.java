@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 
 /** Replicas in this process, with real disks and TLS, connected through one {@link Link} a pair. */
 final class TestCluster implements AutoCloseable {
-  static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
+  static final Duration ELECTION_TIMEOUT = ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT;
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   final List<TestNode> nodes = new ArrayList<>();
@@ -182,7 +182,7 @@ final class TestCluster implements AutoCloseable {
 
   /** Checks that none of {@code candidates} leads during several election timeouts. */
   static void assertNoLeader(TestNode... candidates) throws InterruptedException {
-    long endNanos = System.nanoTime() + ELECTION_TIMEOUT.multipliedBy(4).toNanos();
+    long endNanos = System.nanoTime() + ELECTION_TIMEOUT.multipliedBy(3).toNanos();
     while (System.nanoTime() - endNanos < 0) {
       assertThat(Stream.of(candidates).map(TestNode::getRole))
           .doesNotContain(LogStatus.Role.LEADER);

@@ -1,0 +1,89 @@
+# The recovery gate
+
+## Problem
+
+Every Raft library that was tried earlier loses an acknowledged write when a voter returns with an old
+or empty disk. It happens here too: with the gate's sufficiency rule disabled, the tests with a wiped
+and a rolled-back disk both end with `["old"]` in place of `["old", "acknowledged"]`.
+
+The earlier design probed both peers once, for three voters, and left five questions open.
+`docs/consensus.md` describes the result.
+
+## The open questions
+
+**Five voters.** Waiting for all peers is safe, but one dead store would then keep every restarted
+store out. The candidate shortcut was three recovered peers that include the highest term's leader.
+**That is unsafe by itself.** The silent peer may be a candidate that holds the forgotten vote. The
+recovered replica helps the old leader commit, and the candidate then wins with that vote and one more,
+without the entry. The options were:
+
+- Raise the term at each such recovery. The forgotten vote's term has no known limit, and it would
+  depose the leader.
+- Attach incarnation numbers to votes. They need an order, which an empty disk lacks without a clock.
+- Have the responders deny the silent peer their votes until they have probed it. They finish the probe
+  on the recovering replica's behalf. This is `VoteFence`; it needs no storage and no election.
+
+**A leader that counts an acknowledgement from before the rollback.** A leader reports its last entry
+in memory, not on disk, because it sends entries before it syncs them. That is also why one round is
+not enough: an entry can commit after its surviving holder was probed, and then vanish from the leader
+in a plain crash.
+
+The first implementation took the bound from the second round alone, on the guess that a later round
+can only be better. Every test passed. **Spin found a lost write** with 3 voters and 3 restarts, after
+64 million states: the same race fits inside the second round. The bound is now the maximum of both.
+
+**A bound that names an entry that was never committed.** While it catches up, a replica repeats the
+probes and keeps the lower bound. A renewal is as safe as a restart.
+
+**Re-replication by the same leader.** A rejected heartbeat rewinds SOFAJRaft's next index, so this
+needed only a test. The gate adopts the highest term without exceeding it, so the leader stays.
+
+**Membership.** The voters to probe come from the most recent log among the answers, both sets during
+joint consensus. The fence covers every node that did not answer, known or not. Two hazards came from
+reading the library. An empty replica that replays an old single-voter configuration would elect
+itself without sending a message, so candidacy is disabled in the node rather than filtered in the
+transport. And a leader that removes itself counts itself in a read index of the new voters, so
+self-removal is refused, and a node elected during its own removal serves nothing.
+
+**Peers gone for good.** `raft.lost_stores` removes them from the required answers. It does not force a
+smaller quorum: that could drop committed entries under the same epoch, and a restore covers that case.
+
+## Model checking
+
+Spin, with hash compaction, on a shared machine. "Fixed candidates" means that only node N runs for
+term N.
+
+| Voters | Terms | Restarts | Restriction | States | Result |
+|---|---|---|---|---|---|
+| 3 | 3 | 1 | none | 5.7 million | safe |
+| 3 | 2 | 3 | fixed candidates and restart order | 10.7 million | safe |
+| 3 | 2 | 3 | none | 233 million, 15 minutes | safe |
+| 3 | 3 | 2 | none | 226 million, 15 minutes | safe |
+| 5 | 2 | 1 | fixed candidates and restarting node | 24.7 million | safe |
+| 5 | 2 | 2 | the roles and timing of the vouching counterexample | 146 million | **incomplete**: no violation when stopped after 1,000 s |
+
+The two 15-minute runs need 9 GB, and are not in `spec/check`.
+
+| Rule removed | Voters | States until the counterexample |
+|---|---|---|
+| The whole gate | 3 | 14 |
+| Giving up the vote of the highest term | 3 | 21,905 |
+| The second round | 3 | 869,254 |
+| The first round's bound | 3 | 3.9 million |
+| The vote fence | 5 | 384,424 |
+| The leader among the responders | 5 | 6.0 million |
+| Responders must be recovered | 5 | 8.0 million |
+
+The first model chose a node and a peer in one process, and spent most transitions on steps that were
+not enabled. One process per voter cut the transitions per state from 17 to 4. An early counterexample
+with three terms was an error in the property: it required a leader to hold entries that committed only
+in a later term.
+
+Not modelled: membership changes, snapshots, the override and liveness. They have tests and the
+arguments above only.
+
+## Tests with real replicas
+
+`RandomFaultTest` partitions, wipes, rolls back and restarts a random minority under writes, reads and
+snapshots. Two runs of 150 rounds with 3 voters and 150 with 5 lost no write and gave no stale read. Its
+replicas share a process and stop cleanly, so it covers neither power loss nor SIGKILL.
