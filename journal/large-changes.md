@@ -15,3 +15,11 @@ invalid change may leave unreferenced blobs, like any abandoned upload.
 A body reserves three times its length from a budget of a quarter of the heap, and one that exceeds the budget runs alone. Bodies of up to
 16 KiB skip the budget, so that a large change does not delay small lands. `LargeContentTest` lands three changes of about 63 MiB at once,
 and one of 500,000 files, through a default host.
+
+## A 2 GiB file that compresses well
+
+The first read of a 2 GiB + 1 file through a cold host got a 503, in one of three runs, on a machine with a load average near 90. The message
+was not kept, so the cause is inferred from the code. Two buffers were bounded by compressed size alone, and this file's 2,049 chunks
+take about 2 MB: a cache's fetch window could verify all 2 GiB before it sent a byte, and the server's 64 KiB response buffer could stay
+silent for longer than the tier below waits. A window now counts an object as at least an eighth of its uncompressed size, and a response
+buffer is sent at the first write after 250 ms.

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class Window implements AutoCloseable {
   private static final long MIN_BYTES = 1 << 20;
 
+  /**
+   * Objects are verified before the first is sent, so a window also bounds their uncompressed size.
+   */
+  private static final int MAX_COMPRESSION_RATIO = 8;
+
   private final Map<ObjectId, CachedObject> objects = new HashMap<>();
   private final AtomicLong sharedFreeBytes;
   private final long capacityBytes;
@@ -34,7 +39,9 @@ final class Window implements AutoCloseable {
 
   boolean addIfPresent(@Nullable CachedObject cached) {
     if (cached != null && objects.put(cached.object().id(), cached) == null) {
-      sizeBytes += cached.estimateHeapBytes();
+      sizeBytes +=
+          Math.max(
+              cached.estimateHeapBytes(), cached.object().getSizeBytes() / MAX_COMPRESSION_RATIO);
     }
     return cached != null;
   }

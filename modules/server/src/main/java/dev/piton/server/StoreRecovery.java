@@ -10,6 +10,7 @@ import dev.piton.server.endpoint.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +57,7 @@ final class StoreRecovery {
     // One rename, so that a crash cannot leave a log without its database or the reverse.
     Path damagedDirectory = stateDirectory.resolveSibling("damaged");
     DataDirectory.deleteRecursively(damagedDirectory);
-    Files.move(stateDirectory, damagedDirectory, java.nio.file.StandardCopyOption.ATOMIC_MOVE);
+    Files.move(stateDirectory, damagedDirectory, StandardCopyOption.ATOMIC_MOVE);
     Files.createDirectory(stateDirectory);
     LOG.error(
         "moved damaged state to directory={}; recovering from the other stores",

@@ -24,7 +24,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -88,14 +90,13 @@ class AccessTest {
         PitonClient client = new PitonClient(createNodeOptions(server.config.epoch()), transport)) {
       assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
     }
-    try (var http = java.net.http.HttpClient.newBuilder().sslContext(getHostContext()).build()) {
+    try (var http = HttpClient.newBuilder().sslContext(getHostContext()).build()) {
       var request =
           HttpRequest.newBuilder(URI.create(getTlsUrl() + "/v1/land"))
               .POST(HttpRequest.BodyPublishers.ofString("{}"))
               .build();
-      var response =
-          http.sendAsync(request, java.net.http.HttpResponse.BodyHandlers.ofByteArray()).join();
-      assertThat(response.version()).isEqualTo(java.net.http.HttpClient.Version.HTTP_2);
+      var response = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+      assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
       expectError(response, ErrorCode.FORBIDDEN);
     }
   }

@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class ContentBuffer extends OutputStream {
   }
 
   InputStream openStream() {
-    return new java.io.SequenceInputStream(
+    return new SequenceInputStream(
         Collections.enumeration(getSegments().map(ByteArrayInputStream::new).toList()));
   }
 

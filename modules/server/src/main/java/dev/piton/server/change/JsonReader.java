@@ -3,6 +3,7 @@ package dev.piton.server.change;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -22,6 +23,7 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
@@ -86,7 +88,7 @@ public final class JsonReader {
       }
       return value;
     } catch (JacksonIOException e) {
-      if (e.getCause() instanceof java.io.CharConversionException) {
+      if (e.getCause() instanceof CharConversionException) {
         throw createSyntaxError("the request", e);
       }
       throw e.getCause();
@@ -161,7 +163,7 @@ public final class JsonReader {
     ContentBuffer content = new ContentBuffer();
     try {
       parser.readBinaryValue(content);
-    } catch (tools.jackson.core.exc.StreamReadException e) {
+    } catch (StreamReadException e) {
       throw createSyntaxError("field=" + field, e);
     }
     return content;

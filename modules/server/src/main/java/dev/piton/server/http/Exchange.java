@@ -20,6 +20,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.ObjectWriter;
 
 /** An authenticated request and its answer, as an endpoint sees them. Not thread-safe. */
@@ -168,7 +169,7 @@ public final class Exchange {
     outcome = message;
   }
 
-  /** Returns the answer's body. Headers may be set until it is flushed or holds 64 KiB. */
+  /** Returns the answer's body. Headers must be set before it is written. */
   public OutputStream openResponse(String contentType) {
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
     return responseBody;
@@ -177,7 +178,7 @@ public final class Exchange {
   public void sendJson(Object value) throws IOException {
     try {
       JSON_WRITER.writeValue(openResponse(Headers.JSON_TYPE), value);
-    } catch (tools.jackson.core.exc.JacksonIOException e) {
+    } catch (JacksonIOException e) {
       throw e.getCause();
     }
   }

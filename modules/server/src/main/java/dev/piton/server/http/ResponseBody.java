@@ -3,15 +3,21 @@ package dev.piton.server.http;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 
 /**
- * A buffered response body. Nothing is sent until the buffer overflows or is flushed, so an early
- * failure still becomes an error answer, and a short body gets a Content-Length. Not thread-safe.
+ * A buffered response body. Nothing is sent until the buffer overflows, ages or is flushed, so an
+ * early failure still becomes an error answer, and a short body gets a Content-Length. Not
+ * thread-safe.
  */
 final class ResponseBody extends OutputStream {
   private static final int MAX_BUFFER_BYTES = ClientChannel.PROGRESS_BYTES;
   private static final int WRITES_PER_YIELD = 32;
+
+  /** The tier below takes a second of silence for a failure, however well the objects compress. */
+  private static final long MAX_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final byte[] NO_BYTES = new byte[0];
 
   private final ClientChannel channel;
@@ -19,6 +25,7 @@ final class ResponseBody extends OutputStream {
   private int bufferedBytes;
   private long sentBytes;
   private int writeCount;
+  private long bufferedSinceNanos;
 
   ResponseBody(ClientChannel channel) {
     this.channel = channel;
@@ -32,8 +39,13 @@ final class ResponseBody extends OutputStream {
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     for (int index = offset, end = offset + length; index < end; ) {
-      if (bufferedBytes == MAX_BUFFER_BYTES) {
+      long nowNanos = System.nanoTime();
+      if (bufferedBytes == MAX_BUFFER_BYTES
+          || (bufferedBytes > 0 && nowNanos - bufferedSinceNanos > MAX_DELAY_NANOS)) {
         sendBuffer(false);
+      }
+      if (bufferedBytes == 0) {
+        bufferedSinceNanos = nowNanos;
       }
       if (bufferedBytes == 0 && end - index > MAX_BUFFER_BYTES) {
         sendBytes(ByteBuffer.wrap(bytes, index, MAX_BUFFER_BYTES), false);
