@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds one page of matches, within a budget of time and memory. Not thread-safe. */
 public final class GrepScan {
   private static final Duration PAGE_TIME = Duration.ofSeconds(1);
+  private static final Duration TIME_SLICE = Duration.ofMillis(2);
   private static final int MAX_PAGE_TEXT_LENGTH = 4 << 20;
   private static final int MAX_TEXT_LENGTH = 4096;
   private static final int WINDOW_BYTES = 2 * Manifest.CHUNK_BYTES;
@@ -56,6 +57,7 @@ public final class GrepScan {
   private final Position start;
   private Position position;
   private long textLength;
+  private long sliceStartNanos = System.nanoTime();
 
   public GrepScan(Repository repository, LinePattern pattern, Position start, int limit) {
     this.repository = repository;
@@ -78,7 +80,7 @@ public final class GrepScan {
       BlobPrefetcher blobs =
           new BlobPrefetcher(repository, files.stream().map(Difference::newValue));
       for (Difference file : files) {
-        if (isOverBudget()
+        if (pollPageEnd()
             || (file.newValue() instanceof TreeValue.File value
                 && value.mode() != FileMode.SYMLINK
                 && !scanFile(file.path(), value.blob(), blobs))) {
@@ -90,9 +92,15 @@ public final class GrepScan {
     return null;
   }
 
-  private boolean isOverBudget() {
+  /** Yields the processor after each time slice, and returns whether the page must end. */
+  private boolean pollPageEnd() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - sliceStartNanos > TIME_SLICE.toNanos()) {
+      Interruptions.yieldOrCancel("grep");
+      sliceStartNanos = System.nanoTime();
+    }
     return textLength >= MAX_PAGE_TEXT_LENGTH
-        || (System.nanoTime() - deadlineNanos > 0 && !position.equals(start));
+        || (nowNanos - deadlineNanos > 0 && !position.equals(start));
   }
 
   /** Returns whether the scan reached the end of the file. */
@@ -108,8 +116,7 @@ public final class GrepScan {
       return true;
     }
     while (position.offset < blob.sizeBytes()) {
-      Interruptions.yieldOrCancel("grep");
-      if (isOverBudget() || !scanWindow(path, blob)) {
+      if (pollPageEnd() || !scanWindow(path, blob)) {
         return false;
       }
     }
@@ -148,7 +155,7 @@ public final class GrepScan {
       while (lineEnd < end && content[lineEnd] != '\n') {
         lineEnd++;
       }
-      if (isOverBudget() || !testLine(path, content, lineStart, lineEnd)) {
+      if (pollPageEnd() || !testLine(path, content, lineStart, lineEnd)) {
         return false;
       }
       offset = Math.min(end, lineEnd + 1);

@@ -13,7 +13,7 @@ public final class LinePattern {
   private static final int MAX_PROGRAM_SIZE = 2500;
 
   /** Bounds a line's length times the program's size, which is the engine's worst case. */
-  private static final long MAX_LINE_COST = 1L << 29;
+  private static final long MAX_LINE_COST = 1L << 27;
 
   private final Matcher matcher;
   private final long programSize;

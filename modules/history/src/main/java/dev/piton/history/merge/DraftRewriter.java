@@ -13,7 +13,6 @@ import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Queries;
 import dev.piton.history.read.DraftStack;
 import dev.piton.history.read.FileLists;
-import dev.piton.history.read.LogEntries;
 import dev.piton.history.read.LogEntries.Header;
 import dev.piton.history.read.Snapshot;
 import dev.piton.model.Changeset;
@@ -118,28 +117,33 @@ public final class DraftRewriter {
     return repository.createDraft(caller, Change.of(onto.changeset(), author, message, edits));
   }
 
-  /** By the conflict rule, a stack that landed is the first to touch its paths after its base. */
+  /**
+   * Returns the drafts at the bottom of the stack that have landed. By the conflict rule, each is
+   * the first changeset to touch its paths after the one below it.
+   */
   private Set<ChangesetId> findLandedDrafts(DraftStack stack, long ontoSequence) {
     Set<ChangesetId> landedDrafts = new HashSet<>();
-    if (stack.baseSequence() < ontoSequence) {
-      List<RepositoryPath> paths =
-          stack.drafts().stream()
-              .flatMap(header ->
-                  FileLists.readFiles(
-                      repository, header.changeset().files(), RepositoryPath.ROOT, 1)
-                      .stream())
-              .map(FileChange::path)
-              .distinct()
-              .toList();
-      int limit = Math.min(stack.drafts().size(), HistoryQuery.MAX_LIMIT);
-      List<HistoryEntry> history =
-          repository.readHistory(
-              new HistoryQuery(paths, stack.baseSequence(), ontoSequence, false, limit));
-      for (Header header : LogEntries.readHeaders(repository, history)) {
-        if (header.changeset().description().draft() != null) {
-          landedDrafts.add(header.changeset().description().draft());
-        }
+    long sequence = stack.baseSequence();
+    for (Header draft : stack.drafts()) {
+      RepositoryPath path =
+          draft.changeset().files().iterateFiles(repository::readObject).next().path();
+      List<HistoryEntry> firstChange =
+          sequence < ontoSequence
+              ? repository.readHistory(
+                  new HistoryQuery(List.of(path), sequence, ontoSequence, false, 1))
+              : List.of();
+      if (firstChange.isEmpty()
+          || !draft
+              .id()
+              .equals(
+                  repository
+                      .readChangeset(firstChange.getFirst().changeset())
+                      .description()
+                      .draft())) {
+        break;
       }
+      landedDrafts.add(draft.id());
+      sequence = firstChange.getFirst().sequence();
     }
     return landedDrafts;
   }

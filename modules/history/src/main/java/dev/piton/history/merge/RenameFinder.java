@@ -119,13 +119,7 @@ final class RenameFinder {
       List<HistoryEntry> lastChange =
           repository.readHistory(new HistoryQuery(List.of(path), sequence, ontoSequence, true, 1));
       RepositoryPath target =
-          lastChange.isEmpty()
-              ? null
-              : renamesByChangeset
-                  .computeIfAbsent(
-                      lastChange.getFirst().changeset(),
-                      id -> readRecordedRenames(repository, repository.readChangeset(id)))
-                  .get(path);
+          lastChange.isEmpty() ? null : loadRenames(lastChange.getFirst().changeset()).get(path);
       if (target == null) {
         break;
       }
@@ -133,5 +127,15 @@ final class RenameFinder {
       sequence = lastChange.getFirst().sequence();
     }
     return path;
+  }
+
+  private Map<RepositoryPath, RepositoryPath> loadRenames(ChangesetId id) {
+    if (!renamesByChangeset.containsKey(id)
+        && renamesByChangeset.values().stream().mapToLong(Map::size).sum()
+            > TreeMerge.MAX_FILE_COUNT) {
+      renamesByChangeset.clear();
+    }
+    return renamesByChangeset.computeIfAbsent(
+        id, _ -> readRecordedRenames(repository, repository.readChangeset(id)));
   }
 }

@@ -208,6 +208,8 @@ class DraftRewriterTest {
   void dropsDraftsThatAlreadyLanded() {
     ChangesetId lower = createDraft(base, writeText("d/f", THEIR_TEXT));
     ChangesetId upper = createDraft(lower, writeText("new", ""));
+    repository.landFiles(writeText("new", "temporary"));
+    repository.landFiles(deleteFile("new"));
     repository.land(ADMIN, new LandRequest.OfDraft("key", lower));
     repository.landFiles(writeText("d/f", TEXT));
 
