@@ -1,38 +1,40 @@
 package dev.piton.workspace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.Walker;
+import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.BlobWriter;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.workspace.checkout.Checkout;
-import dev.piton.workspace.checkout.CheckoutRequest;
-import java.util.function.Consumer;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.FileList;
 import dev.piton.model.FileMode;
-import java.util.HashMap;
-import dev.piton.testing.InMemoryRepository;
 import dev.piton.model.Limits;
-import java.util.List;
-import java.util.Map;
 import dev.piton.model.ObjectId;
-import java.nio.file.Path;
-import dev.piton.api.Repository;
-import dev.piton.api.Revision;
 import dev.piton.model.StoredObject;
-import dev.piton.workspace.files.SystemCallException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
-import dev.piton.api.Walker;
-import dev.piton.api.Want;
+import dev.piton.testing.InMemoryRepository;
+import dev.piton.workspace.checkout.Checkout;
+import dev.piton.workspace.checkout.CheckoutRequest;
+import dev.piton.workspace.files.SystemCallException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** A server may send trees that no land would create. Their hashes are valid. */
 class MalformedTreeTest {
   private final Map<ObjectId, StoredObject> objects = new HashMap<>();
@@ -40,7 +42,9 @@ class MalformedTreeTest {
   @TempDir Path outside;
 
   private TreeValue.File createFile(FileMode mode, String content) {
-    return new TreeValue.File(mode, BlobWriter.writeBlob(content.getBytes(UTF_8), object -> objects.put(object.id(), object)));
+    return new TreeValue.File(
+        mode,
+        BlobWriter.writeBlob(content.getBytes(UTF_8), object -> objects.put(object.id(), object)));
   }
 
   private TreeValue.Directory createTree(Tree.Member... members) {
@@ -52,33 +56,57 @@ class MalformedTreeTest {
 
   /** Returns a directory whose two shards both hold the name "x". */
   private TreeValue.Directory createRepeatedName(TreeValue first, TreeValue second) {
-    return createTree(new Tree.Shard("a", "a", 1, createTree(new Tree.Entry("x", first))), new Tree.Shard("b", "b", 1, createTree(new Tree.Entry("x", second))));
+    return createTree(
+        new Tree.Shard("a", "a", 1, createTree(new Tree.Entry("x", first))),
+        new Tree.Shard("b", "b", 1, createTree(new Tree.Entry("x", second))));
   }
 
   private void assertRefused(TreeValue.Directory root) {
-    StoredObject header = new Changeset(Changeset.GENESIS_ID, 1L, root.id(), Changeset.GENESIS.description(), FileList.EMPTY).toObject();
+    StoredObject header =
+        new Changeset(
+                Changeset.GENESIS_ID,
+                1L,
+                root.id(),
+                Changeset.GENESIS.description(),
+                FileList.EMPTY)
+            .toObject();
     objects.put(header.id(), header);
-    Repository repository = new InMemoryRepository() {
-      @Override
-      public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-        Walker.answerFetch(wants, id -> requireNonNull(objects.get(id)), Tree::decode, sink);
-      }
-    };
-    CheckoutRequest request = new CheckoutRequest(parent.resolve("job"), List.of(), new Revision.Id((ChangesetId) header.id()), false, parent);
-    assertThatThrownBy(() -> Checkout.checkOut(repository, request)).isInstanceOfAny(SystemCallException.class, WorkspaceException.class, CorruptDataException.class);
+    Repository repository =
+        new InMemoryRepository() {
+          @Override
+          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+            Walker.answerFetch(wants, id -> requireNonNull(objects.get(id)), Tree::decode, sink);
+          }
+        };
+    CheckoutRequest request =
+        new CheckoutRequest(
+            parent.resolve("job"),
+            List.of(),
+            new Revision.Id((ChangesetId) header.id()),
+            false,
+            parent);
+    assertThatThrownBy(() -> Checkout.checkOut(repository, request))
+        .isInstanceOfAny(
+            SystemCallException.class, WorkspaceException.class, CorruptDataException.class);
     assertThat(parent).isEmptyDirectory();
     assertThat(outside).isEmptyDirectory();
   }
 
   @Test
   void directoryNamedLikeAnEarlierSymlinkIsRefused() {
-    assertRefused(createRepeatedName(createFile(FileMode.SYMLINK, outside.toString()), createTree(new Tree.Entry("file", createFile(FileMode.FILE, "1")))));
+    assertRefused(
+        createRepeatedName(
+            createFile(FileMode.SYMLINK, outside.toString()),
+            createTree(new Tree.Entry("file", createFile(FileMode.FILE, "1")))));
   }
 
   @Test
   void fileNamedLikeAnEarlierSymlinkIsRefused() {
     for (int sizeBytes : List.of(1, Limits.MAX_OBJECT_BYTES + 1)) {
-      assertRefused(createRepeatedName(createFile(FileMode.SYMLINK, outside.resolve("file").toString()), createFile(FileMode.FILE, "x".repeat(sizeBytes))));
+      assertRefused(
+          createRepeatedName(
+              createFile(FileMode.SYMLINK, outside.resolve("file").toString()),
+              createFile(FileMode.FILE, "x".repeat(sizeBytes))));
     }
   }
 
@@ -92,6 +120,8 @@ class MalformedTreeTest {
   @Test
   void entryWithTheWrongSizeIsRefused() {
     BlobId blob = createFile(FileMode.FILE, "1").blob().id();
-    assertRefused(createTree(new Tree.Entry("file", new TreeValue.File(FileMode.FILE, new BlobRef(blob, 2, null)))));
+    assertRefused(
+        createTree(
+            new Tree.Entry("file", new TreeValue.File(FileMode.FILE, new BlobRef(blob, 2, null)))));
   }
 }
