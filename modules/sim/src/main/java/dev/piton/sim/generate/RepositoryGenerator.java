@@ -33,6 +33,7 @@ public final class RepositoryGenerator {
   private static final int FILES_PER_INITIAL_COMMIT = 500;
   private static final double ASSET_COMMIT_FRACTION = 0.05;
   private static final long FIRST_COMMIT_EPOCH_SECOND = 1_700_000_000L;
+  private static final int MAX_DELTA_CHAIN_LENGTH = 32;
   private static final int AUTHOR_COUNT = 200;
 
   /** An entry's object from {@code commit} on; a null id is a deletion. */
@@ -144,6 +145,7 @@ public final class RepositoryGenerator {
         entries.stream().map(entry -> entry.name().getBytes(UTF_8)).toArray(byte[][]::new);
     @Nullable ObjectId[] ids = new ObjectId[entries.size()];
     List<Version> versions = new ArrayList<>();
+    byte[] previous = new byte[0];
     for (int next = 0; next < entryChanges.size(); ) {
       int commit = entryChanges.get(next).version().commit();
       for (;
@@ -151,22 +153,30 @@ public final class RepositoryGenerator {
           next++) {
         ids[entryChanges.get(next).entryIndex()] = entryChanges.get(next).version().id();
       }
-      versions.add(new Version(commit, writeTree(entries, names, ids)));
+      byte[] content = formatTree(entries, names, ids);
+      // Without deltas, the versions of wide directories take tens of GB at a million commits.
+      ObjectId baseId =
+          content.length == previous.length && versions.size() % MAX_DELTA_CHAIN_LENGTH != 0
+              ? versions.getLast().id()
+              : null;
+      ObjectId id =
+          baseId != null
+              ? packs.writeTreeDelta(content, baseId, previous)
+              : content.length == 0 ? null : packs.writeObject(Constants.OBJ_TREE, content, false);
+      versions.add(new Version(commit, id));
+      previous = content;
     }
     return versions;
   }
 
-  private @Nullable ObjectId writeTree(
-      List<Entry> entries, byte[][] names, @Nullable ObjectId[] ids) {
+  private static byte[] formatTree(List<Entry> entries, byte[][] names, @Nullable ObjectId[] ids) {
     TreeFormatter tree = new TreeFormatter(64 * ids.length);
     for (int index = 0; index < ids.length; index++) {
       if (ids[index] != null) {
         tree.append(names[index], entries.get(index).mode(), ids[index]);
       }
     }
-    byte[] content = tree.toByteArray();
-    // Trees are mostly ids, which do not compress.
-    return content.length == 0 ? null : packs.writeObject(Constants.OBJ_TREE, content, false);
+    return tree.toByteArray();
   }
 
   private Entry writeEntry(Directory parent, String name) {

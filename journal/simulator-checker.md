@@ -1,0 +1,57 @@
+# How the simulator checks answers
+
+## Problem
+
+A 10-minute run at peak load is 3 million jobs and 30,000 merges. Its checkouts hold about 500 million files, so a history
+cannot list them, and a model cannot rebuild a tree per job. The hosts of a multi-machine run do not have the Git
+repository. The checker must also share no logic with the server, or one bug would hide itself.
+
+## Decisions
+
+The alternatives here were rejected by estimate, not built.
+
+**A checkout is recorded as a sum of per-file hashes.** A Merkle hash would need the model to rehash every directory on a
+changed path, and the job to sort. A sum commutes: a changeset adds one difference to each ancestor of each file, and the
+expected digest of any set of paths at any sequence is one binary search per path. 64 bits are enough against faults.
+
+**The content hash is the Git blob id, cut to 8 bytes.** Using the server's SHA-256 ids would be free, but would check
+the server against itself. Hashing the repository with a hash of our own would read all content first. Git's trees already
+hold SHA-1 ids, so the model reads no content except for edits and blames. The job pays one more hash of its bytes: about
+14% of the samples in a profile of the packed hosts.
+
+**A history holds the edit, not its result.** New content is a pure function of the old content, `size` and `seed`. The
+model replays it, and compares with the hash that the job sent, which also checks the job's read of its base.
+
+**Blame is judged without a diff.** Comparing with JGit's blame would share the server's diff library, and comparing with
+`git blame` fails on correct answers, since diffs may pair repeated lines differently. The check asks only whether the named
+changeset can have written the line. It rejects a blame that is too old, too new or too short on unique lines. It does not
+notice a wrong choice between repeated lines, or between several hunks of one imported commit.
+
+**Freshness uses a step function, not a search over orders.** Sequences already order main totally, so linearizability
+reduces to a window for each job: from the highest sequence seen before it started, to the highest whose merge was sent before
+it ended. Events of one history are compared exactly, and those of different histories with the clock error. An answer that
+names no changeset (`piton cat` as a process, a "not found") must be right somewhere in its window.
+
+**A refused merge is not retried.** Retrying is what a user would do, but under the same key it would hide a merge that
+landed after Piton said that it never would.
+
+## The generator
+
+`git fast-import` and JGit's inserter hash and compress on one thread. Planning first which commit touches which file makes
+all files independent, and each directory's versions a merge of its children's, so the history is one parallel walk that
+writes packs directly.
+
+Seed 1, scale 1, on a shared 32-core machine: 11 s for the repository and seven traces (63 s of CPU).
+
+| | Aim | Generated |
+|---|---|---|
+| Files; compressed tip; history | 30,000; 220 MB; 900 MB | 29,849; 217 MB; 940 MiB |
+| File size p50, p99 | 3 KB, 100 KB | 3.1 KB, 102 KB |
+| Depth p50, maximum | 10, 17 | 11, 17 |
+| Directory entries p50, p99, maximum | 2, 50, thousands | 3, 47, 2,203 |
+| Files in a merge, p50, p99 | 3, 100 | 3, 128 |
+| Mean checkout | 300 files, 2 MB | 283 files, 1.9 MB |
+
+A failure: the first run at scale 100 stopped using CPU with its threads blocked on the pack writer's lock. A full pack was
+finished under that lock, with `Arrays.parallelSort`, which needs the same pool whose threads were waiting for the lock.
+Scale 1 never fills a pack. A pack is now finished outside the lock.

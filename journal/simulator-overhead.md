@@ -1,0 +1,38 @@
+# Keeping the simulator out of its own latencies
+
+## Problem
+
+With 1,000 hosts in one JVM, any stall of that JVM counts as latency of every job in flight. The first runs of the `busy`
+trace (290 jobs/s, 3,000 files, 80 ms between regions) had a floor of about 90 ms, but a checkout p99 of 2.4 s, and one
+collapsed with 66% errors. The report's `start_delay` was up to 12 s, which pointed at the simulator and not at the cluster.
+
+All runs shared a 32-core machine with a load average of 60 to 100. They are single runs, so only the large differences mean
+anything.
+
+## What was found
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The client allowed 1 MiB of request headers. HTTP/2 takes a direct buffer of that size for every request, and Jetty's default pool stops at 64 KiB | `Bits.setMemory` under `HeadersGenerator` was 12% of the profile | A pool that reaches 1 MiB. The method left the top ten. Alone, this did not end the collapse. Every node gains from it |
+| ZGC commits memory in the allocating thread, and page faults are slow on this VM (1.4 GB/s) | 1,917 `ZPageAllocation` events in 20 s, 191 s in all, up to 375 ms each | The heap is grown before the clock starts, to a size computed from the trace, and is never uncommitted |
+| Linux's autogroups share CPU by session. Each node has its own; the simulator shared one with other work | `sched_autogroup_enabled` was 1, and the simulator got 2 to 5 cores while its jobs queued | On a busy machine, run it under `setsid` |
+
+The last two were changed together: checkout p50 went from 7.5 s to 93 ms, p99 from infinite to 285 ms, and errors from 303
+to 0. The remaining tail was in the first 5 seconds (p99 422 ms in second 0, about 115 ms from second 12).
+
+The wrong first guess was garbage collection pauses: the collapsed run's profile had no collection at all. G1 was not measured.
+
+## Warm-up
+
+The first warm-up ran with no delay between regions, on hosts whose caches held all that it read, and the trace's hosts
+connected after it. That leaves out what the first seconds of a trace use: the region's miss path, the branches for reads that
+overlap a slow read of main, and TLS handshakes. Now hosts connect first, warm-up hosts have 512 KiB caches, the second half
+runs with the delay, and the clock starts once the nodes' compilers are idle.
+
+Replaying part of the trace would warm up best, but would fill caches with the answers that are then timed.
+
+## Files on one-core hosts
+
+Hashing and deleting a checkout costs about as much as writing it. It runs after the timed part at nice 19. Because of
+autogroups, a nice value does not yield to processes of other sessions, so it also waits, for up to 5 s, until no job runs.
+This has not been measured on a one-core machine.
