@@ -5,8 +5,10 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.piton.sim.history.Counters;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** The size of this machine, and what this JVM uses of it. */
@@ -33,11 +35,12 @@ final class MachineResources {
    */
   static void reserveHeap(long sizeBytes) {
     long reservedBytes = Math.min(sizeBytes, Runtime.getRuntime().maxMemory() / 4 * 3);
-    Reference.reachabilityFence(
+    List<byte[]> ballast =
         LongStream.range(0, reservedBytes / BALLAST_BLOCK_BYTES)
             .parallel()
             .mapToObj(_ -> new byte[BALLAST_BLOCK_BYTES])
-            .toList());
+            .collect(Collectors.toCollection(ArrayList::new));
+    ballast.clear();
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .setVMOption("SoftMaxHeapSize", Long.toString(reservedBytes));
     System.gc();

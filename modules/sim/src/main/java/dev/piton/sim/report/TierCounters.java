@@ -31,7 +31,9 @@ final class TierCounters {
               counter.equals(Counters.CPU_SECONDS) ? "cpu_cores" : counter + "_per_second",
               round(total / seconds)));
       double hits = totals.getOrDefault(Counters.OBJECT_HITS, 0.0);
-      double lookups = hits + totals.getOrDefault(Counters.OBJECT_MISSES, 0.0);
+      // One miss can bring a whole subtree. A host has no feed, so all that it received was missed.
+      String missed = tier.equals("host") ? Counters.UPSTREAM_OBJECTS : Counters.OBJECT_MISSES;
+      double lookups = hits + totals.getOrDefault(missed, 0.0);
       if (lookups > 0) {
         rates.put("hit_rate", round(hits / lookups));
       }
