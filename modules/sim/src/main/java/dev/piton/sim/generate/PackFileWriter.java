@@ -104,6 +104,10 @@ final class PackFileWriter implements AutoCloseable {
     try {
       OpenPack full;
       synchronized (this) {
+        // A tree can return to an earlier state. A second copy could form a cycle of deltas.
+        if (current != null && current.index.contains(id)) {
+          return true;
+        }
         if (baseId != null && (current == null || !current.index.contains(baseId))) {
           return false;
         }

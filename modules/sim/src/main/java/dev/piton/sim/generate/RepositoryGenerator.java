@@ -191,8 +191,7 @@ public final class RepositoryGenerator {
   private List<Version> writeFile(String path, int fileIndex) {
     SplittableRandom random = new SplittableRandom(shape.seed() * 1_000_003 + fileIndex);
     List<Integer> commits = findCommits(fileIndex);
-    // One changed file in 20 is added by its first change, and one in 200 deleted by its last. No
-    // file has both, so no tree repeats, and a pack holds no object twice.
+    // One changed file in 20 is added by its first change, and one in 200 deleted by its last.
     int lifecycle = commits.isEmpty() ? Integer.MAX_VALUE : random.nextInt(200);
     if (lifecycle >= 10) {
       commits.addFirst((int) ((long) fileIndex * initialCommitCount / shape.fileCount()));
