@@ -55,3 +55,15 @@ Seed 1, scale 1, on a shared 32-core machine: 11 s for the repository and seven 
 A failure: the first run at scale 100 stopped using CPU with its threads blocked on the pack writer's lock. A full pack was
 finished under that lock, with `Arrays.parallelSort`, which needs the same pool whose threads were waiting for the lock.
 Scale 1 never fills a pack. A pack is now finished outside the lock.
+
+The second run at scale 100 passed 24 GB on disk: a fifth of the changes rewrite a directory of about 2,000 entries. Trees
+are now deltas of their previous version, which gave 7.3 GB. That run then ran out of heap while reading the tip. The
+assumption that no tree repeats was wrong: a directory returns to an earlier state when its newest file is deleted, and
+the second copy became a delta of its own delta. A pack now holds no object twice.
+
+## Evidence that it can fail, and what it costs
+
+- With `readRecentTip` put in place of `readMain` for cats and blames, `piton demo` reported 187 `monotonic-main` violations.
+- On Apache Maven's history (13,316 commits, with renames), 3,205 blames and 1,253 checkouts gave no false alarm.
+- A synthetic history of 2.98 million jobs and 26,600 merges took 85 s to check in a 1.5 GB heap, on the shared machine. Its
+  digests were random, so every read also formatted a violation; its blames failed at the line count, and cost less than real ones.

@@ -36,3 +36,17 @@ Replaying part of the trace would warm up best, but would fill caches with the a
 Hashing and deleting a checkout costs about as much as writing it. It runs after the timed part at nice 19. Because of
 autogroups, a nice value does not yield to processes of other sessions, so it also waits, for up to 5 s, until no job runs.
 This has not been measured on a one-core machine.
+
+## Where it stands
+
+Single runs on the shared machine (load average 30 to 60), with 1,000 packed hosts, 5 stores, 2 central caches and 2 caches a
+region. None had a violation.
+
+| Trace | Result |
+|---|---|
+| `busy` at scale 1: 295 jobs/s, 5 merges/s, 60 s | No error. p50 and p99 in ms: checkout 90, 163; cat 90, 136; blame 90, 150; merge 101, 297. Cores: simulator 4.6, regions 2.8, stores 1.8, centrals 0.9 |
+| `peak` at `--job-rate 0.3`, scale 0.1: 1,660 jobs/s | Overloaded in both of two runs: 18% and 30% of checkouts failed. The simulator got 13 cores and the regions 7 |
+
+A packed host costs about 20 ms of CPU per checkout, mostly zstd and hashing: a file that misses is verified by the host's
+cache, verified again by the job, and hashed for the history. At that cost the peak's 3,000 checkouts/s need 60 cores, so
+one machine cannot carry the peak. The highest rate that an idle machine carries has not been measured.

@@ -22,7 +22,9 @@ public final class CounterSampler implements AutoCloseable {
   /** One node, or anything else that is counted. */
   public record Source(String name, String tier, CounterReader reader) {}
 
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  /** Virtual threads would queue behind the jobs, just when the counters matter most. */
+  private final ExecutorService executor =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("sampler").factory());
 
   public CounterSampler(List<Source> sources, HistoryWriter history, long startMicros) {
     for (Source source : sources) {
