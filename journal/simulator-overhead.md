@@ -45,8 +45,8 @@ region. None had a violation.
 | Trace | Result |
 |---|---|
 | `busy` at scale 1: 295 jobs/s, 5 merges/s, 60 s | No error. p50 and p99 in ms: checkout 90, 163; cat 90, 136; blame 90, 150; merge 101, 297. Cores: simulator 4.6, regions 2.8, stores 1.8, centrals 0.9 |
-| `peak` at `--job-rate 0.3`, scale 0.1: 1,660 jobs/s | Overloaded in both of two runs: 18% and 30% of checkouts failed. The simulator got 13 cores and the regions 7 |
+| `peak` at `--job-rate 0.3`, scale 0.1: 1,660 jobs/s | Overloaded in all three runs: 18%, 30% and 14% of checkouts failed. The last began at a load average of 3; the simulator used 15 cores and the regions 8 |
 
 A packed host costs about 20 ms of CPU per checkout, mostly zstd and hashing: a file that misses is verified by the host's
 cache, verified again by the job, and hashed for the history. At that cost the peak's 3,000 checkouts/s need 60 cores, so
-one machine cannot carry the peak. The highest rate that an idle machine carries has not been measured.
+one machine cannot carry the peak. The highest rate that it carries lies between these two rows, and has not been measured.
