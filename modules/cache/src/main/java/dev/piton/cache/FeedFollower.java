@@ -109,9 +109,10 @@ final class FeedFollower implements Runnable {
   }
 
   private void applyChangesets(FeedEvent event) {
-    // Headers come last, so a reader that finds one also finds its trees.
+    // Children before parents and headers last, so a reader that finds an object also finds what
+    // follows it.
     Map<ObjectId, StoredObject> pages = new HashMap<>();
-    for (StoredObject object : event.objects()) {
+    for (StoredObject object : event.objects().reversed()) {
       admitObject(object);
       if (object.id() instanceof FileListId) {
         pages.put(object.id(), object);
@@ -170,6 +171,6 @@ final class FeedFollower implements Runnable {
 
   private void admitObject(StoredObject object) {
     upstream.recordObject(object);
-    objects.admitObject(object);
+    objects.admitObject(objects.verifyObject(object));
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.piton.model.CorruptDataException;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
@@ -52,20 +51,16 @@ final class ObjectCache implements AutoCloseable {
     return memory.policy().getIfPresentQuietly(id);
   }
 
-  /**
-   * Verifies and caches {@code object}; throws {@link CorruptDataException} if it does not match
-   * its id.
-   */
-  CachedObject admitObject(StoredObject object) {
+  /** Returns the cached copy, or else {@code object} once it is verified. */
+  CachedObject verifyObject(StoredObject object) {
     CachedObject cached = peekObject(object.id());
-    if (cached == null) {
-      cached = CachedObject.verify(object);
-      memory.put(object.id(), cached);
-      if (disk != null) {
-        disk.writeObject(object);
-      }
+    return cached != null ? cached : CachedObject.verify(object);
+  }
+
+  void admitObject(CachedObject cached) {
+    if (memory.asMap().putIfAbsent(cached.object().id(), cached) == null && disk != null) {
+      disk.writeObject(cached.object());
     }
-    return cached;
   }
 
   long getMemoryBytes() {

@@ -105,6 +105,7 @@ final class ObjectLoader {
       Window window,
       Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
     List<Want> wants = misses.stream().flatMap(miss -> miss.wants().stream()).toList();
+    List<CachedObject> received = new ArrayList<>();
     try {
       upstream
           .beginRequest()
@@ -112,7 +113,8 @@ final class ObjectLoader {
               wants,
               object -> {
                 upstream.recordObject(object);
-                CachedObject cached = objects.admitObject(object);
+                CachedObject cached = objects.verifyObject(object);
+                received.add(cached);
                 window.addIfPresent(cached);
                 // Those who wait for the start of a walk wake at its end, so that they do not
                 // request the rest again.
@@ -127,6 +129,10 @@ final class ObjectLoader {
               });
     } catch (WindowFullException _) {
       // The next window requests the rest.
+    } finally {
+      // Parents last: a walk that found a parent early would chase this answer and request its
+      // children again.
+      received.reversed().forEach(objects::admitObject);
     }
     Decoder.check(
         window.findObject(misses.getFirst().id()) != null,

@@ -1,0 +1,93 @@
+package dev.piton.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.FileEdit;
+import dev.piton.api.Repository;
+import dev.piton.api.Tip;
+import dev.piton.api.Want;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Repositories and polling for the cache tests. */
+final class CacheFixtures {
+  static final long MEMORY_BYTES = 64 << 20;
+  static final String DEEP_DIRECTORY = "a/b/c/d/e/f/g/h/i/j/k/l/m/n/o";
+
+  private CacheFixtures() {}
+
+  static CacheRepository openCache(Repository upstream, Tier tier) {
+    return CacheRepository.open(upstream, CacheOptions.ofMemory(tier, MEMORY_BYTES));
+  }
+
+  /**
+   * Returns {@code fileCount} files in subdirectories of {@code directory}, up to three levels
+   * below it.
+   */
+  static List<FileEdit> createFiles(String directory, int fileCount) {
+    return IntStream.range(0, fileCount)
+        .mapToObj(index ->
+            FileEdit.writeText(
+                directory + "/x" + index % 3 + "/y" + index % 5 + "/z" + index % 2 + "/f" + index,
+                directory + index))
+        .toList();
+  }
+
+  static Want.Walk createWalk(Tip tip, String... paths) {
+    return new Want.Walk(
+        tip.changeset(),
+        PathSelection.of(Stream.of(paths).map(RepositoryPath::of).toList()),
+        Want.Depth.CONTENT);
+  }
+
+  static List<ObjectId> fetchIds(Repository repository, Want... wants) {
+    List<ObjectId> ids = new ArrayList<>();
+    repository.fetch(
+        List.of(wants),
+        object -> {
+          object.decode();
+          ids.add(object.id());
+        });
+    return ids;
+  }
+
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(deadlineNanos - System.nanoTime()).as("time left for the condition").isPositive();
+      Thread.sleep(2);
+    }
+  }
+
+  static void awaitLatch(CountDownLatch latch) {
+    try {
+      assertThat(latch.await(30, TimeUnit.SECONDS)).isTrue();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static <T> List<T> runConcurrently(int count, IntFunction<T> task) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      return IntStream.range(0, count)
+          .mapToObj(index -> CompletableFuture.supplyAsync(() -> task.apply(index), executor))
+          .toList()
+          .stream()
+          .map(CompletableFuture::join)
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package dev.piton.cache;
+
+import static dev.piton.cache.CacheFixtures.DEEP_DIRECTORY;
+import static dev.piton.cache.CacheFixtures.awaitLatch;
+import static dev.piton.cache.CacheFixtures.createFiles;
+import static dev.piton.cache.CacheFixtures.createWalk;
+import static dev.piton.cache.CacheFixtures.fetchIds;
+import static dev.piton.cache.CacheFixtures.openCache;
+import static dev.piton.cache.CacheFixtures.runConcurrently;
+import static dev.piton.cache.CacheFixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.FileEdit;
+import dev.piton.api.Tip;
+import dev.piton.api.Want;
+import dev.piton.model.BlobId;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Digest;
+import dev.piton.model.ObjectId;
+import dev.piton.model.ObjectKind;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.testing.InMemoryRepository;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class FetchTest {
+  private final InMemoryRepository origin = new InMemoryRepository();
+
+  @Property(tries = 25, seed = "2")
+  void answersEveryWalkAsTheOriginDoesThroughTwoTinyCaches(@ForAll long seed) {
+    Random random = new Random(seed);
+    InMemoryRepository repository = new InMemoryRepository();
+    CacheRepository upper =
+        CacheRepository.open(
+            repository, CacheOptions.ofMemory(Tier.HOST, 1L << random.nextInt(10, 22)));
+    CacheRepository lower =
+        CacheRepository.open(upper, CacheOptions.ofMemory(Tier.HOST, 1L << random.nextInt(10, 22)));
+    List<String> directories = List.of("", "a", "a/b", "a/b/c", "d", "d/e", "absent");
+    for (int round = 0; round < 10; round++) {
+      Map<String, FileEdit> edits = new HashMap<>();
+      for (int count = 1 << random.nextInt(9); count > 0; count--) {
+        String path = directories.get(1 + random.nextInt(5)) + "/f" + random.nextInt(300);
+        edits.put(path, FileEdit.writeText(path, round + " " + random.nextInt(50)));
+      }
+      Tip tip = repository.landFiles(List.copyOf(edits.values()));
+      List<RepositoryPath> paths =
+          random
+              .ints(1 + random.nextInt(3), 0, directories.size())
+              .mapToObj(index -> RepositoryPath.of(directories.get(index)))
+              .map(path -> random.nextBoolean() ? path : path.resolve("f" + random.nextInt(300)))
+              .toList();
+      Want want =
+          new Want.Walk(
+              random.nextBoolean() ? tip.changeset() : tip.root(),
+              PathSelection.of(paths),
+              List.of(Want.Depth.values()).get(random.nextInt(4)));
+
+      assertThat(fetchIds(lower, want, new Want.Single(tip.root())))
+          .isEqualTo(fetchIds(repository, want, new Want.Single(tip.root())));
+    }
+  }
+
+  @Test
+  void coldCheckoutTakesOneRequestAtAnyDepthAndAWarmOneNone() {
+    Want walk = createWalk(origin.landFiles(createFiles(DEEP_DIRECTORY, 300)), DEEP_DIRECTORY);
+    CacheRepository host = openCache(origin, Tier.HOST);
+
+    assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(host, walk)).hasSizeGreaterThan(300);
+    assertThat(origin.getFetchCount()).isEqualTo(1);
+  }
+
+  @Test
+  void checkoutAfterAChangeFetchesOnlyTheChangedBlobInThreeRequests() {
+    CacheRepository host = openCache(origin, Tier.HOST);
+    fetchIds(host, createWalk(origin.landFiles(createFiles(DEEP_DIRECTORY, 300)), DEEP_DIRECTORY));
+    CacheStatus before = host.getStatus();
+
+    fetchIds(
+        host,
+        createWalk(
+            origin.landFiles(FileEdit.writeText(DEEP_DIRECTORY + "/x0/y0/z0/f0", "new")),
+            DEEP_DIRECTORY));
+
+    assertThat(host.getStatus().upstreamRequests() - before.upstreamRequests()).isEqualTo(3);
+    assertThat(host.getStatus().upstreamObjects() - before.upstreamObjects()).isLessThan(40);
+  }
+
+  @Test
+  void concurrentMissesFetchEachObjectOnce() {
+    Want walk = createWalk(origin.landFiles(createFiles(DEEP_DIRECTORY, 300)), DEEP_DIRECTORY);
+    CacheRepository host = openCache(origin, Tier.HOST);
+
+    List<List<ObjectId>> answers = runConcurrently(500, _ -> fetchIds(host, walk));
+
+    assertThat(answers).containsOnly(fetchIds(origin, walk));
+    assertThat(host.getStatus().upstreamObjects()).isEqualTo(answers.getFirst().size());
+  }
+
+  @Test
+  void streamsAFileLargerThanItsMemory() throws IOException {
+    byte[] content = new byte[(40 << 20) + 1];
+    new Random(3).nextBytes(content);
+    Tip tip =
+        origin.landFiles(
+            new FileEdit.Write(RepositoryPath.of("big"), new FileEdit.Inline(content), null, null));
+    CacheRepository host = CacheRepository.open(origin, CacheOptions.ofMemory(Tier.HOST, 2 << 20));
+
+    assertThat(fetchIds(host, createWalk(tip, "big")))
+        .isEqualTo(fetchIds(origin, createWalk(tip, "big")));
+    assertThat(
+            Arrays.equals(
+                Blobs.readBytes(host, host.findBlob(new BlobId(Digest.compute(content)))), content))
+        .isTrue();
+    assertThat(host.getStatus().memoryBytes()).isLessThanOrEqualTo(2 << 20);
+  }
+
+  @Test
+  void refetchesACorruptCopyAndNeverServesIt() {
+    AtomicInteger corruptCount = new AtomicInteger(1);
+    InMemoryRepository damaging =
+        new InMemoryRepository() {
+          @Override
+          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+            super.fetch(
+                wants,
+                object -> {
+                  byte[] encoded = object.encoded().clone();
+                  encoded[encoded.length - 1] ^=
+                      (byte) (corruptCount.getAndDecrement() > 0 ? 1 : 0);
+                  sink.accept(new StoredObject(object.id(), encoded));
+                });
+          }
+        };
+    Want walk = createWalk(damaging.landFiles(FileEdit.writeText("f", "content")), "f");
+
+    assertThat(fetchIds(openCache(damaging, Tier.HOST), walk)).hasSize(3);
+    corruptCount.set(100);
+    assertThatThrownBy(() -> fetchIds(openCache(damaging, Tier.HOST), walk))
+        .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void doesNotShareANotFoundThatPredatesTheRequest() throws Exception {
+    CountDownLatch failed = new CountDownLatch(1);
+    CountDownLatch released = new CountDownLatch(1);
+    InMemoryRepository delaying =
+        new InMemoryRepository() {
+          @Override
+          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+            try {
+              super.fetch(wants, sink);
+            } catch (PitonException e) {
+              failed.countDown();
+              awaitLatch(released);
+              throw e;
+            }
+          }
+        };
+    CacheRepository host = openCache(delaying, Tier.HOST);
+    StoredObject blob = StoredObject.create(ObjectKind.BLOB, new byte[] {1});
+    CompletableFuture<StoredObject> early =
+        CompletableFuture.supplyAsync(() -> host.readObject(blob.id()), Thread::startVirtualThread);
+    awaitLatch(failed);
+    delaying.putObjects(InMemoryRepository.ADMIN, List.of(blob));
+    FutureTask<StoredObject> late = new FutureTask<>(() -> host.readObject(blob.id()));
+    Thread lateThread = Thread.startVirtualThread(late);
+    waitUntil(() -> lateThread.getState() == Thread.State.TIMED_WAITING);
+    released.countDown();
+
+    assertThat(late.get().id()).isEqualTo(blob.id());
+    assertThatThrownBy(early::join).hasMessageContaining("does not exist");
+  }
+}

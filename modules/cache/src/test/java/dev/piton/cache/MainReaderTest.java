@@ -1,0 +1,104 @@
+package dev.piton.cache;
+
+import static dev.piton.cache.CacheFixtures.awaitLatch;
+import static dev.piton.cache.CacheFixtures.openCache;
+import static dev.piton.cache.CacheFixtures.runConcurrently;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.FileEdit;
+import dev.piton.api.MainUnavailableException;
+import dev.piton.api.Tip;
+import dev.piton.model.PitonException;
+import dev.piton.testing.InMemoryRepository;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+class MainReaderTest {
+  @Test
+  void readThatArrivesDuringARequestSeesALaterLand() {
+    CountDownLatch answered = new CountDownLatch(1);
+    CountDownLatch released = new CountDownLatch(1);
+    InMemoryRepository origin =
+        new InMemoryRepository() {
+          @Override
+          public Tip readMain() {
+            Tip tip = super.readMain();
+            if (tip.sequence() == 0) {
+              answered.countDown();
+              awaitLatch(released);
+            }
+            return tip;
+          }
+        };
+    CacheRepository host = openCache(origin, Tier.HOST);
+    CompletableFuture<Tip> first =
+        CompletableFuture.supplyAsync(host::readMain, Thread::startVirtualThread);
+    awaitLatch(answered);
+    Tip landed = origin.landFiles(FileEdit.writeText("f", "1"));
+
+    assertThat(host.readMain()).isEqualTo(landed);
+    // The later answer also serves the reader whose own request is stuck.
+    assertThat(first.join()).isEqualTo(landed);
+    released.countDown();
+  }
+
+  @Test
+  void everyReadIncludesEveryEarlierLandAndReadsAreBatched() {
+    InMemoryRepository origin =
+        new InMemoryRepository() {
+          @Override
+          public Tip readMain() {
+            Tip tip = super.readMain();
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(20_000_000));
+            return tip;
+          }
+        };
+    CacheRepository region = openCache(origin, Tier.HOST);
+    List<CacheRepository> hosts =
+        List.of(openCache(region, Tier.HOST), openCache(region, Tier.HOST));
+
+    List<Long> margins =
+        runConcurrently(
+            4000,
+            index -> {
+              long acknowledged =
+                  index % 20 == 0
+                      ? origin.landFiles(FileEdit.writeText("f", "v" + index)).sequence()
+                      : origin.readRecentTip().sequence();
+              return hosts.get(index % 2).readMain().sequence() - acknowledged;
+            });
+
+    assertThat(margins).allMatch(margin -> margin >= 0);
+    assertThat(region.getStatus().upstreamRequests()).isLessThan(2000);
+  }
+
+  @Test
+  void failedReadNamesTheLastKnownTip() {
+    AtomicBoolean isDown = new AtomicBoolean();
+    InMemoryRepository origin =
+        new InMemoryRepository() {
+          @Override
+          public Tip readMain() {
+            if (isDown.get()) {
+              throw PitonException.unavailable("down");
+            }
+            return super.readMain();
+          }
+        };
+    Tip tip = origin.landFiles(FileEdit.writeText("f", "1"));
+    CacheRepository host = openCache(origin, Tier.HOST);
+    host.readMain();
+    isDown.set(true);
+
+    assertThatThrownBy(host::readMain)
+        .isInstanceOfSatisfying(
+            MainUnavailableException.class,
+            error -> assertThat(error.getLastKnown()).isEqualTo(tip.changeset()));
+  }
+}
