@@ -77,7 +77,7 @@ public final class PathCatalog {
     return files;
   }
 
-  List<String> getJobDirectories() {
+  public List<String> getJobDirectories() {
     return jobDirectories;
   }
 

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** The size of this machine, and what this JVM uses of it. */
-final class MachineResources {
+public final class MachineResources {
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private static final int BALLAST_BLOCK_BYTES = 128 << 10;
@@ -23,7 +23,7 @@ final class MachineResources {
     return SYSTEM.getTotalMemorySize();
   }
 
-  static String describeMachine() {
+  public static String describeMachine() {
     return "one machine, %d cores, %d GiB"
         .formatted(SYSTEM.getAvailableProcessors(), getMemoryBytes() >> 30);
   }

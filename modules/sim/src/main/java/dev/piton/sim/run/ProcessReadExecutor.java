@@ -197,7 +197,8 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
         position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
   }
 
-  private static void digestDirectory(
+  /** Adds the files under {@code directory}, each as {@code prefix} and its relative path. */
+  public static void digestDirectory(
       Path directory, String prefix, ContentDigest digest, Runnable yieldToJobs)
       throws IOException {
     try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {

@@ -1,0 +1,68 @@
+package dev.piton.sim.bench;
+
+import dev.piton.sim.bench.BenchmarkReport.Figure;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** The costs that no durable, remote write can avoid. */
+final class Floors {
+  private static final int PAYLOAD_BYTES = 1024;
+  private static final int FSYNC_COUNT = 300;
+  private static final int ROUND_TRIP_COUNT = 10_000;
+  private static final int SOCKET_TIMEOUT_MILLIS = 10_000;
+
+  private Floors() {}
+
+  /** Times appending 1 KB to a file in {@code directory} and flushing it to the device. */
+  static Figure measureFsync(Path directory) throws IOException {
+    Latencies latencies = new Latencies();
+    try (FileChannel file =
+        FileChannel.open(Files.createTempFile(directory, "fsync", ""), StandardOpenOption.APPEND)) {
+      for (int index = 0; index < FSYNC_COUNT; index++) {
+        long startNanos = System.nanoTime();
+        file.write(ByteBuffer.allocate(PAYLOAD_BYTES));
+        file.force(false);
+        latencies.addNanos(System.nanoTime() - startNanos);
+      }
+    }
+    return latencies.toFigure("fsync");
+  }
+
+  /** Times echoing 1 KB between two threads over loopback TCP. */
+  static Figure measureRoundTrip() throws IOException {
+    Latencies latencies = new Latencies();
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+        Socket server = listener.accept()) {
+      client.setTcpNoDelay(true);
+      server.setTcpNoDelay(true);
+      client.setSoTimeout(SOCKET_TIMEOUT_MILLIS);
+      Thread.ofPlatform().daemon().name("echo").start(() -> echoBytes(server));
+      DataInputStream input = new DataInputStream(client.getInputStream());
+      byte[] payload = new byte[PAYLOAD_BYTES];
+      for (int index = 0; index < ROUND_TRIP_COUNT; index++) {
+        long startNanos = System.nanoTime();
+        client.getOutputStream().write(payload);
+        input.readFully(payload);
+        latencies.addNanos(System.nanoTime() - startNanos);
+      }
+    }
+    return latencies.toFigure("round_trip");
+  }
+
+  private static void echoBytes(Socket socket) {
+    try {
+      socket.getInputStream().transferTo(socket.getOutputStream());
+    } catch (IOException _) {
+      // Closing the socket ends the echo. An earlier failure makes the client's read time out.
+    }
+  }
+}

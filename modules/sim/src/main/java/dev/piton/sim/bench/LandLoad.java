@@ -1,0 +1,115 @@
+package dev.piton.sim.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.sim.bench.BenchmarkReport.Figure;
+import dev.piton.sim.history.ContentDigest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Writers that each rewrite their own 1 KB files at depth 10, one file per change. It keeps only
+ * sums of hashes, so its memory does not grow with the duration.
+ */
+final class LandLoad {
+  private static final int FILE_BYTES = 1024;
+  private static final int LINE_BYTES = 64;
+  private static final int FILES_PER_WRITER = 16;
+  private static final int GROUP_COUNT = 16;
+
+  private final LandTarget target;
+  private final String directory;
+  private final long[] editCounts;
+  private final LongAdder acknowledgedCount = new LongAdder();
+  private final LongAdder receiptSum = new LongAdder();
+  private final Map<String, Long> fileHashes = new ConcurrentHashMap<>();
+
+  /** {@code directory} is a top-level directory that main does not have yet. */
+  LandLoad(LandTarget target, String directory, int writerCount) {
+    this.target = target;
+    this.directory = directory;
+    editCounts = new long[writerCount];
+  }
+
+  /** Runs an untimed warm-up and a timed period, then checks every land of both against main. */
+  ClosedLoop runWriters(Duration warmUp, Duration duration)
+      throws IOException, InterruptedException {
+    ClosedLoop.runWorkers(editCounts.length, warmUp, this::landNextEdit);
+    ClosedLoop loop = ClosedLoop.runWorkers(editCounts.length, duration, this::landNextEdit);
+    checkMain();
+    return loop;
+  }
+
+  /** Like {@link #runWriters}, with lands per second as the figure's value. */
+  Figure measureRate(String method, Duration warmUp, Duration duration)
+      throws IOException, InterruptedException {
+    ClosedLoop loop = runWriters(warmUp, duration);
+    Map<String, Double> details = loop.latencies().getDetails();
+    details.put("writers", (double) editCounts.length);
+    details.put("seconds", loop.seconds());
+    return Figure.of(method, loop.getRatePerSecond(), details);
+  }
+
+  private boolean landNextEdit(int writerIndex, long deadlineNanos)
+      throws IOException, InterruptedException {
+    long editIndex = editCounts[writerIndex]++;
+    String key = directory + "-" + writerIndex + "-" + editIndex;
+    String path =
+        directory
+            + "/group"
+            + writerIndex % GROUP_COUNT
+            + "/module"
+            + writerIndex
+            + "/src/main/java/com/example/app/File"
+            + editIndex % FILES_PER_WRITER
+            + ".java";
+    byte[] content = generateContent(ContentDigest.hashText(key));
+    String receipt =
+        target.landEdit(new LandTarget.Edit(writerIndex, key, path, content), deadlineNanos);
+    if (receipt == null) {
+      return false;
+    }
+    acknowledgedCount.increment();
+    receiptSum.add(hashReceipt(receipt));
+    fileHashes.put(
+        path,
+        ContentDigest.hashFile(path, ContentDigest.Mode.FILE, ContentDigest.hashContent(content)));
+    return true;
+  }
+
+  private void checkMain() throws IOException, InterruptedException {
+    LongAdder foundCount = new LongAdder();
+    LongAdder foundSum = new LongAdder();
+    target.visitReceipts(receipt -> {
+      foundCount.increment();
+      foundSum.add(hashReceipt(receipt));
+    });
+    if (foundCount.sum() != acknowledgedCount.sum() || foundSum.sum() != receiptSum.sum()) {
+      throw new IOException(
+          "main differs from the acknowledged lands in directory=%s: found_count=%d, acknowledged_count=%d"
+              .formatted(directory, foundCount.sum(), acknowledgedCount.sum()));
+    }
+    long expectedDigest = fileHashes.values().stream().mapToLong(Long::longValue).sum();
+    if (!fileHashes.isEmpty() && target.digestDirectory(directory) != expectedDigest) {
+      throw new IOException(
+          "directory=" + directory + " at main's tip differs from the last acknowledged contents");
+    }
+  }
+
+  private static long hashReceipt(String receipt) {
+    return ContentDigest.hashContent(receipt.getBytes(UTF_8));
+  }
+
+  private static byte[] generateContent(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    byte[] content = new byte[FILE_BYTES];
+    for (int index = 0; index < FILE_BYTES; index++) {
+      content[index] = (byte) ((index + 1) % LINE_BYTES == 0 ? '\n' : 'a' + random.nextInt(16));
+    }
+    return content;
+  }
+}

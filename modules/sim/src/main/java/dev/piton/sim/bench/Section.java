@@ -1,0 +1,10 @@
+package dev.piton.sim.bench;
+
+/** A part of the benchmark. The import always runs, since the other sections read its result. */
+public enum Section {
+  IMPORT,
+  CHECKOUT,
+  COLD,
+  LANDS,
+  FLOORS
+}
