@@ -352,6 +352,28 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Draft'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/backup:
+    post:
+      operationId: streamBackup
+      summary: A checkpoint of one store, in the format of docs/operations.md. Needs the admin scope.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [known_files]
+              properties:
+                known_files:
+                  description: The SHA-256 values of the files whose content the caller has.
+                  type: array
+                  items: {$ref: '#/components/schemas/Id'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/octet-stream: {}
+        default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
       operationId: readStatus

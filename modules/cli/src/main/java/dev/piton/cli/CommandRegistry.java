@@ -2,8 +2,10 @@ package dev.piton.cli;
 
 import dev.piton.cli.git.ExportCommand;
 import dev.piton.cli.git.ImportCommand;
+import dev.piton.cli.operations.BackupCommand;
 import dev.piton.cli.operations.ClusterCommand;
 import dev.piton.cli.operations.DeployCommand;
+import dev.piton.cli.operations.RestoreCommand;
 import dev.piton.cli.operations.ServeCommand;
 import dev.piton.cli.operations.TokenCommand;
 import dev.piton.cli.read.BlameCommand;
@@ -67,6 +69,8 @@ final class CommandRegistry {
     FACTORIES.put("cluster", () -> new ClusterCommand());
     FACTORIES.put("deploy", () -> new DeployCommand());
     FACTORIES.put("token", () -> new TokenCommand());
+    FACTORIES.put("backup", () -> new BackupCommand());
+    FACTORIES.put("restore", () -> new RestoreCommand());
 
     // Simulation
     FACTORIES.put("demo", () -> new DemoCommand());

@@ -158,23 +158,34 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
 
   /** Sends a POST that has no method of its own here. It must be safe to repeat. */
   public <T> T postJson(Caller caller, String target, Object body, Class<T> type) {
-    Call call =
-        Call.ofBody(
-            "POST",
-            target,
-            Call.Kind.BULK,
-            Headers.JSON_TYPE,
-            Json.MAPPER.writeValueAsBytes(body),
-            caller.token());
-    return Json.MAPPER.readValue(
-        router.exchange(call.withExtraTimeout(EXPENSIVE_CALL_TIMEOUT)), type);
+    Call call = createJsonPost(caller, target, body).withExtraTimeout(EXPENSIVE_CALL_TIMEOUT);
+    return Json.MAPPER.readValue(router.exchange(call), type);
   }
 
   /** Streams the answer of a GET, such as an archive. A failure in mid-stream is an IOException. */
   public InputStream openStream(String target) {
-    Attempt attempt = router.openStream(Call.ofGet(target, Call.Kind.BULK));
+    return openStream(Call.ofGet(target, Call.Kind.BULK));
+  }
+
+  /** Streams the answer of a POST with a JSON body. It must be safe to repeat. */
+  public InputStream openStream(Caller caller, String target, Object body) {
+    return openStream(createJsonPost(caller, target, body));
+  }
+
+  private InputStream openStream(Call call) {
+    Attempt attempt = router.openStream(call);
     attempt.setReadTimeout(EXPENSIVE_CALL_TIMEOUT);
     return attempt;
+  }
+
+  private static Call createJsonPost(Caller caller, String target, Object body) {
+    return Call.ofBody(
+        "POST",
+        target,
+        Call.Kind.BULK,
+        Headers.JSON_TYPE,
+        Json.MAPPER.writeValueAsBytes(body),
+        caller.token());
   }
 
   private <T> T runQuery(RequestTarget target, Class<T> type) {

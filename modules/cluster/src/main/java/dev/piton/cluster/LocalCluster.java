@@ -33,6 +33,12 @@ public final class LocalCluster {
   private static final Duration TOKEN_VALIDITY = Duration.ofDays(365);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
+  /** Fills the data directory of a store that has never run. */
+  @FunctionalInterface
+  public interface StoreInitializer {
+    void initializeStore(NodeConfig config) throws IOException;
+  }
+
   private final Path directory;
 
   private LocalCluster(Path directory) {
@@ -45,6 +51,12 @@ public final class LocalCluster {
 
   /** Writes keys, configuration and {@code cluster.json} under a new epoch, and starts nothing. */
   public static LocalCluster create(Path directory, ClusterShape shape) throws IOException {
+    return create(directory, shape, _ -> {});
+  }
+
+  /** Writes {@code cluster.json} last, so a cluster with an uninitialized store cannot start. */
+  public static LocalCluster create(
+      Path directory, ClusterShape shape, StoreInitializer initializer) throws IOException {
     Path realDirectory = Files.createDirectories(directory).toRealPath();
     try (DirectoryLock _ = DirectoryLock.acquire(realDirectory)) {
       for (Path path :
@@ -66,6 +78,9 @@ public final class LocalCluster {
         NodeDirectory nodeDirectory = NodeDirectory.of(realDirectory, node.name());
         provisioner.writeNode(topology, node, nodeDirectory);
         Files.createDirectories(node.dataDirectory());
+        if (node.role() == Role.STORE) {
+          initializer.initializeStore(NodeConfigFile.read(nodeDirectory.getConfigFile()));
+        }
         nodes.add(describeNode(node, nodeDirectory, realDirectory));
       }
       new ClusterFile(issueAdminToken(authority.readTokenIssuer()), shape, nodes)

@@ -43,7 +43,8 @@ public final class AtomicFiles {
     }
   }
 
-  private static void syncPath(Path path) throws IOException {
+  /** Flushes a file or a directory to the disk. */
+  public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }

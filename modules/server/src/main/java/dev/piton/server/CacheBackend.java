@@ -9,7 +9,9 @@ import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
 import dev.piton.config.NodeConfig;
+import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
+import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +82,11 @@ final class CacheBackend implements Backend {
         status.upstreamRequests(),
         status.upstreamObjects(),
         null);
+  }
+
+  @Override
+  public List<Route> getRoutes() {
+    return List.of(BackupEndpoint.createCacheRoute(upstream));
   }
 
   @Override

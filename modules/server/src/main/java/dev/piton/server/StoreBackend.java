@@ -2,6 +2,7 @@ package dev.piton.server;
 
 import dev.piton.api.Repository;
 import dev.piton.client.HttpTransport;
+import dev.piton.config.DataDirectory;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
@@ -9,7 +10,9 @@ import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
 import dev.piton.security.KeyStores;
+import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
+import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import dev.piton.server.observability.NodeMetrics;
 import dev.piton.store.Store;
@@ -19,6 +22,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -37,8 +41,10 @@ final class StoreBackend implements Backend {
   private final NodeConfig config;
   private final Store store;
   private final StorePeers peers;
+  private final Path checkpointDirectory;
 
-  private StoreBackend(NodeConfig config, Store store, StorePeers peers) {
+  private StoreBackend(NodeConfig config, Store store, StorePeers peers, Path checkpointDirectory) {
+    this.checkpointDirectory = checkpointDirectory;
     this.config = config;
     this.store = store;
     this.peers = peers;
@@ -52,24 +58,31 @@ final class StoreBackend implements Backend {
       throws IOException {
     StoreOptions options =
         new StoreOptions(
-            stateDirectory.resolve("database"),
+            getDatabaseDirectory(stateDirectory),
             config.name(),
             config.getDiskReserveBytes(),
             fatalErrorHandler);
     ReplicatedLogOptions logOptions = createLogOptions(config, stateDirectory);
+    Path checkpointDirectory = stateDirectory.resolve("backup");
+    DataDirectory.deleteRecursively(checkpointDirectory); // Left by a crash during a backup.
     StorePeers peers = new StorePeers(config, transport);
     try {
       return new StoreBackend(
           config,
           Store.open(options, machine -> ReplicatedLog.open(logOptions, machine), peers::getClient),
-          peers);
+          peers,
+          checkpointDirectory);
     } catch (IOException | RuntimeException e) {
       peers.close();
       throw e;
     }
   }
 
-  private static ReplicatedLogOptions createLogOptions(NodeConfig config, Path stateDirectory) {
+  static Path getDatabaseDirectory(Path stateDirectory) {
+    return stateDirectory.resolve("database");
+  }
+
+  static ReplicatedLogOptions createLogOptions(NodeConfig config, Path stateDirectory) {
     NodeConfig.Raft raft = config.getRaft();
     return new ReplicatedLogOptions(
         stateDirectory.resolve("raft"),
@@ -104,6 +117,11 @@ final class StoreBackend implements Backend {
         0,
         0,
         store.getLog().getStatus());
+  }
+
+  @Override
+  public List<Route> getRoutes() {
+    return List.of(BackupEndpoint.createStoreRoute(store, config.epoch(), checkpointDirectory));
   }
 
   @Override

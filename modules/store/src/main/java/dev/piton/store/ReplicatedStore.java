@@ -33,6 +33,7 @@ import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,6 +48,7 @@ final class ReplicatedStore implements Store {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   private final Storage storage;
+  private final StoreStateMachine machine;
   private final ReplicatedLog log;
   private final StoreCounters counters;
   private final Quorum quorum;
@@ -68,8 +70,7 @@ final class ReplicatedStore implements Store {
       throws IOException {
     this.storage = storage;
     counters = new StoreCounters();
-    StoreStateMachine machine =
-        new StoreStateMachine(storage, counters, options.fatalErrorHandler());
+    machine = new StoreStateMachine(storage, counters, options.fatalErrorHandler());
     log = logFactory.openLog(machine);
     quorum = new Quorum(log, machine);
     router = new LeaderRouter(options.nodeId(), quorum, peers);
@@ -204,6 +205,11 @@ final class ReplicatedStore implements Store {
         () -> draftWriter.createDraft(caller, change),
         leader -> leader.createDraft(caller, change),
         Deadline.after(Admission.computeTimeout(change.files().size())));
+  }
+
+  @Override
+  public Tip saveCheckpoint(Path directory) throws IOException {
+    return machine.saveCheckpoint(directory);
   }
 
   @Override

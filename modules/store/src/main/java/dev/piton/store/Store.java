@@ -1,9 +1,16 @@
 package dev.piton.store;
 
 import dev.piton.api.Repository;
+import dev.piton.api.Tip;
 import dev.piton.consensus.ReplicatedLog;
+import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.replication.StoreStateMachine;
+import dev.piton.store.storage.Storage;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One replica of the repository. A follower serves reads and forwards writes. Thread-safe. */
@@ -25,6 +32,31 @@ public interface Store extends Repository, AutoCloseable {
       throws IOException {
     return ReplicatedStore.open(options, logFactory, peers);
   }
+
+  /**
+   * Creates a replica's database from {@code checkpoint}, whose files it may link, and seeds its
+   * log. Both directories must be empty. Returns the restored tip.
+   */
+  static Tip restoreCheckpoint(Path checkpoint, Path dataDirectory, ReplicatedLogOptions logOptions)
+      throws IOException {
+    // No request is served, so every failure also reaches this thread as an exception.
+    Consumer<Throwable> fatalErrorHandler = _ -> {};
+    try (Storage storage = Storage.open(dataDirectory, fatalErrorHandler)) {
+      StoreStateMachine machine =
+          new StoreStateMachine(storage, new StoreCounters(), fatalErrorHandler);
+      machine.loadSnapshot(checkpoint);
+      if (machine.getAppliedIndex() > 0) {
+        ReplicatedLog.bootstrap(logOptions, machine);
+      }
+      return machine.getTips().getTip();
+    }
+  }
+
+  /**
+   * Links the applied state into the new {@code directory}, on the database's file system, and
+   * returns its tip. Call {@link #readMain} first to include every acknowledged write.
+   */
+  Tip saveCheckpoint(Path directory) throws IOException;
 
   StoreStatus getStatus();
 

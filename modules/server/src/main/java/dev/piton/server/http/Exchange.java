@@ -19,6 +19,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.ObjectWriter;
@@ -135,6 +136,21 @@ public final class Exchange {
       throw PitonException.invalidRequest("the body does not have Content-Length=" + bytes.length);
     }
     return bytes;
+  }
+
+  /** Parses the JSON body of a request that needs the admin scope. */
+  public <T> T readAdminBody(Class<T> type) throws IOException {
+    caller.checkIsAdmin();
+    try {
+      T body = Json.MAPPER.readValue(readBodyBytes(), type);
+      if (body == null) {
+        throw PitonException.invalidRequest("the body is null, expected a JSON object");
+      }
+      return body;
+    } catch (JacksonException e) {
+      throw PitonException.invalidRequest(
+          "the body is invalid: " + PitonException.quoteValue(e.getOriginalMessage()));
+    }
   }
 
   /**

@@ -239,11 +239,17 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void saveSnapshot(Path directory) throws IOException {
+    saveCheckpoint(directory);
+  }
+
+  /** Saves a snapshot, and returns the tip that it holds. */
+  public Tip saveCheckpoint(Path directory) throws IOException {
     try {
       storage.flushWrites(); // Applying then waits only for what it wrote during this flush.
       applyLock.lock();
       try {
         storage.saveSnapshot(directory);
+        return storage.main().readTip();
       } finally {
         applyLock.unlock();
       }
@@ -254,7 +260,12 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void loadSnapshot(Path directory) throws IOException {
-    storage.loadSnapshot(directory);
+    applyLock.lock();
+    try {
+      storage.loadSnapshot(directory);
+    } finally {
+      applyLock.unlock();
+    }
     tips.publishTip(storage.main().readTip());
   }
 

@@ -1,0 +1,198 @@
+package dev.piton.server.backup;
+
+import dev.piton.client.PitonClient;
+import dev.piton.config.AtomicFiles;
+import dev.piton.config.ConfigException;
+import dev.piton.model.PitonException;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A backup on disk, locked against other writers until it is closed. Files are named by their
+ * SHA-256, because two stores give the same name to different content. The manifest is replaced
+ * last, so an interrupted backup leaves the previous one whole. Not thread-safe.
+ */
+public final class BackupDirectory implements AutoCloseable {
+  private static final String MANIFEST_NAME = "manifest";
+  private static final String LOCK_NAME = "backup.lock";
+  private static final String FILES_NAME = "files";
+  private static final String PARTIAL_NAME = "partial";
+
+  private final Path directory;
+  private final FileChannel lockChannel;
+  private final AtomicLong transferredBytes = new AtomicLong();
+
+  private BackupDirectory(Path directory, FileChannel lockChannel) {
+    this.directory = directory;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Opens a backup, or creates one in a directory that is absent or empty. */
+  public static BackupDirectory openForWriting(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    if (!Files.exists(directory.resolve(LOCK_NAME))
+        && listEntries(directory).stream().anyMatch(entry -> !entry.endsWith("lost+found"))) {
+      throw new ConfigException(directory, "is neither empty nor a backup");
+    }
+    return lockDirectory(
+        directory,
+        FileChannel.open(
+            directory.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+        false);
+  }
+
+  /** Opens a backup, which may be on a read-only file system. */
+  public static BackupDirectory openForReading(Path directory) throws IOException {
+    for (String name : List.of(MANIFEST_NAME, LOCK_NAME)) {
+      if (!Files.exists(directory.resolve(name))) {
+        throw new IOException(
+            "directory=" + directory + " is not a complete backup: it has no " + name);
+      }
+    }
+    return lockDirectory(directory, FileChannel.open(directory.resolve(LOCK_NAME)), true);
+  }
+
+  private static BackupDirectory lockDirectory(
+      Path directory, FileChannel channel, boolean isShared) throws IOException {
+    String message = "another backup or restore uses directory=" + directory;
+    try {
+      if (channel.tryLock(0, Long.MAX_VALUE, isShared) == null) {
+        throw new IOException(message);
+      }
+      return new BackupDirectory(directory, channel);
+    } catch (IOException | OverlappingFileLockException e) {
+      channel.close();
+      throw e instanceof IOException failure ? failure : new IOException(message, e);
+    }
+  }
+
+  /** Returns the size of the files that were downloaded so far. Thread-safe. */
+  public long getTransferredBytes() {
+    return transferredBytes.get();
+  }
+
+  /**
+   * Replaces the backup with a new one, and downloads only the files that are absent or damaged.
+   */
+  public BackupManifest updateBackup(PitonClient client) throws IOException {
+    Path manifestFile = directory.resolve(MANIFEST_NAME);
+    String previousEpoch =
+        Files.exists(manifestFile) ? BackupManifest.read(manifestFile).epoch() : null;
+    Path filesDirectory =
+        Files.createDirectories(
+            directory.resolve(FILES_NAME),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Set<String> intactFiles = new HashSet<>();
+    for (String sha256 : listStoredFiles()) {
+      if (BackupFile.hashFile(getPath(sha256)).equals(sha256)) {
+        intactFiles.add(sha256);
+      }
+    }
+    BackupProtocol.Request request = new BackupProtocol.Request(List.copyOf(intactFiles));
+    BackupManifest manifest;
+    try (DataInputStream input =
+        new DataInputStream(client.openStream(client.getCaller(), BackupProtocol.PATH, request))) {
+      String epoch = BackupProtocol.readHeader(input);
+      if (previousEpoch != null && !previousEpoch.equals(epoch)) {
+        throw new ConfigException(
+            directory,
+            "holds a backup of epoch=%s, but the cluster has epoch=%s; use a new directory"
+                .formatted(previousEpoch, epoch));
+      }
+      manifest =
+          BackupProtocol.readCheckpoint(
+              input,
+              epoch,
+              (file, content) -> {
+                storeFile(file, content);
+                intactFiles.add(file.sha256());
+              });
+    } catch (EOFException e) {
+      throw PitonException.unavailable(
+          "the backup stream ended early; repeat the command to resume", e);
+    }
+    Set<String> referencedFiles =
+        manifest.files().stream().map(BackupFile::sha256).collect(Collectors.toSet());
+    if (!intactFiles.containsAll(referencedFiles)) {
+      throw new IOException("the store omitted a file that directory=" + directory + " lacks");
+    }
+    AtomicFiles.syncPath(filesDirectory);
+    manifest.write(manifestFile);
+    for (String sha256 : listStoredFiles()) {
+      if (!referencedFiles.contains(sha256)) {
+        Files.delete(getPath(sha256));
+      }
+    }
+    return manifest;
+  }
+
+  /** Returns the manifest, after checking every file against it. */
+  public BackupManifest verifyBackup() throws IOException {
+    BackupManifest manifest = BackupManifest.read(directory.resolve(MANIFEST_NAME));
+    for (BackupFile file : manifest.files()) {
+      Path path = getPath(file.sha256());
+      if (!Files.exists(path)) {
+        throw new IOException("the backup is incomplete: file=" + path + " is missing");
+      }
+      if (!BackupFile.hashFile(path).equals(file.sha256())) {
+        throw new IOException("the backup is damaged: file=" + path + " has another SHA-256");
+      }
+    }
+    return manifest;
+  }
+
+  /** Copies the checkpoint into the new directory {@code target}, and verifies what it copies. */
+  public void copyCheckpoint(BackupManifest manifest, Path target) throws IOException {
+    Files.createDirectories(target);
+    for (BackupFile file : manifest.files()) {
+      try (InputStream input = BackupFile.openFile(getPath(file.sha256()))) {
+        file.writeVerified(input, target.resolve(file.name()));
+      }
+    }
+  }
+
+  private void storeFile(BackupFile file, InputStream content) throws IOException {
+    Path partialFile = getPath(PARTIAL_NAME);
+    Files.deleteIfExists(partialFile);
+    file.writeVerified(content, partialFile);
+    Files.move(partialFile, getPath(file.sha256()), StandardCopyOption.ATOMIC_MOVE);
+    transferredBytes.addAndGet(file.sizeBytes());
+  }
+
+  private Path getPath(String name) {
+    return directory.resolve(FILES_NAME).resolve(name);
+  }
+
+  private List<String> listStoredFiles() throws IOException {
+    return listEntries(directory.resolve(FILES_NAME)).stream()
+        .map(path -> path.getFileName().toString())
+        .filter(BackupFile.SHA256.asMatchPredicate())
+        .toList();
+  }
+
+  private static List<Path> listEntries(Path parent) throws IOException {
+    try (Stream<Path> entries = Files.list(parent)) {
+      return entries.toList();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+}

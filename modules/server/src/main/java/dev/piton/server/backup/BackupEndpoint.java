@@ -1,0 +1,84 @@
+package dev.piton.server.backup;
+
+import dev.piton.api.Tip;
+import dev.piton.client.PitonClient;
+import dev.piton.client.wire.Headers;
+import dev.piton.config.DataDirectory;
+import dev.piton.model.PitonException;
+import dev.piton.server.admission.RequestClass;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.Route;
+import dev.piton.store.Store;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+
+/** {@code POST /v1/backup}: a store streams a checkpoint, and a cache relays it. Thread-safe. */
+public final class BackupEndpoint {
+  private static final int RELAY_BUFFER_BYTES = 64 << 10;
+
+  private final Store store;
+  private final String epoch;
+  private final Path checkpointDirectory;
+
+  /** One backup at a time, because a checkpoint keeps compacted files on the disk. */
+  private final Semaphore permit = new Semaphore(1);
+
+  private BackupEndpoint(Store store, String epoch, Path checkpointDirectory) {
+    this.store = store;
+    this.epoch = epoch;
+    this.checkpointDirectory = checkpointDirectory;
+  }
+
+  /**
+   * @param checkpointDirectory absent, and on the database's file system
+   */
+  public static Route createStoreRoute(Store store, String epoch, Path checkpointDirectory) {
+    return createRoute(new BackupEndpoint(store, epoch, checkpointDirectory)::streamCheckpoint);
+  }
+
+  public static Route createCacheRoute(PitonClient upstream) {
+    return createRoute(exchange -> relayBackup(upstream, exchange));
+  }
+
+  private static Route createRoute(Route.Endpoint endpoint) {
+    return Route.ofPost(BackupProtocol.PATH, RequestClass.BULK, endpoint);
+  }
+
+  private void streamCheckpoint(Exchange exchange) throws IOException {
+    BackupProtocol.Request request = exchange.readAdminBody(BackupProtocol.Request.class);
+    var _ = store.readMain(); // Applies every write that was acknowledged before this request.
+    if (!permit.tryAcquire()) {
+      throw PitonException.overloaded("another backup of this store is in progress");
+    }
+    try {
+      DataOutputStream output = new DataOutputStream(exchange.openResponse(Headers.BINARY_TYPE));
+      BackupProtocol.writeHeader(output, epoch);
+      Tip tip = store.saveCheckpoint(checkpointDirectory);
+      BackupProtocol.writeCheckpoint(output, tip, checkpointDirectory, request);
+      exchange.setOutcome("sent a backup at sequence=" + tip.sequence());
+    } finally {
+      try {
+        DataDirectory.deleteRecursively(checkpointDirectory);
+      } finally {
+        permit.release();
+      }
+    }
+  }
+
+  private static void relayBackup(PitonClient upstream, Exchange exchange) throws IOException {
+    BackupProtocol.Request request = exchange.readAdminBody(BackupProtocol.Request.class);
+    try (InputStream input =
+        upstream.openStream(exchange.getCaller(), BackupProtocol.PATH, request)) {
+      OutputStream output = exchange.openResponse(Headers.BINARY_TYPE);
+      byte[] buffer = new byte[RELAY_BUFFER_BYTES];
+      for (int byteCount = input.read(buffer); byteCount >= 0; byteCount = input.read(buffer)) {
+        output.write(buffer, 0, byteCount);
+        output.flush(); // The store may be silent next, while it saves or hashes.
+      }
+    }
+  }
+}

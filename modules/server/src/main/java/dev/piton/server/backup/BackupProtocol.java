@@ -1,0 +1,98 @@
+package dev.piton.server.backup;
+
+import dev.piton.api.Tip;
+import dev.piton.model.ChangesetId;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The answer of {@code POST /v1/backup}: a whole checkpoint in one stream, so that a failover
+ * cannot mix the files of two stores.
+ */
+final class BackupProtocol {
+  static final String PATH = "/v1/backup";
+
+  /**
+   * @param knownFiles the SHA-256 values of the files whose content is to be omitted
+   */
+  record Request(List<String> knownFiles) {
+    Request {
+      knownFiles = List.copyOf(knownFiles);
+    }
+  }
+
+  /** Consumes exactly the file's size from {@code content}. */
+  @FunctionalInterface
+  interface FileSink {
+    void acceptFile(BackupFile file, InputStream content) throws IOException;
+  }
+
+  private BackupProtocol() {}
+
+  /** Sent before the checkpoint is saved, which may take longer than a cache waits for headers. */
+  static void writeHeader(DataOutputStream output, String epoch) throws IOException {
+    output.writeInt(BackupManifest.FORMAT_VERSION);
+    output.writeUTF(epoch);
+    output.flush();
+  }
+
+  /** Returns the epoch. */
+  static String readHeader(DataInputStream input) throws IOException {
+    BackupManifest.checkVersion(input.readInt());
+    return input.readUTF();
+  }
+
+  static void writeCheckpoint(DataOutputStream output, Tip tip, Path directory, Request request)
+      throws IOException {
+    Set<String> knownFiles = new HashSet<>(request.knownFiles());
+    List<Path> paths;
+    try (Stream<Path> entries = Files.list(directory)) {
+      paths = entries.sorted().toList();
+    }
+    output.writeUTF(tip.changeset().toString());
+    output.writeLong(tip.sequence());
+    output.writeInt(paths.size());
+    for (Path path : paths) {
+      String sha256 = BackupFile.hashFile(path);
+      boolean hasContent = knownFiles.add(sha256);
+      output.writeUTF(path.getFileName().toString());
+      output.writeLong(Files.size(path));
+      output.writeUTF(sha256);
+      output.writeBoolean(hasContent);
+      if (hasContent) {
+        Files.copy(path, output);
+      }
+      output.flush();
+    }
+  }
+
+  static BackupManifest readCheckpoint(DataInputStream input, String epoch, FileSink sink)
+      throws IOException {
+    String time = Instant.now().toString();
+    ChangesetId changeset = ChangesetId.parse(input.readUTF());
+    long sequence = input.readLong();
+    List<BackupFile> files = new ArrayList<>();
+    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+      BackupFile file = new BackupFile(input.readUTF(), input.readLong(), input.readUTF());
+      files.add(file);
+      if (input.readBoolean()) {
+        sink.acceptFile(file, input);
+      }
+    }
+    if (input.read() >= 0) {
+      throw new IOException("the backup stream continues after file_count=" + files.size());
+    }
+    return new BackupManifest(
+        BackupManifest.FORMAT_VERSION, epoch, time, changeset, sequence, files);
+  }
+}

@@ -1,0 +1,207 @@
+package dev.piton.systemtests.operations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.NodeLauncher;
+import dev.piton.systemtests.harness.CommandResult;
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
+import dev.piton.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Backs up a running cluster through its caches, and restores it. */
+class BackupTest {
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
+
+  @Test
+  void restoresChangesetsDraftsAndIdempotencyKeysUnderANewEpoch() throws Exception {
+    HttpApi api = CLUSTER.getApi();
+    Map<String, Object> change = new HashMap<>(createChange("keyed"));
+    change.put("idempotency_key", "job-17");
+    JsonNode landed = api.postJson("/v1/land", change);
+    String draft = api.postJson("/v1/drafts", createChange("drafted")).get("changeset").asString();
+    Path backup = CLUSTER.allocatePath();
+    AtomicBoolean isStopping = new AtomicBoolean();
+    JsonNode summary;
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> writer =
+          executor.submit(() -> {
+            for (int index = 0; !isStopping.get(); index++) {
+              api.landFiles("load", Map.of("load/" + index, "text " + index));
+            }
+          });
+      try {
+        // Stores use the same file names for different content.
+        for (TestNode store : CLUSTER.getNodes("store")) {
+          runBackup(backup, store);
+        }
+        summary = runBackup(backup, CLUSTER.getFirstHost());
+      } finally {
+        isStopping.set(true);
+      }
+      writer.get();
+    }
+
+    Path directory = CLUSTER.allocatePath();
+    CLUSTER.createCommand("restore", backup, "--cluster", directory).runSuccessfully();
+    LocalCluster restored = LocalCluster.open(directory);
+    try {
+      restored.start(NodeLauncher.of(Distribution.getExecutable()));
+      HttpApi restoredApi =
+          new HttpApi(restored.getNode("host-0").url().toString(), restored.getToken());
+      String tip = summary.get("changeset").asString();
+      assertThat(restoredApi.readTip()).isEqualTo(tip);
+      for (String target : List.of("/v1/log?limit=1000&rev=" + tip, "/v1/show?rev=" + draft)) {
+        assertThat(
+                restoredApi.getJson(target).toString().replaceAll("\"next_cursor\":\"[^\"]*\"", ""))
+            .isEqualTo(api.getJson(target).toString().replaceAll("\"next_cursor\":\"[^\"]*\"", ""));
+      }
+      assertThat(restoredApi.postJson("/v1/land", change)).isEqualTo(landed);
+      assertThat(
+              restoredApi
+                  .postJson("/v1/land", Map.of("draft", draft, "idempotency_key", "job-18"))
+                  .get("sequence")
+                  .asLong())
+          .isEqualTo(summary.get("sequence").asLong() + 1);
+      assertThat(restoredApi.getJson("/v1/status").get("epoch"))
+          .isNotEqualTo(api.getJson("/v1/status").get("epoch"));
+      assertRefused(
+          CLUSTER
+              .createCommand("backup", backup)
+              .withVariable("PITON_URL", restoredApi.url())
+              .withVariable("PITON_TOKEN", restoredApi.token()),
+          "holds a backup of epoch=");
+      restored.kill();
+      Path configFile = restored.getNode("store-0").configFile();
+      assertRefused(
+          CLUSTER.createCommand("restore", backup, "--config", configFile), "never replaces data");
+    } finally {
+      restored.kill();
+    }
+  }
+
+  @Test
+  void transfersOnlyNewFiles() {
+    byte[] content = new byte[1 << 20];
+    new Random(1).nextBytes(content);
+    CLUSTER.getApi().landFiles("large", Map.of("large", HexFormat.of().formatHex(content)));
+    Path backup = CLUSTER.allocatePath();
+    TestNode store = CLUSTER.getNodes("store").getFirst();
+    JsonNode first = runBackup(backup, store);
+    String tip = CLUSTER.getApi().landFiles("small", Map.of("small", "1"));
+
+    JsonNode second = runBackup(backup, store);
+
+    assertThat(first.get("transferred_bytes").asLong()).isGreaterThan(content.length);
+    assertThat(second.get("changeset").asString()).isEqualTo(tip);
+    assertThat(second.get("transferred_bytes").asLong())
+        .isLessThan(second.get("size_bytes").asLong() - content.length);
+  }
+
+  @Test
+  void refusesADamagedOrIncompleteBackupUntilTheNextBackupRepairsIt() throws IOException {
+    CLUSTER.getApi().landFiles("text", Map.of("damaged", "1"));
+    Path backup = CLUSTER.allocatePath();
+    runBackup(backup, CLUSTER.getFirstHost());
+    Path directory = CLUSTER.allocatePath();
+    TestCommand restore = CLUSTER.createCommand("restore", backup, "--cluster", directory);
+
+    flipBit(findLargestFile(backup));
+    assertRefused(restore, "is damaged");
+    runBackup(backup, CLUSTER.getFirstHost());
+    CLUSTER.createCommand("backup", "--verify", backup).runSuccessfully();
+    Files.delete(findLargestFile(backup));
+    assertRefused(restore, "is missing");
+    flipBit(backup.resolve("manifest"));
+    assertRefused(restore, "checksum does not match");
+    Files.delete(backup.resolve("manifest"));
+    assertRefused(restore, "has no manifest");
+    assertThat(directory).doesNotExist();
+  }
+
+  @Test
+  void refusesATokenWithoutTheAdminScopeAndAnInvalidBody() {
+    String token =
+        CLUSTER
+            .createCommand(
+                "token", "issue", CLUSTER.getDirectory(), "--subject", "ci", "--land", ".")
+            .runSuccessfully()
+            .getStdout()
+            .strip();
+    for (TestNode node : List.of(CLUSTER.getFirstHost(), CLUSTER.findLeader())) {
+      assertRefused(
+          CLUSTER
+              .createCommand("backup", CLUSTER.allocatePath())
+              .withVariable("PITON_URL", node.url())
+              .withVariable("PITON_TOKEN", token),
+          "may not administer");
+      for (String body : List.of("", "null", "{}", "{\"known_files\":[null]}")) {
+        assertThat(
+                CLUSTER
+                    .getApi(node)
+                    .sendRequest("POST", "/v1/backup", body.getBytes(UTF_8))
+                    .statusCode())
+            .as(body)
+            .isEqualTo(400);
+      }
+    }
+  }
+
+  private static Map<String, Object> createChange(String path) {
+    return Map.of(
+        "base",
+        CLUSTER.getApi().readTip(),
+        "author",
+        HttpApi.AUTHOR,
+        "message",
+        path,
+        "files",
+        List.of(Map.of("path", path, "content", "text")));
+  }
+
+  private static JsonNode runBackup(Path backup, TestNode node) {
+    return CLUSTER
+        .createCommand("backup", backup, "--json")
+        .withVariable("PITON_URL", node.url())
+        .runSuccessfully()
+        .parseJson();
+  }
+
+  private static void assertRefused(TestCommand command, String expectedMessage) {
+    CommandResult result = command.run();
+    assertThat(result.stderr()).contains(expectedMessage);
+    assertThat(result.exitCode()).isNotZero();
+  }
+
+  private static Path findLargestFile(Path backup) throws IOException {
+    try (Stream<Path> files = Files.list(backup.resolve("files"))) {
+      return files.max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+    }
+  }
+
+  private static void flipBit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+}
