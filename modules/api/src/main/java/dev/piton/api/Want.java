@@ -3,10 +3,15 @@ package dev.piton.api;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import dev.piton.model.Limits;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** One part of a fetch. A client lists what it wants and never what it has. */
 public sealed interface Want {
@@ -59,15 +64,28 @@ public sealed interface Want {
     }
   }
 
-  static Want readFrom(Decoder decoder) {
+  /**
+   * Reads the wants of one fetch. Their paths are counted together, because a short path takes 30
+   * times its encoded size in memory.
+   */
+  static List<Want> readWants(Decoder decoder) {
+    AtomicInteger pathCount = new AtomicInteger();
+    Function<Decoder, RepositoryPath> pathReader =
+        input -> {
+          Limits.checkLimit(
+              "fetch path count", pathCount.incrementAndGet(), Limits.MAX_FETCH_PATH_COUNT);
+          return input.readPath();
+        };
+    return decoder.readList(input -> readWant(input, pathReader));
+  }
+
+  private static Want readWant(Decoder decoder, Function<Decoder, RepositoryPath> pathReader) {
     ObjectId id = decoder.readObjectId();
     int depthCode = decoder.readByte();
     Decoder.check(depthCode <= Depth.values().length, "a want has an unknown depth");
     return depthCode == 0
         ? new Single(id)
         : new Walk(
-            id,
-            PathSelection.of(decoder.readList(Decoder::readPath)),
-            Depth.values()[depthCode - 1]);
+            id, PathSelection.of(decoder.readList(pathReader)), Depth.values()[depthCode - 1]);
   }
 }

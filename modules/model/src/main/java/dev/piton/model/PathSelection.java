@@ -1,33 +1,50 @@
 package dev.piton.model;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A set of paths as a trie. Each instance is relative to one directory. Immutable. */
+/**
+ * A set of paths, relative to one directory. Immutable.
+ *
+ * <p>A directory's paths are contiguous in path order, so a child is a range of its parent's sorted
+ * array, and memory does not depend on the paths' depth.
+ */
 public final class PathSelection {
   /** Selects the directory itself. */
   public static final PathSelection ALL = of(List.of(RepositoryPath.ROOT));
 
-  private final NavigableMap<String, PathSelection> children = new TreeMap<>(Utf8.ORDER);
-  private boolean isSelected;
+  private final RepositoryPath[] paths;
+  private final int startIndex;
+  private final int endIndex;
 
-  private PathSelection() {}
+  /** The length of the directory's path with its separator, which every path in range shares. */
+  private final int prefixLength;
+
+  private final boolean isSelected;
+
+  private PathSelection(RepositoryPath[] paths, int startIndex, int endIndex, int prefixLength) {
+    this.paths = paths;
+    this.isSelected =
+        startIndex < endIndex && paths[startIndex].toString().length() <= prefixLength;
+    this.startIndex = isSelected ? startIndex + 1 : startIndex;
+    this.endIndex = endIndex;
+    this.prefixLength = prefixLength;
+  }
 
   /** Selects exactly {@code paths}; an empty collection selects nothing. */
   public static PathSelection of(Collection<RepositoryPath> paths) {
-    PathSelection root = new PathSelection();
-    for (RepositoryPath path : paths) {
-      PathSelection node = root;
-      for (String name : path.getComponents()) {
-        node = node.children.computeIfAbsent(name, _ -> new PathSelection());
+    RepositoryPath[] sorted = paths.toArray(new RepositoryPath[0]);
+    Arrays.sort(sorted);
+    int distinctCount = 0;
+    for (RepositoryPath path : sorted) {
+      if (distinctCount == 0 || !path.equals(sorted[distinctCount - 1])) {
+        sorted[distinctCount++] = path;
       }
-      node.isSelected = true;
     }
-    return root;
+    return new PathSelection(sorted, 0, distinctCount, 0);
   }
 
   /** Returns whether this directory or file itself is one of the paths. */
@@ -36,23 +53,31 @@ public final class PathSelection {
   }
 
   public boolean hasChildren() {
-    return !children.isEmpty();
+    return startIndex < endIndex;
   }
 
   /** Returns the paths at or below the child {@code name}, or null if there is none. */
   public @Nullable PathSelection getChild(String name) {
-    return children.get(name);
+    int firstIndex = findBound(name, startIndex, true);
+    if (firstIndex == endIndex || compareChildName(firstIndex, name) != 0) {
+      return null;
+    }
+    return new PathSelection(
+        paths,
+        firstIndex,
+        findBound(name, firstIndex + 1, false),
+        prefixLength + name.length() + 1);
   }
 
   /** As {@link #getChild}, except that a selected directory selects everything beneath it. */
   public @Nullable PathSelection getRecursiveChild(String name) {
-    return isSelected ? ALL : children.get(name);
+    return isSelected ? ALL : getChild(name);
   }
 
   /** Returns whether a path passes through one of the names that {@code member} spans. */
   public boolean hasChildIn(Tree.Member member) {
-    String name = children.ceilingKey(member.firstName());
-    return name != null && Utf8.compare(name, member.lastName()) <= 0;
+    int index = findBound(member.firstName(), startIndex, true);
+    return index < endIndex && compareChildName(index, member.lastName()) <= 0;
   }
 
   /** Returns whether {@code path} is a selected path or lies under one. */
@@ -69,16 +94,40 @@ public final class PathSelection {
 
   /** Returns the paths in order. */
   public List<RepositoryPath> toPaths() {
-    List<RepositoryPath> paths = new ArrayList<>();
-    collectPaths(RepositoryPath.ROOT, paths);
-    return paths;
+    List<RepositoryPath> relativePaths = new ArrayList<>(endIndex - startIndex + 1);
+    if (isSelected) {
+      relativePaths.add(RepositoryPath.ROOT);
+    }
+    for (int index = startIndex; index < endIndex; index++) {
+      relativePaths.add(paths[index].removePrefix(prefixLength));
+    }
+    return relativePaths;
   }
 
-  private void collectPaths(RepositoryPath path, List<RepositoryPath> paths) {
-    if (isSelected) {
-      paths.add(path);
+  /**
+   * Returns the first index from {@code fromIndex} whose child name is greater than {@code name},
+   * or also equal if {@code isInclusive}.
+   */
+  private int findBound(String name, int fromIndex, boolean isInclusive) {
+    int low = fromIndex;
+    int high = endIndex;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = compareChildName(middle, name);
+      if (order > 0 || (isInclusive && order == 0)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
     }
-    children.forEach((name, child) -> child.collectPaths(path.resolve(name), paths));
+    return low;
+  }
+
+  private int compareChildName(int index, String name) {
+    String path = paths[index].toString();
+    int separatorIndex = path.indexOf('/', prefixLength);
+    return Utf8.compareRange(
+        path, prefixLength, separatorIndex < 0 ? path.length() : separatorIndex, name);
   }
 
   @Override

@@ -94,6 +94,11 @@ public final class RepositoryPath implements Comparable<RepositoryPath> {
     return separatorIndex < 0 ? ROOT : new RepositoryPath(text.substring(0, separatorIndex));
   }
 
+  /** Drops {@code prefixLength} characters, which must end with a separator or be none. */
+  RepositoryPath removePrefix(int prefixLength) {
+    return prefixLength == 0 ? this : new RepositoryPath(text.substring(prefixLength));
+  }
+
   public String getName() {
     return text.substring(text.lastIndexOf('/') + 1);
   }

@@ -122,6 +122,8 @@ public record Tree(List<Member> members) {
   private static Member readShard(Decoder decoder) {
     String firstName = decoder.readString();
     String lastName = decoder.readString();
+    RepositoryPath.checkName(firstName);
+    RepositoryPath.checkName(lastName);
     long entryCount = decoder.readVarint();
     if (TreeValue.readFrom(decoder) instanceof TreeValue.Directory value
         && Utf8.compare(firstName, lastName) <= 0) {

@@ -17,6 +17,15 @@ public final class TreeDiff {
   public record Difference(
       RepositoryPath path, @Nullable TreeValue oldValue, @Nullable TreeValue newValue) {}
 
+  /** A directory on the current path, with the members of each side that remain to compare. */
+  private record OpenDirectory(
+      RepositoryPath path,
+      PathSelection selection,
+      Predicate<Tree.Member> isRelevant,
+      Deque<Tree.Member> oldMembers,
+      Deque<Tree.Member> newMembers) {}
+
+  private final Deque<OpenDirectory> openDirectories = new ArrayDeque<>();
   private final TreeSource source;
   private final @Nullable RepositoryPath after;
   private final Predicate<Difference> visitor;
@@ -39,26 +48,38 @@ public final class TreeDiff {
       PathSelection selection,
       @Nullable RepositoryPath after,
       Predicate<Difference> visitor) {
-    return new TreeDiff(source, after, visitor)
-        .compareDirectories(RepositoryPath.ROOT, oldRoot, newRoot, selection);
+    TreeDiff diff = new TreeDiff(source, after, visitor);
+    diff.openDirectory(RepositoryPath.ROOT, oldRoot, newRoot, selection);
+    return diff.compareOpenDirectories();
   }
 
-  private boolean compareDirectories(
-      RepositoryPath directory, TreeId oldId, TreeId newId, PathSelection selection) {
+  private void openDirectory(
+      RepositoryPath path, TreeId oldId, TreeId newId, PathSelection selection) {
     if (oldId.equals(newId)) {
-      return true;
+      return;
     }
-    String firstName =
-        after != null && after.isBelow(directory) ? after.getComponentBelow(directory) : "";
+    String firstName = after != null && after.isBelow(path) ? after.getComponentBelow(path) : "";
     Predicate<Tree.Member> isRelevant =
         member ->
             (selection.isSelected() || selection.hasChildIn(member))
                 && Utf8.compare(member.lastName(), firstName) >= 0;
-    Deque<Tree.Member> oldMembers = new ArrayDeque<>();
-    Deque<Tree.Member> newMembers = new ArrayDeque<>();
-    pushMembers(oldId, oldMembers, isRelevant);
-    pushMembers(newId, newMembers, isRelevant);
-    while (!oldMembers.isEmpty() || !newMembers.isEmpty()) {
+    OpenDirectory directory =
+        new OpenDirectory(path, selection, isRelevant, new ArrayDeque<>(), new ArrayDeque<>());
+    pushMembers(oldId, directory.oldMembers(), isRelevant);
+    pushMembers(newId, directory.newMembers(), isRelevant);
+    openDirectories.push(directory);
+  }
+
+  /** Does not recurse, because a path of 2,048 components would overflow the stack. */
+  private boolean compareOpenDirectories() {
+    while (!openDirectories.isEmpty()) {
+      OpenDirectory directory = openDirectories.getFirst();
+      Deque<Tree.Member> oldMembers = directory.oldMembers();
+      Deque<Tree.Member> newMembers = directory.newMembers();
+      if (oldMembers.isEmpty() && newMembers.isEmpty()) {
+        openDirectories.pop();
+        continue;
+      }
       int order =
           oldMembers.isEmpty()
               ? 1
@@ -73,9 +94,9 @@ public final class TreeDiff {
       }
       if (oldMember instanceof Tree.Shard || newMember instanceof Tree.Shard) {
         // The smaller side stays closed: it may equal a shard inside the larger side.
-        restoreMember(oldMember, newMember, oldMembers, isRelevant);
-        restoreMember(newMember, oldMember, newMembers, isRelevant);
-      } else if (!compareEntries(directory, oldMember, newMember, selection)) {
+        restoreMember(oldMember, newMember, oldMembers, directory.isRelevant());
+        restoreMember(newMember, oldMember, newMembers, directory.isRelevant());
+      } else if (!compareEntries(directory.path(), oldMember, newMember, directory.selection())) {
         return false;
       }
     }
@@ -119,8 +140,11 @@ public final class TreeDiff {
         childSelection.isSelected()
             && !Objects.equals(difference.oldValue(), difference.newValue())
             && (after == null || path.compareTo(after) > 0);
-    return (!isReported || visitor.test(difference))
-        && compareDirectories(path, getTreeId(oldEntry), getTreeId(newEntry), childSelection);
+    if (isReported && !visitor.test(difference)) {
+      return false;
+    }
+    openDirectory(path, getTreeId(oldEntry), getTreeId(newEntry), childSelection);
+    return true;
   }
 
   private static @Nullable TreeValue getFile(Tree.@Nullable Member entry) {

@@ -37,15 +37,20 @@ public final class Utf8 {
    * contiguous.
    */
   public static int compare(String left, String right) {
-    int commonLength = Math.min(left.length(), right.length());
+    return compareRange(left, 0, left.length(), right);
+  }
+
+  /** As {@link #compare}, for {@code left} from {@code start} to {@code end}, exclusive. */
+  static int compareRange(String left, int start, int end, String right) {
+    int commonLength = Math.min(end - start, right.length());
     for (int index = 0; index < commonLength; index++) {
-      char leftUnit = left.charAt(index);
+      char leftUnit = left.charAt(start + index);
       char rightUnit = right.charAt(index);
       if (leftUnit != rightUnit) {
         return getRank(leftUnit) - getRank(rightUnit);
       }
     }
-    return left.length() - right.length();
+    return end - start - right.length();
   }
 
   // A surrogate encodes a code point above every other UTF-16 unit.

@@ -37,7 +37,7 @@ public final class FetchProtocol {
         new Codec<>(
             (request, encoder) ->
                 encoder.writeList(request.wants(), Want::writeTo).writeVarint(request.skipCount()),
-            decoder -> new Request(decoder.readList(Want::readFrom), decoder.readVarint()));
+            decoder -> new Request(Want.readWants(decoder), decoder.readVarint()));
   }
 
   private FetchProtocol() {}
