@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * passes. Runs on the calling thread.
  */
 final class Dispatch {
+  /** The silence within an answer after which another node is asked. */
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
   private static final long NEVER = Long.MAX_VALUE;
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(320).toNanos();
@@ -208,7 +211,12 @@ final class Dispatch {
 
   private byte[] readBody(Attempt attempt) throws IOException {
     try (attempt) {
-      attempt.setReadTimeout(timeout.minusNanos(getElapsedNanos()));
+      // No hedge starts while this thread reads, so a node that stalls after its headers is
+      // abandoned if another can answer.
+      Duration remaining = timeout.minusNanos(getElapsedNanos());
+      boolean canFailOver = call.kind().isHedged && (hasUntriedEndpoint() || !pending.isEmpty());
+      attempt.setReadTimeout(
+          canFailOver && remaining.compareTo(STALL_TIMEOUT) > 0 ? STALL_TIMEOUT : remaining);
       return attempt.readAllBytes();
     }
   }

@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Repository} primitives over HTTP. Thread-safe. */
 public class HttpRepository implements Repository {
-  private static final Duration FETCH_STALL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration FEED_STALL_TIMEOUT = Duration.ofMillis(2500);
 
   final Router router;
@@ -101,7 +100,7 @@ public class HttpRepository implements Repository {
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     ResumableStream.readStream(
         router,
-        FETCH_STALL_TIMEOUT,
+        Dispatch.STALL_TIMEOUT,
         new ResumableStream.Reader() {
           private long objectCount;
 

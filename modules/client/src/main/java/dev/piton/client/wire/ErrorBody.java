@@ -79,7 +79,7 @@ public record ErrorBody(Detail error) {
     if (detail.lastKnown() != null) {
       return new MainUnavailableException(detail.message(), detail.lastKnown(), null);
     }
-    if (detail.conflicts() != null) {
+    if (detail.conflicts() != null && detail.conflicts().stream().allMatch(Objects::nonNull)) {
       return new ConflictException(detail.message(), detail.conflicts());
     }
     return Stream.of(ErrorCode.values())

@@ -1,0 +1,254 @@
+package dev.piton.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.Caller;
+import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Tip;
+import dev.piton.api.Want;
+import dev.piton.client.wire.ErrorBody;
+import dev.piton.client.wire.FetchProtocol;
+import dev.piton.client.wire.Rpc;
+import dev.piton.model.Changeset;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import dev.piton.testing.InMemoryRepository;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest {
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(20);
+  private static final LandRequest LAND = new LandRequest.OfDraft("key", Changeset.GENESIS_ID);
+  private static final LandResult LANDED = new LandResult.Landed(Changeset.GENESIS_ID, 7);
+  private static final Caller CALLER = Caller.ofToken("token");
+  private static final MockNode.Handler SILENT = (_, _) -> {};
+  private static final MockNode.Handler DISCONNECT =
+      (_, _) -> {
+        throw new IOException("dropped connection");
+      };
+  private static final MockNode.Handler GENESIS_TIP = answerWith(Rpc.READ_MAIN, Tip.GENESIS);
+
+  private final HttpTransport transport = new HttpTransport(null);
+  private final List<AutoCloseable> resources = new ArrayList<>(List.of(transport));
+  private final InMemoryRepository repository = new InMemoryRepository();
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void readFailsOverAfterRefusedConnection() throws IOException {
+    PitonClient client = connect(reserveRefusingUrl(), startNode(GENESIS_TIP).getUrl());
+
+    assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
+  }
+
+  @Test
+  void silentNodeIsHedgedAndThenRanksLast() throws IOException {
+    MockNode silent = startNode(SILENT);
+    PitonClient client = connect(silent.getUrl(), startNode(GENESIS_TIP).getUrl());
+
+    assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
+    assertThat(client.router.rankEndpoints().getLast()).hasToString(silent.getUrl());
+  }
+
+  @Test
+  void readFailsOverFromNodeThatStallsAfterItsHeaders() throws IOException {
+    MockNode stalled =
+        startNode((_, exchange) -> {
+          exchange.sendResponseHeaders(200, 66);
+          exchange.getResponseBody().flush();
+        });
+    PitonClient client = connect(stalled.getUrl(), startNode(GENESIS_TIP).getUrl());
+
+    assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
+  }
+
+  @Test
+  void silenceOfEveryNodeIsUnavailableForAReadAndUnknownForALand() throws IOException {
+    PitonClient client = connect(Duration.ofMillis(500), startNode(SILENT).getUrl());
+
+    assertErrorCode(client::readMain, ErrorCode.UNAVAILABLE);
+    assertThat(client.land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
+  }
+
+  @Test
+  void overloadIsRetriedOnOneOtherNode() throws IOException {
+    MockNode overloaded = startNode(refuseWith(ErrorCode.OVERLOADED, null));
+
+    assertThat(connect(overloaded.getUrl(), startNode(GENESIS_TIP).getUrl()).readMain())
+        .isEqualTo(Tip.GENESIS);
+    assertErrorCode(connect(overloaded.getUrl())::readMain, ErrorCode.OVERLOADED);
+    assertThat(overloaded.getRequestBodies()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fetchResumesInMidStreamOnAnotherNode(boolean isDisconnected) throws IOException {
+    List<Want> wants = landWants();
+    List<StoredObject> expected = new ArrayList<>();
+    repository.fetch(wants, expected::add);
+    MockNode failing =
+        startNode((body, exchange) -> {
+          byte[] answer = answerFetch(body);
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(answer, 0, answer.length - 10);
+          exchange.getResponseBody().flush();
+          if (isDisconnected) {
+            DISCONNECT.handleRequest(body, exchange);
+          }
+        });
+    // Refusing a fetch from the start keeps a hedge from winning on a slow machine.
+    MockNode resuming =
+        startNode((body, exchange) -> {
+          if (FetchProtocol.Request.CODEC.decode(body).skipCount() > 0) {
+            MockNode.sendAnswer(exchange, 200, answerFetch(body));
+          }
+        });
+    List<StoredObject> actual = new ArrayList<>();
+
+    connect(failing.getUrl(), resuming.getUrl()).fetch(wants, actual::add);
+
+    assertThat(actual).usingRecursiveComparison().isEqualTo(expected);
+  }
+
+  @Test
+  void fetchWithoutItsEndFrameIsNeverComplete() throws IOException {
+    MockNode truncating =
+        startNode((body, exchange) -> {
+          byte[] answer = answerFetch(body);
+          MockNode.sendAnswer(exchange, 200, Arrays.copyOf(answer, answer.length - 1));
+        });
+    PitonClient client = connect(truncating.getUrl());
+
+    assertErrorCode(() -> client.fetch(landWants(), _ -> {}), ErrorCode.UNAVAILABLE);
+    assertThat(truncating.getRequestBodies()).hasSize(3);
+  }
+
+  @Test
+  void unansweredLandIsSentAgainWithTheSameKey() throws IOException {
+    MockNode second = startNode(answerWith(Rpc.LAND, LANDED));
+
+    assertThat(connect(startNode(DISCONNECT).getUrl(), second.getUrl()).land(CALLER, LAND))
+        .isEqualTo(LANDED);
+    assertThat(Rpc.LAND.requestCodec().decode(second.getRequestBodies().getFirst()))
+        .isEqualTo(LAND);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "UNAVAILABLE", "FORBIDDEN", "UNAUTHENTICATED", "NOT_FOUND"})
+  void landIsUnknownAfterAnUnansweredAttemptEvenIfALaterOneIsRefused(ErrorCode code)
+      throws IOException {
+    MockNode.Handler proxyError =
+        (_, exchange) -> MockNode.sendAnswer(exchange, 502, "Bad Gateway".getBytes(UTF_8));
+    for (MockNode.Handler first :
+        List.of(DISCONNECT, SILENT, proxyError, refuseWith(ErrorCode.UNAVAILABLE, "unknown"))) {
+      PitonClient client =
+          connect(
+              Duration.ofSeconds(1),
+              startNode(first).getUrl(),
+              startNode(refuseWith(code, "no")).getUrl());
+
+      assertThat(client.land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "UNAVAILABLE", "FORBIDDEN", "INVALID_REQUEST"})
+  void landIsRefusedIfEveryAttemptWasRefused(ErrorCode code) throws IOException {
+    PitonClient client = connect(startNode(refuseWith(code, "no")).getUrl());
+
+    assertErrorCode(() -> client.land(CALLER, LAND), code);
+  }
+
+  @Test
+  void landThatReachedNoNodeIsRefused() throws IOException {
+    PitonClient client = connect(reserveRefusingUrl(), reserveRefusingUrl());
+
+    assertErrorCode(() -> client.land(CALLER, LAND), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void malformedAnswerToALandIsUnknown() throws IOException {
+    MockNode node =
+        startNode((_, exchange) -> MockNode.sendAnswer(exchange, 200, new byte[] {1, 0}));
+
+    assertThat(connect(node.getUrl()).land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
+  }
+
+  private List<Want> landWants() {
+    Tip tip = repository.landFiles(FileEdit.writeText("a/f", "1"), FileEdit.writeText("b/f", "2"));
+    return List.of(new Want.Walk(tip.changeset(), PathSelection.ALL, Want.Depth.CONTENT));
+  }
+
+  private byte[] answerFetch(byte[] body) throws IOException {
+    ByteArrayOutputStream answer = new ByteArrayOutputStream();
+    FetchProtocol.serveRequest(repository, FetchProtocol.Request.CODEC.decode(body), answer);
+    return answer.toByteArray();
+  }
+
+  private static <A> MockNode.Handler answerWith(Rpc<?, A> rpc, A answer) {
+    return (_, exchange) -> MockNode.sendAnswer(exchange, 200, rpc.answerCodec().encode(answer));
+  }
+
+  private static MockNode.Handler refuseWith(ErrorCode code, @Nullable String landed) {
+    byte[] error = ErrorBody.of(new PitonException(code, "refused"), landed).toBytes();
+    return (_, exchange) -> MockNode.sendAnswer(exchange, ErrorBody.getStatus(code), error);
+  }
+
+  private MockNode startNode(MockNode.Handler handler) throws IOException {
+    MockNode node = new MockNode(handler);
+    resources.add(node);
+    return node;
+  }
+
+  /** A socket that is bound but not listening refuses connections, and keeps its port. */
+  private String reserveRefusingUrl() throws IOException {
+    Socket socket = new Socket();
+    resources.add(socket);
+    socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+    return "http://127.0.0.1:" + socket.getLocalPort();
+  }
+
+  private PitonClient connect(String... urls) {
+    return connect(LONG_TIMEOUT, urls);
+  }
+
+  private PitonClient connect(Duration timeout, String... urls) {
+    PitonClient client =
+        new PitonClient(
+            new ClientOptions(
+                List.of(urls), "token", null, null, ClientOptions.RetryPolicy.NONE, timeout),
+            transport);
+    resources.add(client);
+    return client;
+  }
+
+  private static void assertErrorCode(Runnable call, ErrorCode expected) {
+    assertThatThrownBy(call::run)
+        .isInstanceOfSatisfying(
+            PitonException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
+  }
+}
