@@ -11,6 +11,7 @@ import dev.piton.api.MainUnavailableException;
 import dev.piton.api.Tip;
 import dev.piton.model.PitonException;
 import dev.piton.testing.InMemoryRepository;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -76,6 +77,33 @@ class MainReaderTest {
 
     assertThat(margins).allMatch(margin -> margin >= 0);
     assertThat(region.getStatus().upstreamRequests()).isLessThan(2000);
+  }
+
+  @Test
+  void readsFailQuicklyDuringAnOutageAndResumeAfterIt() {
+    CountDownLatch recovered = new CountDownLatch(1);
+    InMemoryRepository origin =
+        new InMemoryRepository() {
+          @Override
+          public Tip readMain() {
+            awaitLatch(recovered);
+            return super.readMain();
+          }
+        };
+    Duration outageTimeout = Duration.ofSeconds(3);
+    MainReader reader = new MainReader(new Upstream(origin), new TipTracker(), outageTimeout);
+
+    assertThat(measureFailedRead(reader)).isGreaterThanOrEqualTo(outageTimeout);
+    assertThat(measureFailedRead(reader)).isLessThan(outageTimeout);
+    recovered.countDown();
+    assertThat(reader.awaitRead(reader.startRead())).isEqualTo(Tip.GENESIS);
+  }
+
+  private static Duration measureFailedRead(MainReader reader) {
+    long startNanos = System.nanoTime();
+    assertThatThrownBy(() -> reader.awaitRead(reader.startRead()))
+        .isInstanceOf(MainUnavailableException.class);
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   @Test

@@ -1,0 +1,70 @@
+package dev.piton.systemtests.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestNode;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What a cold host answers while every store is silent. */
+class StoreOutageTest {
+  private static final byte[] NO_BODY = {};
+
+  @Test
+  void servesKnownIdsAndRefusesTheRestExplicitly() {
+    try (TestCluster cluster = TestCluster.start("--regions", 1, "--hosts", 2)) {
+      HttpApi warmHost = cluster.getApi();
+      HttpApi coldHost = cluster.getApi(cluster.getNodes("host").getLast());
+      String tip = warmHost.landFiles("add", Map.of("a/file", "content"));
+      String fileTarget = "/v1/file?path=a/file&rev=" + tip;
+      assertThat(warmHost.sendRequest("GET", fileTarget, NO_BODY).statusCode()).isEqualTo(200);
+      Map<String, Object> change =
+          Changes.createChange(tip, List.of(Map.of("path", "b", "content", "text")));
+      List<TestNode> stores = cluster.getNodes("store");
+      stores.forEach(store -> Signal.STOP.sendTo(cluster.getProcess(store)));
+
+      var main = startRefusedRequest(coldHost, "GET", "/v1/main", NO_BODY);
+      var miss = startRefusedRequest(coldHost, "GET", "/v1/blobs/" + "1".repeat(64), NO_BODY);
+      var land =
+          startRefusedRequest(
+              coldHost, "POST", "/v1/land", JsonMapper.shared().writeValueAsBytes(change));
+      assertThat(coldHost.sendRequest("GET", fileTarget, NO_BODY).body())
+          .asString(UTF_8)
+          .isEqualTo("content");
+      assertThat(main.join().has("last_known")).isTrue();
+      assertThat(miss.join().get("code").asString()).isEqualTo("unavailable");
+      assertThat(land.join().get("landed").asString()).isEqualTo("unknown");
+
+      stores.forEach(store -> Signal.CONT.sendTo(cluster.getProcess(store)));
+      Polling.waitUntil(
+          "the repeated land", () -> coldHost.postJson("/v1/land", change).isObject());
+      assertThat(coldHost.getJson("/v1/main").get("sequence").asLong()).isEqualTo(2);
+    }
+  }
+
+  /** Returns the error of a request that must get a 503 within 10 seconds. */
+  private static CompletableFuture<JsonNode> startRefusedRequest(
+      HttpApi api, String method, String target, byte[] body) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          long startNanos = System.nanoTime();
+          HttpResponse<byte[]> response = api.sendRequest(method, target, body);
+          assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+              .isLessThan(Duration.ofSeconds(10));
+          assertThat(response.statusCode()).isEqualTo(503);
+          return JsonMapper.shared().readTree(response.body()).get("error");
+        },
+        Thread::startVirtualThread);
+  }
+}
