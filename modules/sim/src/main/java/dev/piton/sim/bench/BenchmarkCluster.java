@@ -127,7 +127,10 @@ final class BenchmarkCluster implements AutoCloseable {
               .flatMap(process -> process.info().totalCpuDuration())
               .orElseThrow(() ->
                   new IOException(
-                      "node=" + node.name() + " has exited; see log_file=" + node.logFile()));
+                      "node="
+                          + node.name()
+                          + " has exited; --keep keeps log_file="
+                          + node.logFile()));
       seconds += cpuTime.toNanos() / 1e9;
     }
     return seconds;

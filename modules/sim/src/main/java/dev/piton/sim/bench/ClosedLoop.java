@@ -30,7 +30,8 @@ record ClosedLoop(Latencies latencies, double seconds) {
         int workerIndex = index;
         Future<Integer> _ =
             workers.submit(() -> {
-              for (long now = System.nanoTime(); now - deadlineNanos < 0; now = System.nanoTime()) {
+              // The first operation starts however late the worker is scheduled.
+              for (long now = startNanos; now - deadlineNanos < 0; now = System.nanoTime()) {
                 if (Thread.interrupted()) {
                   throw new InterruptedException();
                 }

@@ -33,7 +33,7 @@ record GitOrigin(Commands commands, Path directory) {
       allowAnySHA1InWant = true
       """;
 
-  /** Creates the copy under {@code workDirectory}. It borrows the objects of {@code source}. */
+  /** Creates the copy under {@code workDirectory}. */
   static GitOrigin create(Path source, Path workDirectory)
       throws IOException, InterruptedException {
     Path template = workDirectory.resolve("template");
@@ -63,13 +63,12 @@ record GitOrigin(Commands commands, Path directory) {
     return origin;
   }
 
-  /** Returns a copy at {@code target} that borrows this one's objects. */
+  /** Returns a copy at {@code target}, of hard links if possible. Alternates would slow a fetch. */
   GitOrigin cloneBare(Path target) throws IOException, InterruptedException {
     runGit(
         "clone",
         "-q",
         "--bare",
-        "--shared",
         "--single-branch",
         "--no-tags",
         directory.toString(),
