@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,10 +65,13 @@ public final class CacheRepository implements Repository, AutoCloseable {
   private final Deadline readyDeadline = Deadline.after(MAX_WARMING_TIME);
   private final List<Thread> threads = new ArrayList<>();
 
-  private CacheRepository(Repository upstreamRepository, CacheOptions options) {
+  private CacheRepository(
+      Repository upstreamRepository,
+      CacheOptions options,
+      Function<StoredObject, CachedObject> verifier) {
     long memoryBytes = options.memoryBytes();
     upstream = new Upstream(upstreamRepository);
-    objects = new ObjectCache(options);
+    objects = new ObjectCache(options, verifier);
     loader = new ObjectLoader(upstream, objects);
     fetcher = new Fetcher(options, objects, loader, tips);
     mainReader = new MainReader(upstream, tips);
@@ -96,7 +100,16 @@ public final class CacheRepository implements Repository, AutoCloseable {
    * upstream}.
    */
   public static CacheRepository open(Repository upstream, CacheOptions options) {
-    CacheRepository cache = new CacheRepository(upstream, options);
+    return startThreads(new CacheRepository(upstream, options, CachedObject::verify));
+  }
+
+  /** Starts one of many caches in this process, which share {@code pool}. */
+  public static CacheRepository open(
+      Repository upstream, CacheOptions options, SharedObjectPool pool) {
+    return startThreads(new CacheRepository(upstream, options, pool::verifyObject));
+  }
+
+  private static CacheRepository startThreads(CacheRepository cache) {
     FeedState feed = cache.feed;
     if (feed != null) {
       // Platform threads, so that a flood of requests on the virtual threads' carriers cannot delay

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,10 @@ final class ObjectCache implements AutoCloseable {
   final LongAdder diskHitCount = new LongAdder();
   private final Cache<ObjectId, CachedObject> memory;
   private final @Nullable DiskCache disk;
+  private final Function<StoredObject, CachedObject> verifier;
 
-  ObjectCache(CacheOptions options) {
+  ObjectCache(CacheOptions options, Function<StoredObject, CachedObject> verifier) {
+    this.verifier = verifier;
     memory =
         Caffeine.newBuilder()
             .maximumWeight(options.memoryBytes())
@@ -54,7 +57,7 @@ final class ObjectCache implements AutoCloseable {
   /** Returns the cached copy, or else {@code object} once it is verified. */
   CachedObject verifyObject(StoredObject object) {
     CachedObject cached = peekObject(object.id());
-    return cached != null ? cached : CachedObject.verify(object);
+    return cached != null ? cached : verifier.apply(object);
   }
 
   void admitObject(CachedObject cached) {

@@ -2,6 +2,7 @@ package dev.piton.sim.local;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.cache.SharedObjectPool;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
@@ -29,6 +30,7 @@ final class HostFleet implements AutoCloseable {
   private final HttpTransport transport;
   private final List<LocalNode> regionCaches;
   private final String epoch;
+  private final SharedObjectPool objectPool = new SharedObjectPool();
   private final Map<Integer, SimulatedHost> hosts = new TreeMap<>();
   private final Map<Integer, PackedHost> packedHosts = new TreeMap<>();
   private final List<PitonClient> clients = new ArrayList<>();
@@ -69,7 +71,8 @@ final class HostFleet implements AutoCloseable {
             epoch,
             ClientOptions.RetryPolicy.UNANSWERED,
             UPSTREAM_TIMEOUT);
-    return new PackedHost(number, () -> new PitonClient(options, transport), cacheBytes);
+    return new PackedHost(
+        number, () -> new PitonClient(options, transport), cacheBytes, objectPool);
   }
 
   SimulatedHost getHost(int number) {

@@ -260,7 +260,8 @@ public final class LocalSimulation {
     MachineResources.reserveHeap(MIN_HEAP_BYTES + cachedBytes + jobsPerSecond * HEAP_BYTES_PER_JOB);
     setup.put(
         "hosts",
-        "%d packed into one process, each with its own connections and a %d KiB cache, empty at the start"
+        ("%d packed into one process, each with its own connections and a %d KiB cache, empty at the start;"
+                + " they verify an object that another host holds by comparing bytes")
             .formatted(hostCount, cacheBytes >> 10));
     setup.put("jobs", "in-process: they receive, verify and hash every file, and write none");
   }

@@ -3,6 +3,7 @@ package dev.piton.sim.local;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.CacheStatus;
+import dev.piton.cache.SharedObjectPool;
 import dev.piton.cache.Tier;
 import dev.piton.client.PitonClient;
 import dev.piton.sim.history.Counters;
@@ -19,12 +20,14 @@ import java.util.function.Supplier;
 final class PackedHost implements FaultSubject, AutoCloseable {
   private final Supplier<PitonClient> connector;
   private final long cacheBytes;
+  private final SharedObjectPool pool;
   private final SimulatedHost host;
   private final Map<String, Double> endedCounters = new HashMap<>();
   private PitonClient upstream;
   private CacheRepository cache;
 
-  PackedHost(int number, Supplier<PitonClient> connector, long cacheBytes) {
+  PackedHost(int number, Supplier<PitonClient> connector, long cacheBytes, SharedObjectPool pool) {
+    this.pool = pool;
     this.connector = connector;
     this.cacheBytes = cacheBytes;
     upstream = connector.get();
@@ -79,7 +82,7 @@ final class PackedHost implements FaultSubject, AutoCloseable {
   }
 
   private CacheRepository openCache() {
-    return CacheRepository.open(upstream, CacheOptions.ofMemory(Tier.HOST, cacheBytes));
+    return CacheRepository.open(upstream, CacheOptions.ofMemory(Tier.HOST, cacheBytes), pool);
   }
 
   @Override
