@@ -19,3 +19,9 @@ So a fetch also has a limit of 500,000 paths over all its wants, the size of the
 
 `TreeDiff` keeps its open directories in a deque, as `TreeEditor` does. The test compares a path of 2,048 components on a
 256 KiB stack, because SDK users do not have the launcher's `-Xss4m`.
+
+## Depth through a cluster
+
+`DeepPathTest` reads a path of 2,048 components through every tier. In one run on a shared machine (load average 135 on 32
+cores), the first diff on a cold host took 8.65 s and the next 0.31 s. The cause was not traced; a round trip per level would
+explain it. List, grep, archive and blame then took under 0.3 s, and a checkout 2.5 s.
