@@ -374,6 +374,70 @@ paths:
           content:
             application/octet-stream: {}
         default: {$ref: '#/components/responses/Error'}
+  /v1/stores/list:
+    post:
+      operationId: listStores
+      summary: The voters and the leader. Needs the admin scope.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/StoreName'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Membership'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/stores/add:
+    post:
+      operationId: addStore
+      summary: Makes the configured store `name` a voter. Needs the admin scope.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/StoreName'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Membership'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/stores/remove:
+    post:
+      operationId: removeStore
+      summary: Removes the follower `name` from the voters. Needs the admin scope.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/StoreName'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Membership'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/stores/handover:
+    post:
+      operationId: handOverLeadership
+      summary: Makes `name`, or the most up-to-date follower, the leader. Needs the admin scope.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/StoreName'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Membership'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
       operationId: readStatus
@@ -476,6 +540,16 @@ components:
           schema: {$ref: '#/components/schemas/Error'}
   schemas:
     Id: {type: string, description: A SHA-256 value., pattern: '^[0-9a-f]{64}$'}
+    StoreName:
+      type: object
+      properties:
+        name: {type: [string, 'null']}
+    Membership:
+      type: object
+      required: [leader, voters]
+      properties:
+        leader: {type: string}
+        voters: {type: array, items: {type: string}}
     OptionalId:
       type: [string, 'null']
       pattern: ^[0-9a-f]{64}$

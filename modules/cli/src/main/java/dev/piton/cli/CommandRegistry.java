@@ -7,6 +7,7 @@ import dev.piton.cli.operations.ClusterCommand;
 import dev.piton.cli.operations.DeployCommand;
 import dev.piton.cli.operations.RestoreCommand;
 import dev.piton.cli.operations.ServeCommand;
+import dev.piton.cli.operations.StoreCommand;
 import dev.piton.cli.operations.TokenCommand;
 import dev.piton.cli.read.BlameCommand;
 import dev.piton.cli.read.CatCommand;
@@ -69,6 +70,7 @@ final class CommandRegistry {
     FACTORIES.put("cluster", () -> new ClusterCommand());
     FACTORIES.put("deploy", () -> new DeployCommand());
     FACTORIES.put("token", () -> new TokenCommand());
+    FACTORIES.put("store", () -> new StoreCommand());
     FACTORIES.put("backup", () -> new BackupCommand());
     FACTORIES.put("restore", () -> new RestoreCommand());
 

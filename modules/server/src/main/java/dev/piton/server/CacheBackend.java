@@ -15,6 +15,7 @@ import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A cache of any tier over the nodes of the tier above. */
@@ -86,7 +87,9 @@ final class CacheBackend implements Backend {
 
   @Override
   public List<Route> getRoutes() {
-    return List.of(BackupEndpoint.createCacheRoute(upstream));
+    List<Route> routes = new ArrayList<>(MembershipEndpoints.createCacheRoutes(upstream));
+    routes.add(BackupEndpoint.createCacheRoute(upstream));
+    return routes;
   }
 
   @Override

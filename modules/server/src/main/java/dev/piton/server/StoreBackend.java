@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -82,16 +83,19 @@ final class StoreBackend implements Backend {
     return stateDirectory.resolve("database");
   }
 
+  static List<Voter> listConfiguredVoters(NodeConfig config) {
+    return config.getRaft().stores().stream()
+        .map(peer -> new Voter(peer.name(), peer.raftAddress().host(), peer.raftAddress().port()))
+        .toList();
+  }
+
   static ReplicatedLogOptions createLogOptions(NodeConfig config, Path stateDirectory) {
     NodeConfig.Raft raft = config.getRaft();
     return new ReplicatedLogOptions(
         stateDirectory.resolve("raft"),
         config.name(),
         new InetSocketAddress(raft.listen().host(), raft.listen().port()),
-        raft.stores().stream()
-            .map(peer ->
-                new Voter(peer.name(), peer.raftAddress().host(), peer.raftAddress().port()))
-            .toList(),
+        listConfiguredVoters(config),
         new TlsOptions(raft.keyStore(), raft.trustStore(), KeyStores.PASSWORD),
         Set.copyOf(raft.lostStores()),
         ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
@@ -121,7 +125,10 @@ final class StoreBackend implements Backend {
 
   @Override
   public List<Route> getRoutes() {
-    return List.of(BackupEndpoint.createStoreRoute(store, config.epoch(), checkpointDirectory));
+    List<Route> routes =
+        new ArrayList<>(MembershipEndpoints.createStoreRoutes(config, store, peers));
+    routes.add(BackupEndpoint.createStoreRoute(store, config.epoch(), checkpointDirectory));
+    return routes;
   }
 
   @Override

@@ -7,13 +7,18 @@ import dev.piton.api.Blame;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
+import dev.piton.client.HttpTransport;
 import dev.piton.client.wire.FetchProtocol;
 import dev.piton.client.wire.Headers;
 import dev.piton.client.wire.Json;
+import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.LocalCluster;
+import dev.piton.config.NodeConfig;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.RepositoryPath;
+import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.server.http.Route;
 import dev.piton.testing.InMemoryRepository;
 import java.net.http.HttpRequest;
@@ -46,18 +51,28 @@ class OpenApiTest {
         }
       };
   private final Set<String> calledOperations = new HashSet<>();
+  private final HttpTransport transport = new HttpTransport(null);
+  private StoreBackend store;
   private TestServer server;
   private JsonNode document;
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws Exception {
-    server = new TestServer(directory, repository);
+    // Backup and membership need a real store.
+    NodeConfig config =
+        LocalCluster.create(directory.resolve("store"), ClusterShape.of(1, 0, 0, 1, 0))
+            .readConfig("store-0");
+    store = StoreBackend.open(config, config.dataDirectory(), transport, _ -> {});
+    server =
+        new TestServer(directory, repository, AdmissionLimits.of(2, 256 << 20), store.getRoutes());
     document = new YAMLMapper().readTree(server.sendGet("/v1/openapi.yaml").body());
   }
 
   @AfterEach
   void stopServer() {
     server.close();
+    store.close();
+    transport.close();
   }
 
   @Test
@@ -132,10 +147,22 @@ class OpenApiTest {
     }
     checkCall("GET", "/v1/file?path=absent", new byte[0], 404);
     checkWatch();
+    checkStoreOperations();
     repository.landFiles(FileEdit.writeText("d/a", "edited\n"));
     checkCall("POST", "/v1/rebase", Map.of("draft", draft), 409);
     assertThat(calledOperations)
         .containsExactlyInAnyOrderElementsOf(document.findValuesAsString("operationId"));
+  }
+
+  private void checkStoreOperations() throws Exception {
+    while (!store.getStatus().leader()) {
+      Thread.sleep(10); // Bounded by the test's timeout.
+    }
+    checkCall("POST", "/v1/backup", Map.of("known_files", List.of()), 200);
+    checkCall("POST", "/v1/stores/list", Map.of(), 200);
+    checkCall("POST", "/v1/stores/add", Map.of("name", "store-0"), 200);
+    checkCall("POST", "/v1/stores/handover", Map.of("name", "store-0"), 200);
+    checkCall("POST", "/v1/stores/remove", Map.of("name", "store-0"), 400);
   }
 
   private void checkWatch() throws Exception {

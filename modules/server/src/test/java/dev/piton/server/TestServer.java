@@ -15,6 +15,7 @@ import dev.piton.model.ErrorCode;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.server.endpoint.NodeStatus;
+import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
@@ -46,6 +47,11 @@ final class TestServer implements AutoCloseable {
   }
 
   TestServer(Path directory, Repository repository, AdmissionLimits limits) throws IOException {
+    this(directory, repository, limits, List.of());
+  }
+
+  TestServer(Path directory, Repository repository, AdmissionLimits limits, List<Route> roleRoutes)
+      throws IOException {
     cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(1, 1, 1, 1, 1));
     NodeConfig host = cluster.readConfig("host-0");
     NodeConfig region = cluster.readConfig("region-0");
@@ -69,7 +75,7 @@ final class TestServer implements AutoCloseable {
         new ApiServer(
             config,
             TlsContexts.createNodeContext(config.keys()),
-            new FixedBackend(repository),
+            new FixedBackend(repository, roleRoutes),
             limits);
   }
 
@@ -170,9 +176,16 @@ final class TestServer implements AutoCloseable {
 
   private final class FixedBackend implements Backend {
     private final Repository repository;
+    private final List<Route> routes;
 
-    FixedBackend(Repository repository) {
+    FixedBackend(Repository repository, List<Route> routes) {
       this.repository = repository;
+      this.routes = routes;
+    }
+
+    @Override
+    public List<Route> getRoutes() {
+      return routes;
     }
 
     @Override

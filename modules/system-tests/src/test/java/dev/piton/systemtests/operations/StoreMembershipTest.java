@@ -1,0 +1,153 @@
+package dev.piton.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.client.PitonClient;
+import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.NodeLauncher;
+import dev.piton.config.NodeConfig;
+import dev.piton.model.Changeset;
+import dev.piton.systemtests.harness.CommandResult;
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.ScratchDirectory;
+import dev.piton.systemtests.harness.TestCommand;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Follows docs/operations.md, with every request sent through a central cache. */
+class StoreMembershipTest {
+  private static final NodeLauncher LAUNCHER = NodeLauncher.of(Distribution.getExecutable());
+
+  @AutoClose private final ScratchDirectory scratch = ScratchDirectory.create();
+  private LocalCluster cluster;
+  private PitonClient client;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster =
+        LocalCluster.create(scratch.getPath().resolve("cluster"), ClusterShape.of(3, 1, 0, 1, 0));
+    client = PitonClient.connect(cluster.getNode("central-0").url().toString(), cluster.getToken());
+  }
+
+  @AfterEach
+  void killCluster() throws Exception {
+    client.close();
+    cluster.kill();
+  }
+
+  @Test
+  void addsAStoreHandsItLeadershipAndRemovesAnotherWhileMergesLand() throws Exception {
+    NodeConfig finalConfig = cluster.readConfig("store-0");
+    NodeConfig otherFinalConfig = cluster.readConfig("store-1");
+    cluster.updateConfig("store-0", StoreMembershipTest::omitLastStore);
+    cluster.updateConfig("store-1", StoreMembershipTest::omitLastStore);
+    startNodes("store-0", "store-1", "central-0");
+    assertThat(runStoreCommand("add", "store-2").stderr()).contains("is not in the configuration");
+    for (NodeConfig config : List.of(finalConfig, otherFinalConfig)) {
+      cluster.updateConfig(config.name(), _ -> config);
+      cluster.stopNode(config.name());
+      startNodes(config.name());
+    }
+    cluster.startNode("store-2", LAUNCHER);
+
+    AtomicBoolean isStopping = new AtomicBoolean();
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<Long> landCount = executor.submit(() -> landUntilStopped(isStopping));
+      try {
+        assertThat(changeMembership("add", "store-2").get("voters")).hasSize(3);
+        assertThat(changeMembership("handover", "store-2").get("leader").asString())
+            .isEqualTo("store-2");
+        assertThat(runStoreCommand("remove", "store-2").stderr()).contains("is the leader");
+        assertThat(runStoreCommand("remove", "store-9").stderr())
+            .contains("is not in the configuration");
+        changeMembership("remove", "store-0");
+        cluster.killNode("store-0");
+      } finally {
+        isStopping.set(true);
+      }
+      long expectedSequence = landCount.get();
+      assertThat(client.readMain().sequence()).isEqualTo(expectedSequence);
+    }
+    assertThat(changeMembership("list").get("voters").valueStream().map(JsonNode::asString))
+        .containsExactly("store-1", "store-2");
+  }
+
+  private long landUntilStopped(AtomicBoolean isStopping) {
+    long landCount = 0;
+    do {
+      String name = "file-" + ++landCount;
+      Change change =
+          Change.of(
+              Changeset.GENESIS_ID,
+              HttpApi.AUTHOR,
+              name,
+              List.of(FileEdit.writeText(name, "text")));
+      LandRequest request = new LandRequest.OfChange(name, change);
+      Polling.waitUntil(
+          name + " to land",
+          () -> client.land(client.getCaller(), request) instanceof LandResult.Landed);
+    } while (!isStopping.get());
+    return landCount;
+  }
+
+  private void startNodes(String... names) throws Exception {
+    for (String name : names) {
+      cluster.startNode(name, LAUNCHER);
+    }
+    for (String name : names) {
+      cluster.waitUntilReady(name, Polling.DEFAULT_TIMEOUT);
+    }
+  }
+
+  private JsonNode changeMembership(String... arguments) {
+    return runStoreCommand(arguments).assertExitCode(0).parseJson();
+  }
+
+  private CommandResult runStoreCommand(String... arguments) {
+    List<String> words = new ArrayList<>(List.of("store"));
+    words.addAll(List.of(arguments));
+    words.add("--json");
+    return TestCommand.of(Distribution.getExecutable(), words.toArray())
+        .withVariable("PITON_URL", cluster.getNode("central-0").url())
+        .withVariable("PITON_TOKEN", cluster.getToken())
+        .withVariable("XDG_RUNTIME_DIR", scratch.getPath())
+        .run();
+  }
+
+  private static NodeConfig omitLastStore(NodeConfig config) {
+    NodeConfig.Raft raft = config.getRaft();
+    return new NodeConfig(
+        config.name(),
+        config.role(),
+        config.region(),
+        config.epoch(),
+        config.dataDirectory(),
+        config.listeners(),
+        config.upstreams(),
+        new NodeConfig.Raft(
+            raft.listen(),
+            raft.keyStore(),
+            raft.trustStore(),
+            raft.stores().subList(0, 2),
+            raft.lostStores()),
+        config.keys(),
+        config.capacity());
+  }
+}
