@@ -1,0 +1,50 @@
+# Backup, restore and membership commands
+
+## Problem
+
+A backup must be consistent while merges land, incremental, and reachable through any node. The database has no
+write-ahead log, and `current/` may hold history records ahead of its tip. A restored cluster would give those
+sequences to other changesets, so a copy of the live directory is wrong.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning, not by measurement.
+
+| Option | Outcome |
+|---|---|
+| Replay the feed into an archive | Independent of the store, but the feed has no drafts, uploads or idempotency keys |
+| RocksDB's `BackupEngine` | Writes to the store's own file system, and one backup directory assumes one database |
+| A request for a listing, then one for each file | Caches fail over between requests, so it needs pinned sessions and checkpoint leases |
+| One stream per backup; the client sends the SHA-256 values that it has | Chosen: no state outlives the request, and a cache only copies bytes |
+
+Files are named by SHA-256, since each store numbers its own files, and a store that loses its disk reuses the numbers.
+Both sides hash every file on each run. That repairs a damaged backup and needs no cache to invalidate, but makes an
+incremental run cost one read of the database. It has not been measured on a database larger than memory.
+
+The store sends the stream's header after the read index and before the checkpoint. A missing quorum is then an error
+that fails over, while a long flush does not trip a central cache's 6 s timeout.
+
+## Failure cases that shaped it
+
+- A wrong `PITON_URL` could replace the only backup with an empty cluster's, so another epoch is refused.
+- An interrupted restore could leave a cluster that starts empty, so `cluster.json` is written last, and each store's
+  state is assembled in a sibling directory and renamed.
+- A store that its peers' configurations omit would get no forwarded write as the leader. `store add` therefore takes
+  the address from the leader's configuration, which costs a rolling restart before the change.
+- The first commit broke the OpenAPI test, which calls every described operation and had no store. It now opens one.
+
+## Measurements
+
+One run each, on a shared 32-core machine with a load average above 40, a warm page cache and a cold JVM for each
+command. The repository had 300 MB of random bytes, and the backup passed through a host, a region and a central cache.
+
+| Step | Time | Transferred |
+|---|---|---|
+| First backup | 4.7 s | 300,137,959 bytes |
+| Second backup, no change | 3.1 s | 28,098 bytes |
+| Restore of one store (3 stores) | 2.2 to 2.5 s | |
+
+## Not done
+
+Nothing checks a checkpoint's objects and indexes against main, so damage that predates the backup is copied with a
+valid checksum. Unreferenced uploads are not collected.
