@@ -65,6 +65,9 @@ public final class HttpTransport implements AutoCloseable {
     HTTP2Client http2 = new HTTP2Client(connector);
     http2.setInitialStreamRecvWindow(STREAM_WINDOW_BYTES);
     http2.setInitialSessionRecvWindow(SESSION_WINDOW_BYTES);
+    // A node writes 64 KiB at a time; the default would split each write into four frames.
+    http2.setMaxFrameSize(BUFFER_BYTES);
+    http2.setInputBufferSize(BUFFER_BYTES);
     return startClient(new HttpClientTransportOverHTTP2(http2), 1);
   }
 
