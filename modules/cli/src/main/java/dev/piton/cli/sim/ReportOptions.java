@@ -6,9 +6,11 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.sim.SimJson;
+import dev.piton.sim.html.ReportPage;
 import dev.piton.sim.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,7 +21,10 @@ import picocli.CommandLine.Option;
 
 /** Where the report of a checked run goes. */
 final class ReportOptions {
-  @Option(names = "--report", paramLabel = "FILE", description = "Write the JSON report here.")
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "Write the JSON report here, and an HTML page beside it.")
   @Nullable Path reportFile;
 
   @Mixin JsonOption json;
@@ -41,6 +46,11 @@ final class ReportOptions {
       Files.writeString(
           reportFile,
           SimJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(report) + "\n");
+      // A device or a link to one, such as /dev/stdout, has no directory to put a page in.
+      if (Files.isRegularFile(reportFile, LinkOption.NOFOLLOW_LINKS)) {
+        Path pageFile = Path.of(reportFile.toString().replaceFirst("(?i)\\.json$", "") + ".html");
+        Files.writeString(pageFile, ReportPage.renderPage(report));
+      }
     }
     if (json.isEnabled()) {
       invocation.out().printLine(SimJson.MAPPER.writeValueAsString(report));

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       GenerateCommand.class,
       RunCommand.class,
       ReplayCommand.class,
+      CompareCommand.class,
       CheckCommand.class,
       BenchCommand.class
     })

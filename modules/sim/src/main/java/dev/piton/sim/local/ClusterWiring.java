@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Routes a link through the simulated network if it crosses regions or if one of the trace's
@@ -62,6 +63,14 @@ record ClusterWiring(
         .filter(cache -> cache.region() == region)
         .map(cache -> routeUrl(from, toEndpoint(cache), cache.tlsUrl()).toString())
         .toList();
+  }
+
+  /** Returns the stores' URLs, separated by commas, for a client in {@code region}. */
+  String routeStores(int region) {
+    Endpoint from = new Endpoint("hosts", region);
+    return cluster.getNodes(Role.STORE).stream()
+        .map(store -> routeUrl(from, toEndpoint(store), store.url()).toString())
+        .collect(Collectors.joining(","));
   }
 
   private NodeConfig.StorePeer routePeer(Endpoint from, NodeConfig.StorePeer peer) {

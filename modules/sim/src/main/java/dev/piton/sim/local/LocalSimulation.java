@@ -31,6 +31,7 @@ import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceReader;
 import dev.piton.sim.trace.TraceSummary;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,10 +78,7 @@ public final class LocalSimulation {
     this.summary = summary;
     this.progress = progress;
     cluster = LocalCluster.create(options.workDirectory().resolve("cluster"), createShape());
-    Map<String, String> environment = new HashMap<>(System.getenv());
-    // The simulator's own JVM options are not the nodes'.
-    environment.remove("PITON_JAVA_OPTIONS");
-    launcher = new NodeLauncher(options.executable(), environment);
+    launcher = createLauncher(options.executable());
     nodes =
         cluster.getNodes().stream().map(node -> new NodeProcess(cluster, launcher, node)).toList();
   }
@@ -98,12 +96,24 @@ public final class LocalSimulation {
       try {
         simulation.runCluster(wiring, history, branch);
       } finally {
-        boolean interrupted = Thread.interrupted();
-        simulation.cluster.kill();
-        if (interrupted) {
-          Thread.currentThread().interrupt();
-        }
+        killCluster(simulation.cluster);
       }
+    }
+  }
+
+  static NodeLauncher createLauncher(Path executable) {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    // The simulator's own JVM options are not the nodes'.
+    environment.remove("PITON_JAVA_OPTIONS");
+    return new NodeLauncher(executable, environment);
+  }
+
+  /** Kills every node, even if this thread has been interrupted. */
+  static void killCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    boolean interrupted = Thread.interrupted();
+    cluster.kill();
+    if (interrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -47,8 +47,14 @@ public final class Tasks {
 
   /** Returns once {@code task} has run for every item, or throws the first failure. */
   public static <T> void runAll(Collection<T> items, Task<T> task) throws InterruptedException {
+    runAll(items, MAX_CONCURRENCY, task);
+  }
+
+  /** As {@link #runAll(Collection, Task)}, for up to {@code concurrency} items at a time. */
+  public static <T> void runAll(Collection<T> items, int concurrency, Task<T> task)
+      throws InterruptedException {
     ExecutorService executor =
-        Executors.newFixedThreadPool(MAX_CONCURRENCY, Thread.ofVirtual().factory());
+        Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory());
     try {
       List<Callable<Void>> calls =
           items.stream()

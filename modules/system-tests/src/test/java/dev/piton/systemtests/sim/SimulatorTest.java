@@ -62,6 +62,41 @@ class SimulatorTest {
         .contains("checkout", "monotonic-main", "PASSED");
   }
 
+  @Test
+  void comparesNaiveDesignsWithPiton() {
+    JsonNode rows =
+        createCommand(
+                "sim",
+                "compare",
+                "--stampede-jobs",
+                150,
+                "--writers",
+                12,
+                "--rounds",
+                1,
+                "--round-trip",
+                10,
+                "--json")
+            .runSuccessfully()
+            .parseJson()
+            .get("rows");
+    JsonNode attempts = findRow(rows, "attempts per land");
+    assertThat(attempts.at("/naive/0").asDouble()).isGreaterThan(1);
+    assertThat(attempts.at("/piton/0").asDouble()).isEqualTo(1);
+    JsonNode roundTrips = findRow(rows, "round trips at depth 15");
+    assertThat(roundTrips.at("/naive/0").asDouble()).isEqualTo(18);
+    assertThat(roundTrips.at("/piton/0").asDouble()).isEqualTo(1);
+    JsonNode objects = findRow(rows, "objects sent by stores");
+    assertThat(objects.at("/piton/0").asDouble()).isLessThan(objects.at("/naive/0").asDouble());
+  }
+
+  private static JsonNode findRow(JsonNode rows, String measure) {
+    return rows.valueStream()
+        .filter(row -> row.get("measure").asString().equals(measure))
+        .findFirst()
+        .orElseThrow();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"sdk", "process"})
   void answersAbsentPathsConflictsAndInvalidMerges(String jobMode) throws IOException {

@@ -1,0 +1,77 @@
+package dev.piton.sim.naive;
+
+import dev.piton.model.PitonException;
+import dev.piton.sim.local.EmptyCluster;
+import dev.piton.sim.naive.Comparison.Row;
+import dev.piton.sim.naive.Experiment.Design;
+import dev.piton.sim.trace.TraceEvent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Runs tip stampede, merge contention and deep walks with a naive design and with Piton's. */
+public record ComparisonRunner(int jobCount, int writerCount, int roundCount, int roundTripMillis) {
+  private static final int HOSTS_PER_REGION = 50;
+
+  public ComparisonRunner {
+    checkRange("stampede_jobs", jobCount, 1, 10_000);
+    checkRange("writers", writerCount, 1, 1000);
+    checkRange("rounds", roundCount, 1, 100);
+    checkRange("round_trip_ms", roundTripMillis, 0, 500);
+  }
+
+  /** Starts a cluster in {@code directory}, and stops it before returning. */
+  public Comparison runComparison(Path executable, Path directory, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    progress.accept("Starting the cluster");
+    return EmptyCluster.runWorkload(
+        executable,
+        directory,
+        TraceEvent.REGION_COUNT * HOSTS_PER_REGION,
+        Duration.ofMillis(roundTripMillis),
+        cluster -> {
+          List<Row> rows = new ArrayList<>();
+          rows.addAll(runRounds(new TipStampede(cluster, jobCount), progress));
+          rows.addAll(runRounds(new MergeContention(cluster, writerCount), progress));
+          rows.addAll(runRounds(new DeepWalks(cluster), progress));
+          return new Comparison(rows);
+        });
+  }
+
+  /** Alternates the designs, after an unreported round of each that warms up the JVMs. */
+  List<Row> runRounds(Experiment experiment, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    progress.accept("Measuring: " + experiment.getName());
+    experiment.runRound(Design.NAIVE);
+    experiment.runRound(Design.PITON);
+    Map<String, Row> rows = new LinkedHashMap<>();
+    for (int round = 0; round < roundCount; round++) {
+      for (Design design : Design.values()) {
+        experiment
+            .runRound(design)
+            .forEach((measure, value) -> {
+              Row row =
+                  rows.computeIfAbsent(
+                      measure,
+                      _ ->
+                          new Row(
+                              experiment.getName(), measure, new ArrayList<>(), new ArrayList<>()));
+              (design == Design.NAIVE ? row.naive() : row.piton()).add(value);
+            });
+      }
+    }
+    return List.copyOf(rows.values());
+  }
+
+  private static void checkRange(String name, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw PitonException.invalidRequest(
+          "%s=%d must be from %d to %d".formatted(name, value, min, max));
+    }
+  }
+}

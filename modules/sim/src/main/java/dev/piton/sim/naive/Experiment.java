@@ -1,0 +1,17 @@
+package dev.piton.sim.naive;
+
+import java.io.IOException;
+import java.util.SequencedMap;
+
+/** One workload that both designs run. A wrong answer throws. */
+interface Experiment {
+  enum Design {
+    NAIVE,
+    PITON
+  }
+
+  String getName();
+
+  /** Runs the workload once, and returns the same measures for either design. */
+  SequencedMap<String, Double> runRound(Design design) throws IOException, InterruptedException;
+}
