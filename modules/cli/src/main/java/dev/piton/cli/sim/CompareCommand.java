@@ -26,6 +26,12 @@ final class CompareCommand implements Subcommand {
   @Option(names = "--writers", paramLabel = "N", description = "Concurrent writers (default: 60).")
   int writerCount = 60;
 
+  @Option(
+      names = "--write-duration",
+      paramLabel = "SECONDS",
+      description = "Of each round of the writers (default: 3).")
+  int writeSeconds = 3;
+
   @Option(names = "--rounds", paramLabel = "N", description = "For each design (default: 3).")
   int roundCount = 3;
 
@@ -37,7 +43,7 @@ final class CompareCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) throws IOException, InterruptedException {
     ComparisonRunner runner =
-        new ComparisonRunner(jobCount, writerCount, roundCount, roundTripMillis);
+        new ComparisonRunner(jobCount, writerCount, writeSeconds, roundCount, roundTripMillis);
     try (WorkDirectory work = WorkDirectory.create(invocation, null, false)) {
       Comparison comparison =
           runner.runComparison(

@@ -15,12 +15,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Runs tip stampede, merge contention and deep walks with a naive design and with Piton's. */
-public record ComparisonRunner(int jobCount, int writerCount, int roundCount, int roundTripMillis) {
-  private static final int HOSTS_PER_REGION = 50;
+public record ComparisonRunner(
+    int jobCount, int writerCount, int writeSeconds, int roundCount, int roundTripMillis) {
+  private static final int MAX_HOSTS_PER_REGION = 50;
 
   public ComparisonRunner {
     checkRange("stampede_jobs", jobCount, 1, 10_000);
     checkRange("writers", writerCount, 1, 1000);
+    checkRange("write_duration_seconds", writeSeconds, 1, 60);
     checkRange("rounds", roundCount, 1, 100);
     checkRange("round_trip_ms", roundTripMillis, 0, 500);
   }
@@ -32,12 +34,18 @@ public record ComparisonRunner(int jobCount, int writerCount, int roundCount, in
     return EmptyCluster.runWorkload(
         executable,
         directory,
-        TraceEvent.REGION_COUNT * HOSTS_PER_REGION,
+        TraceEvent.REGION_COUNT
+            * Math.min(
+                MAX_HOSTS_PER_REGION,
+                Math.ceilDiv(Math.max(jobCount, writerCount), TraceEvent.REGION_COUNT)),
         Duration.ofMillis(roundTripMillis),
         cluster -> {
           List<Row> rows = new ArrayList<>();
           rows.addAll(runRounds(new TipStampede(cluster, jobCount), progress));
-          rows.addAll(runRounds(new MergeContention(cluster, writerCount), progress));
+          rows.addAll(
+              runRounds(
+                  new MergeContention(cluster, writerCount, Duration.ofSeconds(writeSeconds)),
+                  progress));
           rows.addAll(runRounds(new DeepWalks(cluster), progress));
           return new Comparison(rows);
         });

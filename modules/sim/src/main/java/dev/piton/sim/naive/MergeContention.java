@@ -20,13 +20,13 @@ import java.util.stream.LongStream;
  * the tip, and retries at once if it lost.
  */
 final class MergeContention implements Experiment {
-  private static final Duration DURATION = Duration.ofSeconds(3);
-
   private final EmptyCluster cluster;
   private final int writerCount;
+  private final Duration duration;
   private final ExpectedFiles files;
 
-  MergeContention(EmptyCluster cluster, int writerCount) {
+  MergeContention(EmptyCluster cluster, int writerCount, Duration duration) {
+    this.duration = duration;
     this.cluster = cluster;
     this.writerCount = writerCount;
     files = new ExpectedFiles(cluster.caller(), "writers");
@@ -56,7 +56,7 @@ final class MergeContention implements Experiment {
             if (files.landFiles(host, List.of("writer" + writer), requireUnchanged)) {
               landCounts[writer]++;
             }
-          } while (RunClock.readMicros() - startMicros < DURATION.toNanos() / 1000);
+          } while (RunClock.readMicros() - startMicros < duration.toNanos() / 1000);
         });
     double elapsedSeconds = (RunClock.readMicros() - startMicros) / 1e6;
     long landCount = LongStream.of(landCounts).sum();

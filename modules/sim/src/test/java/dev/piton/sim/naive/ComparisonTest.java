@@ -28,7 +28,7 @@ class ComparisonTest {
             return new LinkedHashMap<>(Map.of("call", ++callCount));
           }
         };
-    assertThat(new ComparisonRunner(1, 1, 2, 0).runRounds(experiment, _ -> {}))
+    assertThat(new ComparisonRunner(1, 1, 1, 2, 0).runRounds(experiment, _ -> {}))
         .containsExactly(new Row("failure", "call", List.of(3.0, 5.0), List.of(4.0, 6.0)));
   }
 
@@ -41,7 +41,7 @@ class ComparisonTest {
 
   @Test
   void refusesAnOptionOutOfRange() {
-    assertThatThrownBy(() -> new ComparisonRunner(1, 0, 1, 0))
+    assertThatThrownBy(() -> new ComparisonRunner(1, 0, 1, 1, 0))
         .hasMessage("writers=0 must be from 1 to 1000");
   }
 }
