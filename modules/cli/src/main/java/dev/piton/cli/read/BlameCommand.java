@@ -2,6 +2,7 @@ package dev.piton.cli.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.api.FileContent;
 import dev.piton.api.query.BlameResult;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;

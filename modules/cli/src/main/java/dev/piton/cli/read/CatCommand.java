@@ -1,5 +1,6 @@
 package dev.piton.cli.read;
 
+import dev.piton.api.FileContent;
 import dev.piton.api.ReadHint;
 import dev.piton.api.Repository;
 import dev.piton.api.Want;

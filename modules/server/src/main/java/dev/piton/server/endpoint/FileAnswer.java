@@ -1,39 +1,30 @@
 package dev.piton.server.endpoint;
 
-import dev.piton.api.PrefetchedTrees;
+import dev.piton.api.FileContent;
 import dev.piton.api.Repository;
-import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.client.wire.Headers;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.FileMode;
-import dev.piton.model.PathSelection;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeValue;
 import dev.piton.server.http.Exchange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one file. A whole file takes one fetch; a part of one takes another, for its chunks only.
  */
-final class FileAnswer implements Walker.Visitor {
+final class FileAnswer implements FileContent.Visitor {
   private final Exchange exchange;
   private final ChangesetId changeset;
-  private final RepositoryPath path;
-  private @Nullable BlobRef blob;
   private ByteRange range = ByteRange.EMPTY;
 
-  private FileAnswer(Exchange exchange, ChangesetId changeset, RepositoryPath path) {
+  private FileAnswer(Exchange exchange, ChangesetId changeset) {
     this.exchange = exchange;
     this.changeset = changeset;
-    this.path = path;
   }
 
   /** {@code depth} is CONTENT if the request needs all of the content, and otherwise PATH. */
@@ -44,42 +35,21 @@ final class FileAnswer implements Walker.Visitor {
       RepositoryPath path,
       Want.Depth depth)
       throws IOException {
-    FileAnswer answer = new FileAnswer(exchange, changeset, path);
-    Walker.visitWalk(
-        repository, new Want.Walk(changeset, PathSelection.of(List.of(path)), depth), answer);
-    if (answer.blob == null) {
-      throw PrefetchedTrees.createAbsentPathError(changeset, path);
-    }
+    FileAnswer answer = new FileAnswer(exchange, changeset);
+    BlobRef blob = FileContent.visitFile(repository, changeset, path, depth, answer).blob();
     if (depth == Want.Depth.PATH) {
-      ContentAnswer.sendRange(exchange, repository, answer.blob, answer.range);
-    }
-  }
-
-  static PitonException createTypeError(RepositoryPath path, FileMode mode) {
-    return PitonException.invalidRequest(
-        "path="
-            + PitonException.quoteValue(path.toString())
-            + " is a "
-            + mode.getWireName()
-            + ", not a file");
-  }
-
-  @Override
-  public void visitMetadata(StoredObject object) {
-    if (object.id() instanceof ChangesetId) {
-      exchange.setRevisionHeaders(changeset, Changeset.decode(object).sequence());
+      ContentAnswer.sendRange(exchange, repository, blob, answer.range);
     }
   }
 
   @Override
-  public void visitEntry(RepositoryPath entryPath, TreeValue value) {
-    if (!entryPath.equals(path)) {
-      return;
-    }
-    if (!(value instanceof TreeValue.File file)) {
-      throw createTypeError(path, value.mode());
-    }
-    blob = file.blob();
+  public void visitHeader(StoredObject header) {
+    exchange.setRevisionHeaders(changeset, Changeset.decode(header).sequence());
+  }
+
+  @Override
+  public void visitFile(TreeValue.File file) {
+    BlobRef blob = file.blob();
     exchange.reserveResponseMemory(blob.sizeBytes());
     exchange.setHeader("Piton-Mode", file.mode().getWireName());
     try {
@@ -90,9 +60,9 @@ final class FileAnswer implements Walker.Visitor {
   }
 
   @Override
-  public void visitContent(StoredObject content) {
+  public void visitChunk(byte[] content) {
     try {
-      exchange.openResponse(Headers.BINARY_TYPE).write(content.decode());
+      exchange.openResponse(Headers.BINARY_TYPE).write(content);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

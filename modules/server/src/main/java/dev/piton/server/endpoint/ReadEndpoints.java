@@ -3,6 +3,7 @@ package dev.piton.server.endpoint;
 import static dev.piton.server.admission.RequestClass.BULK;
 import static dev.piton.server.admission.RequestClass.READ;
 
+import dev.piton.api.FileContent;
 import dev.piton.api.ReadHint;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -74,7 +75,7 @@ public final class ReadEndpoints {
     RepositoryPath path = exchange.getQuery().getPath();
     PathSelection selection = PathSelection.of(List.of(path));
     if (path.isRoot()) {
-      throw FileAnswer.createTypeError(path, FileMode.DIRECTORY);
+      throw FileContent.createNotFileError(path, FileMode.DIRECTORY);
     }
     Want.Depth depth =
         ContentAnswer.needsAllContent(exchange) ? Want.Depth.CONTENT : Want.Depth.PATH;
