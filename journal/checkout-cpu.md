@@ -33,7 +33,7 @@ four variants ran at the same time, once each. Figures are the node's CPU in ms 
 | `-XX:+UseTransparentHugePages` | 7.19 | 19 | 2.14, 2.24 | 1.80, 1.89 |
 | The client accepts 64 KiB frames and reads 64 KiB at a time | 8.66 | 21 | 2.33, 2.26 | 1.73, 1.71 |
 
-All three are kept; their combination was not measured. Less inlining costs 4% in the steady state, but a node that has
+All three are kept; their combination was measured only in whole simulations, below. Less inlining costs 4% in the steady state, but a node that has
 just restarted takes full traffic while it compiles, and that is when the tail is worst. Hosts do not get huge pages, which
 can raise resident memory. The gain of larger frames at the node is within the noise.
 
@@ -64,10 +64,24 @@ Two thirds of the remaining 7 ms are the job's zstd (32%), SHA-256 (18%) and SHA
 across jobs would remove most of that. It was rejected: a timed job would no longer do a real job's work, and the checker
 would rely on the server's ids. The peak's 3,000 checkouts/s therefore still need 21 cores for hosts and jobs alone.
 
+## Whole simulations
+
+Simultaneous pairs at 313 jobs/s with 12 s of warm-up, at a load average of 40 to 50. No run had an error.
+
+Everything above, with AOT caches, against the start without them (one pair): simulator 2.61 against 3.50 cores, the three
+region caches 1.92 against 2.01, checkout p99 107 against 106 ms. With CPU to spare the p99 does not change, and in a run
+this short a region cache still spends 11 ms per checkout.
+
+The second half of the warm-up ran only about 350 jobs/s, since each of its 30 hosts waits for round trips. It now has five
+hosts a core, from 30 to 150. By itself, in three pairs:
+
+| Warm-up hosts | Region caches, cores | Stores, cores | Checkout p99, ms |
+|---|---|---|---|
+| 30 | 1.79, 1.86, 1.74 | 1.23, 1.19, 1.26 | 121, 133, 105 |
+| 150 | 1.67, 1.77, 1.64 | 1.07, 1.02, 1.10 | 114, 122, 104 |
+
 ## What failed
 
 - Huge pages for the simulator: ZGC's heap is shared memory, for which this kernel has them off. No change.
-- 150 warm-up hosts instead of 30, so that more methods reach C2 before the clock starts: its only run met a load average
-  of 226 and says nothing. Not adopted.
 - Comparing whole simulations: at a load average over 200 they collapsed whatever the variant. A fixed amount of work,
   and CPU time per thread, stayed comparable.

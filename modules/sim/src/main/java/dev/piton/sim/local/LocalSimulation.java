@@ -53,7 +53,11 @@ public final class LocalSimulation {
   private static final long START_DELAY_MICROS = 300_000;
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(8);
-  private static final int WARM_UP_HOST_COUNT = 30;
+
+  /** Across regions a host runs 12 jobs/s, and C2 compiles a method only after 5,000 calls. */
+  private static final int WARM_UP_HOST_COUNT =
+      Math.clamp(5L * Runtime.getRuntime().availableProcessors(), 30, 150);
+
   private static final double IDLE_CORES_PER_NODE = 0.1;
   private static final long MIN_HEAP_BYTES = 1L << 30;
 
