@@ -3,15 +3,14 @@ package dev.piton.sim.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blame;
+import dev.piton.api.FileContent;
 import dev.piton.api.ReadHint;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
-import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeDiff;
@@ -25,6 +24,7 @@ import dev.piton.workspace.checkout.Download;
 import dev.piton.workspace.checkout.FileSink;
 import dev.piton.workspace.state.Base;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,30 +81,14 @@ public final class SdkReadExecutor implements ReadExecutor {
 
   private static HashedFile readFile(
       Repository repository, ChangesetId changeset, RepositoryPath path) {
-    HashingSink sink = new HashingSink();
-    Walker.visitWalk(
+    List<HashedFile> files = new ArrayList<>(1);
+    FileContent.visitFile(
         repository,
-        new Want.Walk(changeset, PathSelection.of(List.of(path)), Want.Depth.CONTENT),
-        new Walker.Visitor() {
-          @Override
-          public void visitEntry(RepositoryPath entryPath, TreeValue value) {
-            if (entryPath.isWithin(path)
-                && !(entryPath.equals(path) && value instanceof TreeValue.File)) {
-              throw PitonException.invalidRequest("path=" + path + " is not a file");
-            }
-            sink.beginFile(entryPath, value);
-          }
-
-          @Override
-          public void visitContent(StoredObject content) {
-            sink.appendContent(content);
-          }
-        });
-    HashedFile file = sink.files.get(path);
-    if (file == null) {
-      throw PitonException.notFound("path=" + path + " is absent");
-    }
-    return file;
+        changeset,
+        path,
+        file -> files.add(new HashedFile(file)),
+        content -> files.getFirst().appendBytes(content));
+    return files.getFirst();
   }
 
   private static final class HashedFile {
@@ -115,6 +99,11 @@ public final class SdkReadExecutor implements ReadExecutor {
     HashedFile(TreeValue.File file) {
       mode = Mode.valueOf(file.mode().name());
       content = ContentDigest.startBlobDigest(file.sizeBytes());
+    }
+
+    void appendBytes(byte[] bytes) {
+      content.update(bytes);
+      sizeBytes += bytes.length;
     }
 
     long finishHash() {
@@ -137,10 +126,7 @@ public final class SdkReadExecutor implements ReadExecutor {
 
     @Override
     public void appendContent(StoredObject content) {
-      byte[] bytes = content.decode();
-      HashedFile file = requireNonNull(current);
-      file.content.update(bytes);
-      file.sizeBytes += bytes.length;
+      requireNonNull(current).appendBytes(content.decode());
     }
 
     @Override
