@@ -86,3 +86,9 @@ on waiting readers was not built either, because a stampede during an ordinary e
   every step and tier.
 - Misses and lands still hold their slots for 7 s during an outage.
 - Not covered here: real machines, power loss, slow or full disks, clock skew, and overload at ten times capacity.
+
+## Repeat on the final code
+
+The trace with seed 11 ran once more at `b66c170`, after the last change to a node, with 5 stores: 40 faults, 7,053 jobs and no
+violation. All 29 errors were jobs on a host that was down. After each of the 12 leader faults, reads and lands resumed
+within 1.4 s. This repeated the recorded check only, not the review.
