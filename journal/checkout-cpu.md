@@ -85,3 +85,15 @@ hosts a core, from 30 to 150. By itself, in three pairs:
 - Huge pages for the simulator: ZGC's heap is shared memory, for which this kernel has them off. No change.
 - Comparing whole simulations: at a load average over 200 they collapsed whatever the variant. A fixed amount of work,
   and CPU time per thread, stayed comparable.
+
+## Together, against the baseline
+
+`piton sim bench --sections cold --duration 15` on an idle machine, alternating, with `--scale 0.3 --commits 300 --seed 9`.
+Cold checkouts per CPU second of the region cache:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `baseline` | 352 | 340 | 387 |
+| `b66c170` | 377 | 378 | 407 |
+
+Each pair is 5 to 11% better, but the ranges overlap and Git's figure rose as much in the same runs, so no gain is established.
