@@ -31,6 +31,25 @@
             <piton.checkout>${maven.multiModuleProjectDirectory}</piton.checkout>
           </systemPropertyVariables>
         </configuration>
+        <executions>
+          <!-- Each test has its own cluster, so one JVM runs for every 10 cores. -->
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <forkCount>0.1C</forkCount>
+              <excludedGroups>rebuilds-distribution</excludedGroups>
+            </configuration>
+          </execution>
+          <execution>
+            <id>exclusive-test</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>rebuilds-distribution</groups>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The release files work outside the checkout. */
+@Tag("rebuilds-distribution")
 class PackagingTest {
   @AutoClose private static final ScratchDirectory SCRATCH = ScratchDirectory.create();
   private static Path archive;
