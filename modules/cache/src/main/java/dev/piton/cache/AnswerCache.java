@@ -2,6 +2,7 @@ package dev.piton.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.Deadline;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,11 +32,15 @@ final class AnswerCache<K, V> {
       return answer;
     }
     CompletableFuture<@Nullable V> load = new CompletableFuture<>();
-    CompletableFuture<@Nullable V> running = loads.putIfAbsent(key, load);
-    answer =
-        running != null
-            ? Deadline.ofRequest().joinLoad(running, "an upstream answer")
-            : answers.getIfPresent(key);
+    Deadline deadline = SharedLoads.beginLoad();
+    CompletableFuture<@Nullable V> running;
+    do {
+      running = loads.putIfAbsent(key, load);
+      answer =
+          running != null
+              ? SharedLoads.joinLoad(running, deadline, "an upstream answer")
+              : answers.getIfPresent(key);
+    } while (running != null && running.isCancelled());
     try {
       if (answer == null) {
         answer = loader.get();
@@ -43,7 +48,7 @@ final class AnswerCache<K, V> {
       }
       return answer;
     } catch (RuntimeException e) {
-      Deadline.shareFailure(load, e);
+      SharedLoads.shareFailure(load, e);
       throw e;
     } finally {
       loads.remove(key, load);

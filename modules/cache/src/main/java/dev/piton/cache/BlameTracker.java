@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Blame;
 import dev.piton.api.Blobs;
+import dev.piton.api.Deadline;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.PrefetchedTrees;
@@ -79,7 +80,7 @@ final class BlameTracker {
 
   Blame readBlame(ChangesetId changeset, long sequence, RepositoryPath path) {
     tips.awaitFeed(sequence);
-    Deadline deadline = Deadline.ofRequest();
+
     CompletableFuture<Boolean> load = new CompletableFuture<>();
     // One load per path at a time: even at another sequence, its result usually answers this
     // request.
@@ -88,16 +89,17 @@ final class BlameTracker {
       if (version != null && isUnchanged(version, path, sequence)) {
         return version.blame();
       }
+      Deadline deadline = SharedLoads.beginLoad();
       CompletableFuture<Boolean> running = loads.putIfAbsent(path, load);
       if (running == null || joinCount == 2) {
         break;
       }
-      deadline.joinLoad(running, "a blame");
+      SharedLoads.joinLoad(running, deadline, "a blame");
     }
     try {
       return loadBlame(changeset, sequence, path);
     } catch (RuntimeException e) {
-      Deadline.shareFailure(load, e);
+      SharedLoads.shareFailure(load, e);
       throw e;
     } finally {
       loads.remove(path, load);

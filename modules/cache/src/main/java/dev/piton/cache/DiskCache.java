@@ -1,5 +1,6 @@
 package dev.piton.cache;
 
+import dev.piton.api.Deadline;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;

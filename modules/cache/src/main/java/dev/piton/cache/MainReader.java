@@ -1,6 +1,7 @@
 package dev.piton.cache;
 
 import dev.piton.api.MainUnavailableException;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * request that started after it arrived: joining one in flight could return a tip from before an
  * acknowledged land. Readers that arrive together share the next request, and many requests may be
  * in flight, so a reader pays one round trip. Thread-safe.
- *
- * <p>A waiting reader holds an admission slot. Once the upstream has given no tip for the outage
- * timeout, readers wait only briefly, so that they leave the slots to reads at known ids.
  */
 final class MainReader {
   /** While a request is in flight, the next starts no sooner than this after the previous one. */
@@ -33,18 +31,9 @@ final class MainReader {
 
   private static final int MAX_IN_FLIGHT_COUNT = 256;
 
-  /** Longer than a failover, and than a central cache retries the stores. */
-  private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(7);
-
-  /** Several round trips, so that the first read after an outage succeeds. */
-  private static final Duration MIN_READ_TIMEOUT = Duration.ofMillis(500);
-
-  /** A failure older than this says nothing about the next read. */
-  private static final Duration FAILURE_LIFETIME = Duration.ofSeconds(1);
-
   private final Upstream upstream;
   private final TipTracker tips;
-  private final Duration outageTimeout;
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition requestEnded = lock.newCondition();
 
@@ -56,16 +45,10 @@ final class MainReader {
   private int inFlightCount;
   private long lastStartNanos;
   private final AtomicLong meanLatencyNanos = new AtomicLong();
-  private volatile Deadline outageDeadline = Deadline.after(Duration.ZERO);
-  private volatile Deadline failureExpiry = Deadline.after(Duration.ZERO);
   private volatile ChangesetId upstreamLastKnown = Tip.GENESIS.changeset();
 
   MainReader(Upstream upstream, TipTracker tips) {
-    this(upstream, tips, OUTAGE_TIMEOUT);
-  }
 
-  MainReader(Upstream upstream, TipTracker tips, Duration outageTimeout) {
-    this.outageTimeout = outageTimeout;
     this.upstream = upstream;
     this.tips = tips;
   }
@@ -75,9 +58,7 @@ final class MainReader {
     lock.lock();
     try {
       if (waiting == null) {
-        if (started.isEmpty() && failureExpiry.getRemainingNanos() <= 0) {
-          outageDeadline = Deadline.after(outageTimeout);
-        }
+
         CompletableFuture<Tip> batch = new CompletableFuture<>();
         waiting = batch;
         long number = batchCount++;
@@ -90,9 +71,8 @@ final class MainReader {
   }
 
   Tip awaitRead(Future<Tip> read) {
-    long timeoutNanos = Math.max(outageDeadline.getRemainingNanos(), MIN_READ_TIMEOUT.toNanos());
     try {
-      return Deadline.after(Duration.ofNanos(timeoutNanos)).awaitResult(read, "a read of main");
+      return RequestContext.getCurrent().awaitWhileIdle(read, "a read of main");
     } catch (PitonException e) {
       if (e.getCode() != ErrorCode.UNAVAILABLE) {
         throw e;
@@ -114,10 +94,10 @@ final class MainReader {
       tip = upstream.beginRequest().readMain();
       long latencyNanos = System.nanoTime() - startNanos;
       meanLatencyNanos.updateAndGet(mean -> mean + (latencyNanos - mean) / 8);
-      outageDeadline = Deadline.after(outageTimeout);
+
       tips.observeTip(tip);
     } catch (RuntimeException e) {
-      failureExpiry = Deadline.after(FAILURE_LIFETIME);
+
       if (e instanceof MainUnavailableException above) {
         upstreamLastKnown = above.getLastKnown();
       }

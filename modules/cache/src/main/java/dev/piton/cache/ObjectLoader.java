@@ -1,5 +1,6 @@
 package dev.piton.cache;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.CorruptDataException;
@@ -44,11 +45,11 @@ final class ObjectLoader {
   }
 
   /**
-   * Adds {@code misses}, whose ids are distinct, to {@code window}: the first for certain, and the
-   * others while it has room.
+   * Adds {@code misses}, whose ids are distinct, to {@code window}: the first, and the others while
+   * it has room. A miss whose load another request cancelled is left for the next call.
    */
   void loadMisses(List<Miss> misses, Window window) {
-    Deadline deadline = Deadline.ofRequest();
+    Deadline deadline = SharedLoads.beginLoad();
     Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned = new HashMap<>();
     Map<ObjectId, CompletableFuture<@Nullable CachedObject>> joined = new HashMap<>();
     List<Miss> ownMisses = new ArrayList<>();
@@ -64,7 +65,7 @@ final class ObjectLoader {
       }
       fetchMisses(ownMisses, window, owned);
     } catch (RuntimeException e) {
-      owned.values().forEach(load -> Deadline.shareFailure(load, e));
+      owned.values().forEach(load -> SharedLoads.shareFailure(load, e));
       throw e;
     } finally {
       owned.forEach((id, load) -> {
@@ -77,7 +78,8 @@ final class ObjectLoader {
       CompletableFuture<@Nullable CachedObject> load = joined.get(miss.id());
       if (load != null
           && (!window.isFull() || miss.equals(misses.getFirst()))
-          && !window.addIfPresent(deadline.joinLoad(load, "an upstream fetch"))) {
+          && !window.addIfPresent(SharedLoads.joinLoad(load, deadline, "an upstream fetch"))
+          && !load.isCancelled()) {
         unresolved.add(miss);
       }
     }

@@ -1,5 +1,6 @@
 package dev.piton.cache;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Tip;
 import dev.piton.model.PitonException;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package dev.piton.cache;
 
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -17,6 +18,7 @@ final class Upstream {
 
   /** Counts one request, which the caller makes on the result. */
   Repository beginRequest() {
+    RequestContext.getCurrent().beginUpstreamWork();
     requestCount.increment();
     return repository;
   }

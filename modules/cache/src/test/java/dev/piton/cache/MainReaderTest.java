@@ -6,8 +6,10 @@ import static dev.piton.cache.CacheFixtures.runConcurrently;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.FileEdit;
 import dev.piton.api.MainUnavailableException;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
 import dev.piton.model.PitonException;
 import dev.piton.testing.InMemoryRepository;
@@ -80,7 +82,7 @@ class MainReaderTest {
   }
 
   @Test
-  void readsFailQuicklyDuringAnOutageAndResumeAfterIt() {
+  void readFailsAtItsRequestsDeadlineAndReadsResumeAfterTheOutage() {
     CountDownLatch recovered = new CountDownLatch(1);
     InMemoryRepository origin =
         new InMemoryRepository() {
@@ -90,20 +92,18 @@ class MainReaderTest {
             return super.readMain();
           }
         };
-    Duration outageTimeout = Duration.ofSeconds(3);
-    MainReader reader = new MainReader(new Upstream(origin), new TipTracker(), outageTimeout);
+    CacheRepository host = openCache(origin, Tier.HOST);
+    Deadline deadline = Deadline.after(Duration.ofMillis(100));
+    Deadline defaultDeadline = Deadline.after(RequestContext.TIMEOUT);
 
-    assertThat(measureFailedRead(reader)).isGreaterThanOrEqualTo(outageTimeout);
-    assertThat(measureFailedRead(reader)).isLessThan(outageTimeout);
-    recovered.countDown();
-    assertThat(reader.awaitRead(reader.startRead())).isEqualTo(Tip.GENESIS);
-  }
-
-  private static Duration measureFailedRead(MainReader reader) {
-    long startNanos = System.nanoTime();
-    assertThatThrownBy(() -> reader.awaitRead(reader.startRead()))
+    assertThatThrownBy(
+            () -> ScopedValue.where(RequestContext.CURRENT, () -> deadline).run(host::readMain))
         .isInstanceOf(MainUnavailableException.class);
-    return Duration.ofNanos(System.nanoTime() - startNanos);
+    assertThat(deadline.isExpired()).isTrue();
+    assertThat(defaultDeadline.isExpired()).isFalse();
+
+    recovered.countDown();
+    assertThat(host.readMain()).isEqualTo(Tip.GENESIS);
   }
 
   @Test

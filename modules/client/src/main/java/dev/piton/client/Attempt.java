@@ -45,9 +45,9 @@ final class Attempt extends InputStream {
    * Sends {@code call}. The attempt is added to {@code completions} once, when its headers arrive
    * or it fails.
    */
-  static Attempt start(Endpoint endpoint, Call call, Queue<Attempt> completions)
+  static Attempt start(Endpoint endpoint, Call call, Duration timeout, Queue<Attempt> completions)
       throws InterruptedException {
-    Attempt attempt = new Attempt(endpoint, endpoint.createRequest(call));
+    Attempt attempt = new Attempt(endpoint, endpoint.createRequest(call, timeout));
     if (call.bodyStream() == null) {
       attempt.sendRequest(completions);
     } else {

@@ -2,6 +2,7 @@ package dev.piton.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.RequestContext;
 import dev.piton.client.ClientOptions.RetryPolicy;
 import dev.piton.client.wire.ErrorBody;
 import dev.piton.model.ErrorCode;
@@ -38,11 +39,12 @@ final class Dispatch {
   private final Router router;
   private final Call call;
   private final RetryPolicy policy;
-  private final Duration timeout;
+
   private final List<Endpoint> endpoints;
   private final BlockingQueue<Attempt> completions = new LinkedBlockingQueue<>();
   private final List<Attempt> pending = new ArrayList<>();
   private final List<Endpoint> refusingEndpoints = new ArrayList<>();
+  private Duration timeout;
   private long originNanos = System.nanoTime();
   private long nextAttemptNanos;
   private int attemptCount;
@@ -53,8 +55,19 @@ final class Dispatch {
     this.router = router;
     this.call = call;
     this.policy = router.getOptions().retryPolicy();
-    this.timeout = router.getOptions().timeout().plus(call.extraTimeout());
+    this.timeout = computeTimeout();
     this.endpoints = router.rankEndpoints();
+  }
+
+  /** Within a node's request, a call ends no later than that request's deadline. */
+  private Duration computeTimeout() {
+    long timeoutNanos = router.getOptions().timeout().toNanos();
+    if (RequestContext.CURRENT.isBound()) {
+      timeoutNanos =
+          Math.clamp(
+              RequestContext.CURRENT.get().getDeadline().getRemainingNanos(), 0, timeoutNanos);
+    }
+    return call.extraTimeout().plusNanos(timeoutNanos);
   }
 
   byte[] readAnswer() {
@@ -112,9 +125,11 @@ final class Dispatch {
     if (isHedge && (pending.size() >= MAX_PENDING_COUNT || !router.tryAcquireExtraAttempt())) {
       return;
     }
-    pending.add(Attempt.start(endpoints.get(attemptCount++ % endpoints.size()), call, completions));
+    Endpoint endpoint = endpoints.get(attemptCount++ % endpoints.size());
+    pending.add(Attempt.start(endpoint, call, getRemainingTime(), completions));
     if (call.bodyStream() != null) {
       // The timeout counts from the end of an upload.
+      timeout = computeTimeout();
       originNanos = System.nanoTime();
     }
     if (call.kind().isHedged
@@ -213,7 +228,7 @@ final class Dispatch {
     try (attempt) {
       // No hedge starts while this thread reads, so a node that stalls after its headers is
       // abandoned if another can answer.
-      Duration remaining = timeout.minusNanos(getElapsedNanos());
+      Duration remaining = getRemainingTime();
       boolean canFailOver = call.kind().isHedged && (hasUntriedEndpoint() || !pending.isEmpty());
       attempt.setReadTimeout(
           canFailOver && remaining.compareTo(STALL_TIMEOUT) > 0 ? STALL_TIMEOUT : remaining);
@@ -223,6 +238,10 @@ final class Dispatch {
 
   private boolean hasUntriedEndpoint() {
     return attemptCount < endpoints.size();
+  }
+
+  private Duration getRemainingTime() {
+    return timeout.minusNanos(getElapsedNanos());
   }
 
   private long getElapsedNanos() {

@@ -24,6 +24,9 @@ final class Endpoint {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long PROBE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** The node gives up this much sooner than its caller, so that its own error arrives. */
+  private static final long ERROR_MARGIN_MILLIS = 500;
+
   /** Jetty keeps one connection pool per distinct tag. */
   private record PoolTag(Endpoint endpoint, Call.Lane lane) {}
 
@@ -69,10 +72,14 @@ final class Endpoint {
     }
   }
 
-  Request createRequest(Call call) {
+  /** {@code timeout} is how long the caller will wait for the answer. */
+  Request createRequest(Call call, Duration timeout) {
     Request request = createRequest(call.target(), call.kind().lane).method(call.method());
     String token = call.token() != null ? call.token() : options.token();
+    long timeoutMillis = Math.max(timeout.toMillis() - ERROR_MARGIN_MILLIS, timeout.toMillis() / 2);
     request.headers(headers -> {
+      // Rounded, so that HTTP/2 finds the value in its header table.
+      headers.put(Headers.TIMEOUT, Math.ceilDiv(timeoutMillis, 100) * 100);
       if (token != null) {
         headers.put(HttpHeader.AUTHORIZATION, "Bearer " + token);
       }

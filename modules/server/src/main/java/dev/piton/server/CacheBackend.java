@@ -1,6 +1,7 @@
 package dev.piton.server;
 
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.CacheStatus;
@@ -14,7 +15,6 @@ import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,23 +45,14 @@ final class CacheBackend implements Backend {
     return new CacheBackend(config, upstream, CacheRepository.open(upstream, options));
   }
 
-  /**
-   * Each tier waits longer than the one above it, so that the error of the tier that failed
-   * arrives.
-   */
   private static ClientOptions createUpstreamOptions(NodeConfig config, Tier tier) {
-    Duration timeout =
-        switch (tier) {
-          case CENTRAL -> Duration.ofSeconds(6);
-          case REGION -> Duration.ofSeconds(7);
-          case HOST -> Duration.ofSeconds(8);
-        };
     ClientOptions.RetryPolicy policy =
         tier == Tier.CENTRAL
             ? ClientOptions.RetryPolicy.UNAVAILABLE
             : ClientOptions.RetryPolicy.UNANSWERED;
     List<String> urls = config.upstreams().stream().map(Object::toString).toList();
-    return ClientOptions.ofNode(config.name(), urls, config.epoch(), policy, timeout);
+    return ClientOptions.ofNode(
+        config.name(), urls, config.epoch(), policy, RequestContext.TIMEOUT);
   }
 
   @Override
@@ -72,11 +63,8 @@ final class CacheBackend implements Backend {
   @Override
   public NodeStatus getStatus() {
     CacheStatus status = cache.getStatus();
-    return new NodeStatus(
-        config.name(),
-        config.role().getWireName(),
-        config.region(),
-        config.epoch(),
+    return NodeStatus.of(
+        config,
         status.isReady(),
         false,
         status.sequence(),

@@ -110,11 +110,8 @@ final class StoreBackend implements Backend {
   @Override
   public NodeStatus getStatus() {
     StoreStatus status = store.getStatus();
-    return new NodeStatus(
-        config.name(),
-        config.role().getWireName(),
-        config.region(),
-        config.epoch(),
+    return NodeStatus.of(
+        config,
         status.isReady(),
         status.isLeader(),
         status.sequence(),

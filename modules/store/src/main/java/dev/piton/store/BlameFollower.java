@@ -1,9 +1,9 @@
 package dev.piton.store;
 
+import dev.piton.api.Deadline;
 import dev.piton.history.blame.BlameService;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.AppliedTips;
-import dev.piton.store.replication.Deadline;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;

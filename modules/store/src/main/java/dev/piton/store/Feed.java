@@ -2,11 +2,11 @@ package dev.piton.store;
 
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.Deadline;
 import dev.piton.api.FeedEvent;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.store.replication.AppliedTips;
-import dev.piton.store.replication.Deadline;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.storage.Storage;

@@ -1,6 +1,6 @@
 package dev.piton.store;
 
-import dev.piton.store.replication.Deadline;
+import dev.piton.api.Deadline;
 import dev.piton.store.replication.StoreCounters;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;

@@ -7,6 +7,7 @@ import static dev.piton.store.Lands.landOnBase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.FileEdit;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
@@ -24,7 +25,6 @@ import dev.piton.model.ObjectKind;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeValue;
-import dev.piton.store.replication.Deadline;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

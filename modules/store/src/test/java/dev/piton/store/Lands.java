@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.Deadline;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -22,7 +23,6 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
-import dev.piton.store.replication.Deadline;
 import dev.piton.testing.InMemoryRepository;
 import java.time.Duration;
 import java.util.ArrayList;

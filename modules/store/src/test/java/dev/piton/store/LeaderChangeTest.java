@@ -14,6 +14,7 @@ import static dev.piton.store.Lands.toPaths;
 import static dev.piton.store.Lands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
@@ -23,7 +24,6 @@ import dev.piton.consensus.CommittedEntry;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.RepositoryPath;
-import dev.piton.store.replication.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

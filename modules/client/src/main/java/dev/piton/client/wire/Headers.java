@@ -6,6 +6,10 @@ public final class Headers {
   public static final String SEQUENCE = "Piton-Sequence";
   public static final String EPOCH = "Piton-Epoch";
   public static final String REQUEST_ID = "Piton-Request-Id";
+
+  /** The milliseconds within which the sender needs an answer or an error. */
+  public static final String TIMEOUT = "Piton-Timeout";
+
   public static final String BINARY_TYPE = "application/octet-stream";
   public static final String JSON_TYPE = "application/json";
 

@@ -1,5 +1,6 @@
 package dev.piton.server.endpoint;
 
+import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -19,4 +20,26 @@ public record NodeStatus(
     long sequence,
     long upstreamRequests,
     long upstreamObjects,
-    @Nullable LogStatus raft) {}
+    @Nullable LogStatus raft) {
+  /** Takes the node's identity from {@code config}. */
+  public static NodeStatus of(
+      NodeConfig config,
+      boolean ready,
+      boolean leader,
+      long sequence,
+      long upstreamRequests,
+      long upstreamObjects,
+      @Nullable LogStatus raft) {
+    return new NodeStatus(
+        config.name(),
+        config.role().getWireName(),
+        config.region(),
+        config.epoch(),
+        ready,
+        leader,
+        sequence,
+        upstreamRequests,
+        upstreamObjects,
+        raft);
+  }
+}

@@ -2,6 +2,7 @@ package dev.piton.sim.local;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.RequestContext;
 import dev.piton.cache.SharedObjectPool;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
@@ -11,7 +12,6 @@ import dev.piton.config.Role;
 import dev.piton.security.TlsContexts;
 import dev.piton.sim.run.SimulatedHost;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,7 +21,6 @@ import java.util.TreeMap;
 
 /** The hosts of a trace: packed into this JVM, or clients of host processes. */
 final class HostFleet implements AutoCloseable {
-  private static final Duration UPSTREAM_TIMEOUT = Duration.ofSeconds(8);
 
   /** Small enough that the warm-up exercises misses as well as hits. */
   private static final long WARM_UP_CACHE_BYTES = 512 << 10;
@@ -70,7 +69,7 @@ final class HostFleet implements AutoCloseable {
             wiring.routeHost(number, regionCaches),
             epoch,
             ClientOptions.RetryPolicy.UNANSWERED,
-            UPSTREAM_TIMEOUT);
+            RequestContext.TIMEOUT);
     return new PackedHost(
         number, () -> new PitonClient(options, transport), cacheBytes, objectPool);
   }

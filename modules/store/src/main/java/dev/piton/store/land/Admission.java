@@ -1,6 +1,6 @@
 package dev.piton.store.land;
 
-import dev.piton.store.replication.Deadline;
+import dev.piton.api.Deadline;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
 import java.time.Duration;

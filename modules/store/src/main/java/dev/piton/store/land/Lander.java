@@ -3,11 +3,11 @@ package dev.piton.store.land;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
-import dev.piton.store.replication.Deadline;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;

@@ -1,12 +1,12 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
 import dev.piton.model.Digest;
 import dev.piton.model.PitonException;
-import dev.piton.store.replication.Deadline;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.storage.MainTable;

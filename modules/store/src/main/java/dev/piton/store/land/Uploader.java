@@ -1,6 +1,7 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.BlobWriter;
@@ -10,7 +11,6 @@ import dev.piton.model.FileListId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
-import dev.piton.store.replication.Deadline;
 import dev.piton.store.replication.LogEntry;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;

@@ -1,5 +1,6 @@
 package dev.piton.store.replication;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Tip;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

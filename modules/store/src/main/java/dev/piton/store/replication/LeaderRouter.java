@@ -1,5 +1,6 @@
 package dev.piton.store.replication;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;

@@ -1,5 +1,6 @@
 package dev.piton.store.replication;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Tip;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.LogStatus;

@@ -1,0 +1,38 @@
+package dev.piton.api;
+
+import java.time.Duration;
+import java.util.concurrent.Future;
+
+/**
+ * What a node's admission control knows of the request on the calling thread. A {@link Repository}
+ * takes its deadline from here, and reports its waits for the tier above, so that those waits do
+ * not occupy what cached reads need. Used by the request's thread only.
+ */
+public interface RequestContext {
+  /** Below the promised 10 seconds, by the time that an error takes to reach the client. */
+  Duration TIMEOUT = Duration.ofSeconds(9);
+
+  ScopedValue<RequestContext> CURRENT = ScopedValue.newInstance();
+
+  /** Outside a request, each wait has the whole {@link #TIMEOUT}. */
+  static RequestContext getCurrent() {
+    return CURRENT.orElse(() -> Deadline.after(TIMEOUT));
+  }
+
+  /** Returns the time by which the request must make progress or fail explicitly. */
+  Deadline getDeadline();
+
+  /**
+   * Waits for capacity to work with the tier above, which the request keeps until it ends. Call it
+   * before claiming a load that others may join, since they hold that capacity while they wait.
+   */
+  default void beginUpstreamWork() {}
+
+  /**
+   * As {@link Deadline#awaitResult}, for a wait during which the request holds no data. It may lend
+   * its capacity to other requests meanwhile.
+   */
+  default <T> T awaitWhileIdle(Future<T> future, String subject) {
+    return getDeadline().awaitResult(future, subject);
+  }
+}
