@@ -36,7 +36,7 @@ class ModuleDependencyTest {
     "git, model api",
     "server, model api history client consensus store cache security config",
     "cluster, model api client security config",
-    "sim, model api client cache workspace git cluster security config",
+    "sim, model api history client cache workspace git cluster security config",
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
     String[] allowedPackages =

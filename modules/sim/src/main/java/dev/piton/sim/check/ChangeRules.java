@@ -37,6 +37,18 @@ record ChangeRules(MainModel model) {
         : null;
   }
 
+  /** Returns why the change must not land at {@code sequence}, or null if nothing conflicts. */
+  @Nullable String findMissedConflict(Merge merge, long sequence) {
+    for (ScriptedEdit edit : merge.files()) {
+      long conflict = model.findFirstConflict(edit.path(), merge.baseSequence());
+      if (conflict < sequence && !isUnchanged(edit, merge.baseSequence())) {
+        return "landed at sequence=%d over the change to path=%s at sequence=%d"
+            .formatted(sequence, edit.path(), conflict);
+      }
+    }
+    return null;
+  }
+
   /** Whether the edit writes what the base has already. Such a file need not count as touched. */
   boolean isUnchanged(ScriptedEdit edit, long base) {
     Blob after = model.applyEdit(edit, base);

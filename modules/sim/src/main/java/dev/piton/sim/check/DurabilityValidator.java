@@ -1,15 +1,17 @@
 package dev.piton.sim.check;
 
 import dev.piton.sim.history.HistoryRecord.Audit;
+import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.MainEntry;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.Outcome;
 
 /**
  * {@link Promise#DURABILITY}: every changeset that a merge acknowledged or a read returned is still
- * on main, at its sequence, after all faults.
+ * on main, at its sequence, after all faults. An acknowledged draft stays readable.
  */
 record DurabilityValidator(HistoryIndex index, long clockErrorMicros, Violations violations)
     implements Validator {
@@ -20,7 +22,15 @@ record DurabilityValidator(HistoryIndex index, long clockErrorMicros, Violations
 
   @Override
   public void checkMerge(Merge merge, TipWindow window) {
-    checkStillOnMain(merge);
+    Stacks.splitMerge(merge).forEach(this::checkStillOnMain);
+  }
+
+  @Override
+  public void checkDraftRead(DraftRead read) {
+    if (read.call().outcome() == Outcome.NOT_FOUND) {
+      violations.add(
+          Promise.DURABILITY, read, "the draft was acknowledged: " + read.call().error());
+    }
   }
 
   private void checkStillOnMain(Job job) {

@@ -1,15 +1,18 @@
 package dev.piton.sim.check;
 
+import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
  * {@link Promise#EXACT_CONTENT}: every checkout, file and blame is that of exactly one changeset,
  * namely the one asked for or named in the answer. A "not found" is an answer too.
  */
-record ExactContentValidator(MainModel model, ReadModel reads, Violations violations)
+record ExactContentValidator(
+    MainModel model, ReadModel reads, DraftModel drafts, Violations violations)
     implements Validator {
   @Override
   public void checkRead(Read read, TipWindow window) {
@@ -40,6 +43,24 @@ record ExactContentValidator(MainModel model, ReadModel reads, Violations violat
 
   @Override
   public void checkMerge(Merge merge, TipWindow window) {
+    Stacks.splitMerge(merge).forEach(this::checkSentContent);
+  }
+
+  @Override
+  public void checkDraftRead(DraftRead read) {
+    Outcome outcome = read.call().outcome();
+    String error =
+        outcome == Outcome.OK
+            ? drafts.findError(read)
+            : outcome == Outcome.INVALID
+                ? "a valid read was rejected: " + read.call().error()
+                : null;
+    if (error != null) {
+      violations.add(Promise.EXACT_CONTENT, read, error);
+    }
+  }
+
+  private void checkSentContent(Merge merge) {
     Long expected = model.findContentDigest(merge);
     if (expected != null && expected != merge.contentDigest()) {
       violations.add(

@@ -3,10 +3,12 @@ package dev.piton.sim.check;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.sim.history.HistoryRecord.Call;
+import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
@@ -70,7 +72,8 @@ final class ExplicitFailureValidator implements Validator {
   public void checkMerge(Merge merge, TipWindow window) {
     checkDefinedOutcome(merge);
     Outcome outcome = merge.call().outcome();
-    if (!MAY_HAVE_LANDED.contains(outcome) && landedKeys.contains(merge.key())) {
+    if (!MAY_HAVE_LANDED.contains(outcome)
+        && Stacks.splitMerge(merge).stream().map(Merge::key).anyMatch(landedKeys::contains)) {
       violations.add(
           Promise.EXPLICIT_FAILURE,
           merge,
@@ -78,14 +81,30 @@ final class ExplicitFailureValidator implements Validator {
     }
   }
 
-  private void checkDefinedOutcome(Job job) {
-    Call call = job.call();
-    if (call.outcome() == Outcome.FAILED || call.outcome() == Outcome.TIMEOUT) {
-      violations.add(
-          Promise.EXPLICIT_FAILURE,
-          job,
-          "outcome=" + call.outcome().getWireName() + ": " + call.error());
+  @Override
+  public void checkDraftRead(DraftRead read) {
+    if (isUndefined(read.call())) {
+      violations.add(Promise.EXPLICIT_FAILURE, read, describeOutcome(read.call()));
     }
+  }
+
+  @Override
+  public void checkWatch(Watch watch) {
+    checkDefinedOutcome(watch);
+  }
+
+  private void checkDefinedOutcome(Job job) {
+    if (isUndefined(job.call())) {
+      violations.add(Promise.EXPLICIT_FAILURE, job, describeOutcome(job.call()));
+    }
+  }
+
+  private static boolean isUndefined(Call call) {
+    return call.outcome() == Outcome.FAILED || call.outcome() == Outcome.TIMEOUT;
+  }
+
+  private static String describeOutcome(Call call) {
+    return "outcome=" + call.outcome().getWireName() + ": " + call.error();
   }
 
   /** Whether a fault overlapped the call, and none since hit the host's or its region's caches. */

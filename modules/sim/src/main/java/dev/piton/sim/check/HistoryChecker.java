@@ -2,9 +2,11 @@ package dev.piton.sim.check;
 
 import dev.piton.sim.history.HistoryReader;
 import dev.piton.sim.history.HistoryRecord;
+import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.HistoryRecord.Watch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,9 +51,11 @@ public final class HistoryChecker {
           List.of(
               new DurabilityValidator(index, clockErrorMicros, violations),
               new LinearHistoryValidator(index, model, violations),
-              new ExactContentValidator(model, reads, violations),
+              new ExactContentValidator(model, reads, new DraftModel(index, model), violations),
               new MonotonicMainValidator(model, reads, violations),
-              new ExplicitFailureValidator(index, model, violations));
+              new ExplicitFailureValidator(index, model, violations),
+              new AtomicStackValidator(index, model, violations),
+              new CompleteWatchValidator(index, model, clockErrorMicros, violations));
       validators.forEach(Validator::checkMain);
       for (int next = 0; next < histories.size(); next++) {
         TipWindows windows = new TipWindows(index, model, next, clockErrorMicros);
@@ -71,8 +75,11 @@ public final class HistoryChecker {
         switch (job) {
           case Read read -> validator.checkRead(read, window);
           case Merge merge -> validator.checkMerge(merge, window);
+          case Watch watch -> validator.checkWatch(watch);
         }
       }
+    } else if (record instanceof DraftRead read) {
+      validators.forEach(validator -> validator.checkDraftRead(read));
     }
   }
 }

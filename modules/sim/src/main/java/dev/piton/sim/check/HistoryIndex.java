@@ -7,11 +7,15 @@ import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.MainEntry;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.HistoryRecord.Watch;
+import dev.piton.sim.history.HistoryRecord.WatchEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class HistoryIndex {
   private final Map<String, Merge> mergesByKey = new HashMap<>();
   private final Map<String, Integer> historyIndexByKey = new HashMap<>();
+  private final Map<String, Merge> stacksByKey = new HashMap<>();
+  private final Set<String> upperDraftKeys = new HashSet<>();
   private final NavigableMap<Long, MainEntry> auditedMain = new TreeMap<>();
   private final List<Fault> faults = new ArrayList<>();
   private final ObservedTips allObservations = new ObservedTips();
@@ -38,8 +44,21 @@ final class HistoryIndex {
           lowestSequence = Math.min(lowestSequence, read.pinnedSequence());
       case Merge merge -> {
         lowestSequence = Math.min(lowestSequence, merge.baseSequence());
-        mergesByKey.put(merge.key(), merge);
-        historyIndexByKey.put(merge.key(), historyIndex);
+        for (Merge part : Stacks.splitMerge(merge)) {
+          mergesByKey.put(part.key(), part);
+          historyIndexByKey.put(part.key(), historyIndex);
+        }
+        if (!merge.drafts().isEmpty()) {
+          stacksByKey.put(merge.key(), merge);
+          merge.drafts().stream().skip(1).forEach(draft -> upperDraftKeys.add(draft.message()));
+        }
+      }
+      case Watch watch -> {
+        lowestSequence = Math.min(lowestSequence, watch.afterSequence());
+        for (WatchEvent event : watch.events()) {
+          allObservations.addObservation(event.atMicros(), event.sequence());
+          getObservations(historyIndex).addObservation(event.atMicros(), event.sequence());
+        }
       }
       case MainEntry entry -> auditedMain.put(entry.sequence(), entry);
       case Audit audit when lastAudit == null || audit.startMicros() > lastAudit.startMicros() ->
@@ -64,7 +83,20 @@ final class HistoryIndex {
       landed.compute(entry.sequence(), (_, _) -> findMerge(entry));
     }
     landed.headMap(importedCount, true).clear();
+    // No other changeset touched a landed stack's paths, so an upper draft's files at its parent
+    // draft are those at the previous sequence. AtomicStackValidator checks that premise.
+    landed.replaceAll((sequence, merge) ->
+        upperDraftKeys.contains(merge.key()) ? Stacks.replaceBase(merge, sequence - 1) : merge);
     return landed;
+  }
+
+  @Nullable Merge findStack(String key) {
+    return stacksByKey.get(key);
+  }
+
+  /** Whether {@code merge} is a draft whose parent is another draft. */
+  boolean isUpperDraft(Merge merge) {
+    return upperDraftKeys.contains(merge.key());
   }
 
   @Nullable Merge findMerge(MainEntry entry) {

@@ -58,15 +58,10 @@ final class LinearHistoryValidator implements Validator {
   }
 
   private void checkLanded(Merge merge, long sequence) {
-    for (ScriptedEdit edit : merge.files()) {
-      long conflict = model.findFirstConflict(edit.path(), merge.baseSequence());
-      if (conflict < sequence && !rules.isUnchanged(edit, merge.baseSequence())) {
-        addViolation(
-            merge,
-            "landed at sequence=%d over the change to path=%s at sequence=%d"
-                .formatted(sequence, edit.path(), conflict));
-        return;
-      }
+    String conflict = rules.findMissedConflict(merge, sequence);
+    if (conflict != null) {
+      addViolation(merge, conflict);
+      return;
     }
     String defect = rules.findDefect(merge);
     if (defect != null) {
@@ -85,10 +80,15 @@ final class LinearHistoryValidator implements Validator {
     Outcome outcome = merge.call().outcome();
     if (outcome == Outcome.CONFLICT) {
       checkConflict(merge, window);
-    } else if (outcome == Outcome.NOT_FOUND
-        || (outcome == Outcome.INVALID && rules.findDefect(merge) == null)) {
+    } else if (outcome == Outcome.NOT_FOUND || (outcome == Outcome.INVALID && isValid(merge))) {
       addViolation(merge, "a valid change was rejected: " + merge.call().error());
     }
+  }
+
+  /** A stack is valid if it is so as a whole, and each of its drafts is. */
+  private boolean isValid(Merge merge) {
+    return rules.findDefect(merge) == null
+        && Stacks.splitMerge(merge).stream().allMatch(part -> rules.findDefect(part) == null);
   }
 
   private void checkOneChangesetPerSequence(Job job) {

@@ -1,5 +1,7 @@
 package dev.piton.sim.check;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The totals of everything at or under a path, or a difference between two such totals.
  *
@@ -11,6 +13,14 @@ record PathTotals(long digest, long fileCount, long entryCount) {
   PathTotals plus(PathTotals other) {
     return new PathTotals(
         digest + other.digest, fileCount + other.fileCount, entryCount + other.entryCount);
+  }
+
+  /** Returns how a checkout differs from these totals, or null if it does not. */
+  @Nullable String describeDifference(long actualDigest, long actualFileCount) {
+    return digest == actualDigest && fileCount == actualFileCount
+        ? null
+        : "got file_count=%d digest=%016x; expected file_count=%d digest=%016x"
+            .formatted(actualFileCount, actualDigest, fileCount, digest);
   }
 
   PathTotals minus(PathTotals other) {

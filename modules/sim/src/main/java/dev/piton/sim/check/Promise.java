@@ -8,7 +8,9 @@ public enum Promise {
   LINEAR_HISTORY,
   EXACT_CONTENT,
   MONOTONIC_MAIN,
-  EXPLICIT_FAILURE;
+  EXPLICIT_FAILURE,
+  ATOMIC_STACK,
+  COMPLETE_WATCH;
 
   public String getName() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');

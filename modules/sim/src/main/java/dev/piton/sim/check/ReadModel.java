@@ -73,10 +73,7 @@ final class ReadModel {
     for (String path : PathRules.removeOverlaps(read.paths())) {
       expected = expected.plus(model.summarize(path, sequence));
     }
-    return expected.digest() == read.digest() && expected.fileCount() == read.fileCount()
-        ? null
-        : "got file_count=%d digest=%016x; expected file_count=%d digest=%016x"
-            .formatted(read.fileCount(), read.digest(), expected.fileCount(), expected.digest());
+    return expected.describeDifference(read.digest(), read.fileCount());
   }
 
   private boolean isBlameable(Blob file) {

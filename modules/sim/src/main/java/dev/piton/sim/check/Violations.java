@@ -1,8 +1,11 @@
 package dev.piton.sim.check;
 
+import dev.piton.sim.history.HistoryRecord.Call;
+import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.HistoryRecord.Watch;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -27,16 +30,24 @@ public final class Violations {
         switch (job) {
           case Read read -> "paths=" + read.paths().stream().limit(MAX_LISTED_PATH_COUNT).toList();
           case Merge merge -> "key=" + merge.key() + " base=" + merge.baseSequence();
+          case Watch watch -> "paths=" + watch.paths() + " after=" + watch.afterSequence();
         };
+    addForCall(promise, job.operation().getWireName() + " " + subject, job.call(), message);
+  }
+
+  void add(Promise promise, DraftRead read, String message) {
+    addForCall(
+        promise,
+        "draft_read key=" + read.key() + " draft_index=" + read.draftIndex(),
+        read.call(),
+        message);
+  }
+
+  private void addForCall(Promise promise, String subject, Call call, String message) {
     add(
         promise,
-        "%s %s host=%d start_micros=%d: %s"
-            .formatted(
-                job.operation().getWireName(),
-                subject,
-                job.call().host(),
-                job.call().startMicros(),
-                message));
+        "%s host=%d start_micros=%d: %s"
+            .formatted(subject, call.host(), call.startMicros(), message));
   }
 
   public long getCount(Promise promise) {

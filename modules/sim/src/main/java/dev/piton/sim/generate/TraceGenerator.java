@@ -29,6 +29,8 @@ public final class TraceGenerator {
   private static final int STAMPEDE_DELAY_MILLIS = 150;
 
   private static final int FAULT_PERIOD_SECONDS = 12;
+  private static final double STACKS_PER_MERGE = 0.5;
+  private static final double WATCHES_PER_SECOND = 2;
   private static final int CHECKOUT_KIND_COUNT = 2000;
   private static final double PINNED_READ_FRACTION = 0.05;
 
@@ -76,6 +78,11 @@ public final class TraceGenerator {
     if (workload.stampedeJobCount > 0
         && second % STAMPEDE_PERIOD_SECONDS == STAMPEDE_OFFSET_SECONDS) {
       addStampede(events, second, Math.round(workload.stampedeJobCount * fleetFactor));
+    }
+    if (workload == Workload.FAULTS) {
+      drawArrivals(second, STACKS_PER_MERGE * mergeRate)
+          .forEach(atMicros -> events.add(drawStack(atMicros)));
+      drawArrivals(second, WATCHES_PER_SECOND).forEach(atMicros -> events.add(drawWatch(atMicros)));
     }
     if (workload == Workload.FAULTS
         && second % FAULT_PERIOD_SECONDS == 3
@@ -127,7 +134,25 @@ public final class TraceGenerator {
         .toList();
   }
 
-  private TraceEvent drawMerge(long atMicros) {
+  private TraceEvent drawStack(long atMicros) {
+    TraceEvent.Merge merge = drawMerge(atMicros);
+    return new TraceEvent.Merge(
+        atMicros, merge.host(), merge.baseLag(), merge.files(), random.nextInt(1, 5), "stack");
+  }
+
+  /** Draws up to 3 paths of any depth; none selects the whole repository. */
+  private TraceEvent drawWatch(long atMicros) {
+    List<String> paths = new ArrayList<>();
+    for (int remainingCount = random.nextInt(4); remainingCount > 0; remainingCount--) {
+      List<String> names = List.of(pickUniform(catalog.getFiles()).split("/", -1));
+      paths.add(String.join("/", names.subList(0, 1 + random.nextInt(names.size()))));
+    }
+    int lag = Distributions.drawLogNormal(random, 8, 1.5, 0, 500);
+    return new TraceEvent.Watch(
+        atMicros, drawHost(), paths, lag, random.nextInt(1000, 10_000), null);
+  }
+
+  private TraceEvent.Merge drawMerge(long atMicros) {
     List<ScriptedEdit> files =
         workload == Workload.DEEP
             ? new ArrayList<>(List.of(createEdit(pickUniform(catalog.getDeepFiles()))))

@@ -15,7 +15,7 @@ public enum Workload {
   CONTENTION(50, 200, 0),
   /** Reads of the deepest files and their directories, which merges keep changing. */
   DEEP(290, 5, 0),
-  /** The busy load with one random fault after another. */
+  /** The busy load, plus stacks of drafts and watches, with one random fault after another. */
   FAULTS(290, 5, 0);
 
   final double jobsPerSecond;

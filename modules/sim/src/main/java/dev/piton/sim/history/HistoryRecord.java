@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "header", value = HistoryRecord.Header.class),
   @JsonSubTypes.Type(name = "read", value = HistoryRecord.Read.class),
   @JsonSubTypes.Type(name = "merge", value = HistoryRecord.Merge.class),
+  @JsonSubTypes.Type(name = "draft_read", value = HistoryRecord.DraftRead.class),
+  @JsonSubTypes.Type(name = "watch", value = HistoryRecord.Watch.class),
   @JsonSubTypes.Type(name = "fault", value = HistoryRecord.Fault.class),
   @JsonSubTypes.Type(name = "sample", value = HistoryRecord.Sample.class),
   @JsonSubTypes.Type(name = "main", value = HistoryRecord.MainEntry.class),
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "end", value = HistoryRecord.End.class)
 })
 public sealed interface HistoryRecord {
-  int FORMAT_VERSION = 1;
+  int FORMAT_VERSION = 2;
 
   /** The first record. */
   record Header(int version, String machine) implements HistoryRecord {}
@@ -92,6 +94,7 @@ public sealed interface HistoryRecord {
    * @param key the idempotency key, which is also the changeset's message
    * @param contentDigest the sum of the content hashes that were sent
    * @param attemptCount 0 if the job ended before it sent the change
+   * @param drafts the stack that carried {@code files}, bottom first; empty for a direct land
    */
   record Merge(
       Call call,
@@ -101,11 +104,51 @@ public sealed interface HistoryRecord {
       long contentDigest,
       int attemptCount,
       @Nullable Position position,
-      List<String> conflictPaths)
+      List<String> conflictPaths,
+      List<Draft> drafts)
       implements Job {
     @Override
     public Operation operation() {
       return Operation.MERGE;
+    }
+  }
+
+  /**
+   * One draft of a stack.
+   *
+   * @param changeset null unless its creation was acknowledged
+   */
+  record Draft(
+      String message, List<ScriptedEdit> files, long contentDigest, @Nullable String changeset) {}
+
+  /** A checkout of the acknowledged draft at {@code draftIndex} of the merge with {@code key}. */
+  record DraftRead(
+      Call call, String key, int draftIndex, List<String> paths, long digest, long fileCount)
+      implements HistoryRecord {}
+
+  /** An event of a watch, or a heartbeat through {@code sequence} if {@code changeset} is null. */
+  record WatchEvent(long atMicros, long sequence, @Nullable String changeset) {}
+
+  /**
+   * A watch, over all its connections. A successful call ends when the first one is established.
+   *
+   * @param events in the order of arrival
+   */
+  record Watch(
+      Call call,
+      List<String> paths,
+      long afterSequence,
+      List<WatchEvent> events,
+      int connectionCount)
+      implements Job {
+    @Override
+    public Operation operation() {
+      return Operation.WATCH;
+    }
+
+    @Override
+    public @Nullable Position position() {
+      return null;
     }
   }
 

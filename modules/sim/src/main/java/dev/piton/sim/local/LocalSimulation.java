@@ -199,6 +199,7 @@ public final class LocalSimulation {
         replayTrace(runner, fleet, faults, startMicros);
       }
       MainAudit.auditMain(stores, history, importedCount);
+      runner.auditDrafts(stores);
       history.writeRecord(
           new End(startMicros, summary.getDurationMicros(), summary.getJobCount(), setup));
     }

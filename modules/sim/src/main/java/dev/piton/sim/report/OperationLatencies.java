@@ -5,6 +5,7 @@ import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.report.Report.Latency;
 import dev.piton.sim.trace.Operation;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -17,9 +18,9 @@ final class OperationLatencies {
     this.significantDigits = significantDigits;
   }
 
-  /** Makes every operation appear in the result, even one that has no job. */
+  /** Makes each read operation and merge appear in the result, even if it has no job. */
   void includeAllOperations() {
-    for (Operation operation : Operation.values()) {
+    for (Operation operation : EnumSet.range(Operation.CHECKOUT, Operation.MERGE)) {
       getRecorder(operation);
     }
   }

@@ -6,12 +6,14 @@ import dev.piton.sim.check.Violations;
 import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Audit;
 import dev.piton.sim.history.HistoryRecord.Call;
+import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Sample;
+import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.report.Report.Latency;
 import dev.piton.sim.report.Report.PromiseResult;
@@ -86,6 +88,8 @@ public final class ReportBuilder {
         && job.call().phase() == Phase.REPLAY
         && job.call().dueMicros() >= run.startMicros()) {
       addJob(job);
+    } else if (record instanceof DraftRead read && read.call().dueMicros() >= run.startMicros()) {
+      addCount("draft_read", read.call().outcome().getWireName());
     } else if (record instanceof Sample sample) {
       timeline.addSample(sample);
     }
@@ -111,6 +115,12 @@ public final class ReportBuilder {
                 && read.sizeBytes() <= SMALL_CHECKOUT_SIZE_BYTES;
         addToSet(groups, small ? "tip_small" : "tip_large", job);
       }
+    }
+    if (job instanceof Watch watch) {
+      watch
+          .events()
+          .forEach(event ->
+              addCount("watch_event", event.changeset() == null ? "heartbeat" : "changeset"));
     }
     faults.forEach(impact -> impact.addJob(job));
     startDelay.addAnswer(call.startMicros() - call.dueMicros());

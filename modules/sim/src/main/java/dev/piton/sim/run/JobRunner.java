@@ -10,18 +10,25 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.sim.history.HistoryRecord.Call;
+import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.ScriptedEdit;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +44,8 @@ public final class JobRunner {
   private final String keyPrefix =
       "sim-" + Long.toString(ThreadLocalRandom.current().nextLong() >>> 1, 36) + "-";
   private final AtomicLong keyCounter = new AtomicLong();
+  private final Queue<CreatedDraft> createdDrafts = new ConcurrentLinkedQueue<>();
+  private volatile List<SimulatedHost> fleet = List.of();
 
   public JobRunner(HistoryWriter history, ReadExecutor reads, String token) {
     this.history = history;
@@ -47,6 +56,7 @@ public final class JobRunner {
   /** Tells the hosts main's tip, which also opens their connections, and learns the recent ids. */
   public void prepareHosts(Collection<SimulatedHost> hosts, int maxLag)
       throws InterruptedException {
+    fleet = List.copyOf(hosts);
     Repository first = requireNonNull(hosts.iterator().next().getRepository());
     Tip tip = Tasks.retryTransient(first::readMain);
     knownChangesets.addId(tip.sequence(), tip.changeset());
@@ -74,6 +84,7 @@ public final class JobRunner {
             : switch (job) {
               case TraceEvent.Read read -> runRead(attempt, repository, read);
               case TraceEvent.Merge merge -> runMerge(attempt, repository, merge);
+              case TraceEvent.Watch watch -> runWatch(attempt, watch);
             };
     Position position = record.position();
     if (position != null && position.changeset() != null) {
@@ -136,11 +147,22 @@ public final class JobRunner {
     MergeAttempt landing = new MergeAttempt(repository, caller, key);
     Position position = null;
     List<String> conflictPaths = List.of();
+    List<Thread> draftReaders = new ArrayList<>();
     Call call;
     try {
       attempt.host.waitUntilResumed();
+      ChangesetId baseId = knownChangesets.resolveId(repository, base);
+      List<List<ScriptedEdit>> stack = merge.splitDrafts();
+      LandResult result =
+          stack.isEmpty()
+              ? landing.landChange(baseId, merge.files())
+              : landing.landStack(
+                  baseId,
+                  stack,
+                  drafts ->
+                      draftReaders.add(startDraftRead(attempt, CreatedDraft.of(key, drafts))));
       call =
-          switch (landing.landChange(knownChangesets.resolveId(repository, base), merge.files())) {
+          switch (result) {
             case LandResult.Landed landed -> {
               position = new Position(landed.sequence(), landed.changeset().toString());
               yield attempt.finishCall(Outcome.OK, null);
@@ -155,6 +177,7 @@ public final class JobRunner {
     } catch (InterruptedException | RuntimeException e) {
       call = attempt.failCall(repository, e, landing.getAttemptCount() > 0);
     }
+    joinThreads(draftReaders);
     return new Merge(
         call,
         key,
@@ -163,7 +186,91 @@ public final class JobRunner {
         landing.getContentDigest(),
         landing.getAttemptCount(),
         position,
-        conflictPaths);
+        conflictPaths,
+        landing.getDrafts());
+  }
+
+  /**
+   * Checks out a new draft on a host of another region, concurrently with the rest of its merge.
+   */
+  private Thread startDraftRead(Attempt creator, CreatedDraft draft) {
+    createdDrafts.add(draft);
+    List<SimulatedHost> hosts = listHostsFrom(creator.host);
+    SimulatedHost reader =
+        hosts.stream()
+            .filter(host ->
+                (host.getNumber() - creator.host.getNumber()) % TraceEvent.REGION_COUNT != 0)
+            .skip(draft.draftIndex())
+            .findFirst()
+            .orElse(hosts.getLast());
+    return Thread.ofVirtual().start(() -> readDraft(reader, draft, creator.phase));
+  }
+
+  /** Reads every acknowledged draft again through {@code repository}, after all faults. */
+  public void auditDrafts(Repository repository) throws InterruptedException {
+    SimulatedHost auditor = new SimulatedHost(-1, repository, null);
+    Tasks.runAll(createdDrafts, draft -> readDraft(auditor, draft, Phase.AUDIT));
+  }
+
+  private void readDraft(SimulatedHost host, CreatedDraft draft, Phase phase) {
+    Repository repository = host.getRepository();
+    if (repository == null || draft.paths().isEmpty()) {
+      return;
+    }
+    TraceEvent.Read read =
+        new TraceEvent.Read(0, host.getNumber(), Operation.CHECKOUT, draft.paths(), null, null);
+    Attempt attempt = new Attempt(host, read, phase, RunClock.readMicros());
+    ReadExecutor.Answer answer = new ReadExecutor.Answer(null, 0, 0, 0, null);
+    Call call;
+    try {
+      host.waitUntilResumed();
+      answer = new SdkReadExecutor().runRead(host, repository, read, draft.id()).inspectAnswer();
+      call = attempt.finishCall(Outcome.OK, null);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      call = attempt.failCall(repository, e, false);
+    }
+    history.writeRecord(
+        new DraftRead(
+            call,
+            draft.key(),
+            draft.draftIndex(),
+            draft.paths(),
+            answer.digest(),
+            answer.fileCount()));
+  }
+
+  private static void joinThreads(List<Thread> threads) {
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException _) {
+      threads.forEach(Thread::interrupt);
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Watch runWatch(Attempt attempt, TraceEvent.Watch watch) {
+    long afterSequence = attempt.subtractLag(watch.lag());
+    WatchAttempt watcher = new WatchAttempt(listHostsFrom(attempt.host), watch, afterSequence);
+    Call call;
+    try {
+      call =
+          watcher.followMain()
+              ? attempt.finishCall(watcher.getEvents().getFirst().atMicros(), Outcome.OK, null)
+              : attempt.finishCall(Outcome.TIMEOUT, "the watch did not reach main's tip");
+    } catch (InterruptedException | RuntimeException e) {
+      call = attempt.classifyFailure(e);
+    }
+    return new Watch(
+        call, watch.paths(), afterSequence, watcher.getEvents(), watcher.getConnectionCount());
+  }
+
+  /** Returns this process's hosts, rotated so that {@code first} has index 0. */
+  private List<SimulatedHost> listHostsFrom(SimulatedHost first) {
+    List<SimulatedHost> hosts = new ArrayList<>(fleet);
+    Collections.rotate(hosts, -hosts.indexOf(first));
+    return hosts;
   }
 
   /** The start of one job. */
@@ -188,6 +295,10 @@ public final class JobRunner {
     }
 
     Call finishCall(Outcome outcome, @Nullable String error) {
+      return finishCall(RunClock.readMicros(), outcome, error);
+    }
+
+    Call finishCall(long endMicros, Outcome outcome, @Nullable String error) {
       String shortError =
           error == null ? null : error.substring(0, Math.min(error.length(), MAX_ERROR_LENGTH));
       return new Call(
@@ -197,7 +308,7 @@ public final class JobRunner {
           cold,
           dueMicros,
           startMicros,
-          RunClock.readMicros(),
+          endMicros,
           outcome,
           shortError);
     }
@@ -206,6 +317,10 @@ public final class JobRunner {
       if (!repository.equals(host.getRepository())) {
         return finishCall(mayHaveLanded ? Outcome.UNKNOWN : Outcome.NOT_SENT, "the host went down");
       }
+      return classifyFailure(failure);
+    }
+
+    Call classifyFailure(Exception failure) {
       if (failure instanceof InterruptedException || Thread.currentThread().isInterrupted()) {
         return finishCall(Outcome.TIMEOUT, "no answer and no error long after the load ended");
       }
@@ -248,7 +363,10 @@ public final class JobRunner {
                 0,
                 0,
                 null,
+                List.of(),
                 List.of());
+        case TraceEvent.Watch watch ->
+            new Watch(call, watch.paths(), subtractLag(watch.lag()), List.of(), 0);
       };
     }
   }

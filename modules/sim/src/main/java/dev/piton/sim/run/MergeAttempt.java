@@ -20,6 +20,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeValue;
 import dev.piton.sim.history.ContentDigest;
+import dev.piton.sim.history.HistoryRecord.Draft;
 import dev.piton.sim.trace.ScriptedEdit;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One merge of a trace: reads its files at the base, edits them, and lands. Not thread-safe. */
@@ -40,6 +42,7 @@ final class MergeAttempt {
   private final Repository repository;
   private final Caller caller;
   private final String key;
+  private final List<Draft> drafts = new ArrayList<>();
   private long contentDigest;
   private long inlineBytes;
   private int attemptCount;
@@ -63,8 +66,36 @@ final class MergeAttempt {
    * retried, so that the checker can hold Piton to "this request never lands".
    */
   LandResult landChange(ChangesetId base, List<ScriptedEdit> edits) throws InterruptedException {
-    LandRequest request =
-        new LandRequest.OfChange(key, Change.of(base, AUTHOR, key, applyEdits(base, edits)));
+    return sendRequest(
+        new LandRequest.OfChange(key, Change.of(base, AUTHOR, key, applyEdits(base, edits))));
+  }
+
+  /** As {@link #landChange}, for a stack. {@code listener} gets the drafts after each creation. */
+  LandResult landStack(
+      ChangesetId base, List<List<ScriptedEdit>> stack, Consumer<List<Draft>> listener)
+      throws InterruptedException {
+    stack.forEach(edits -> drafts.add(new Draft(key + "/" + drafts.size(), edits, 0, null)));
+    ChangesetId top = base;
+    for (int index = 0; index < drafts.size(); index++) {
+      Draft draft = drafts.get(index);
+      long previousDigest = contentDigest;
+      top =
+          repository.createDraft(
+              caller, Change.of(top, AUTHOR, draft.message(), applyEdits(top, draft.files())));
+      drafts.set(
+          index,
+          new Draft(
+              draft.message(), draft.files(), contentDigest - previousDigest, top.toString()));
+      listener.accept(List.copyOf(drafts.subList(0, index + 1)));
+    }
+    return sendRequest(new LandRequest.OfDraft(key, top));
+  }
+
+  List<Draft> getDrafts() {
+    return List.copyOf(drafts);
+  }
+
+  private LandResult sendRequest(LandRequest request) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
     attemptCount++;
     LandResult result = repository.land(caller, request);

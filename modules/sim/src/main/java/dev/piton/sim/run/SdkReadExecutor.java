@@ -50,7 +50,10 @@ public final class SdkReadExecutor implements ReadExecutor {
           Download.downloadFiles(
               repository, pinned == null ? Revision.main() : new Revision.Id(pinned), paths, sink);
       return () ->
-          sink.toAnswer(new Position(requireNonNull(base.sequence()), base.changeset().toString()));
+          sink.toAnswer(
+              base.sequence() == null
+                  ? null
+                  : new Position(base.sequence(), base.changeset().toString()));
     }
     RepositoryPath path = paths.getFirst();
     boolean isBlame = read.operation() == Operation.BLAME;
@@ -142,7 +145,7 @@ public final class SdkReadExecutor implements ReadExecutor {
       files.clear();
     }
 
-    Answer toAnswer(Position position) {
+    Answer toAnswer(@Nullable Position position) {
       ContentDigest digest = new ContentDigest();
       files.forEach((path, file) ->
           digest.addFile(path.toString(), file.mode, file.finishHash(), file.sizeBytes));

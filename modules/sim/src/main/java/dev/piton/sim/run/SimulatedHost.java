@@ -3,6 +3,8 @@ package dev.piton.sim.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.api.query.Queries;
+import dev.piton.history.RepositoryQueries;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,10 @@ public final class SimulatedHost {
   private volatile @Nullable Repository repository;
   private volatile CountDownLatch resumed = new CountDownLatch(0);
   private volatile boolean cold = true;
+
+  // Guarded by this.
+  private @Nullable Repository queriedRepository;
+  private @Nullable Queries queries;
 
   /**
    * Creates a host that is up.
@@ -48,6 +54,18 @@ public final class SimulatedHost {
 
   public @Nullable Repository getRepository() {
     return repository;
+  }
+
+  /** Returns the queries that {@code current} serves. A packed host's watchers share them. */
+  synchronized Queries getQueries(Repository current) {
+    if (current instanceof Queries remote) {
+      return remote;
+    }
+    if (queries == null || !current.equals(queriedRepository)) {
+      queriedRepository = current;
+      queries = new RepositoryQueries(current, "simulator");
+    }
+    return queries;
   }
 
   void waitUntilResumed() throws InterruptedException {

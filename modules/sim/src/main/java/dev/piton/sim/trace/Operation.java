@@ -7,7 +7,8 @@ public enum Operation {
   CHECKOUT,
   CAT,
   BLAME,
-  MERGE;
+  MERGE,
+  WATCH;
 
   /** Returns the name in traces, histories and reports. */
   public String getWireName() {

@@ -1,5 +1,6 @@
 package dev.piton.sim.trace;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +42,75 @@ public sealed interface TraceEvent {
     }
   }
 
-  /** A change whose base is {@code baseLag} behind the last tip that the host saw. */
+  /**
+   * A watch that starts {@code lag} behind the last tip that the host saw.
+   *
+   * @param paths none means everything
+   */
+  record Watch(
+      long atMicros,
+      int host,
+      List<String> paths,
+      int lag,
+      long durationMillis,
+      @Nullable String label)
+      implements Job {
+    public Watch {
+      paths = List.copyOf(paths);
+    }
+
+    @Override
+    public Operation operation() {
+      return Operation.WATCH;
+    }
+  }
+
+  /**
+   * A change whose base is {@code baseLag} behind the last tip that the host saw.
+   *
+   * @param draftCount 0 lands the change directly; otherwise it lands as a stack of drafts
+   */
   record Merge(
-      long atMicros, int host, int baseLag, List<ScriptedEdit> files, @Nullable String label)
+      long atMicros,
+      int host,
+      int baseLag,
+      List<ScriptedEdit> files,
+      int draftCount,
+      @Nullable String label)
       implements Job {
     public Merge {
       files = List.copyOf(files);
+    }
+
+    public Merge(
+        long atMicros, int host, int baseLag, List<ScriptedEdit> files, @Nullable String label) {
+      this(atMicros, host, baseLag, files, 0, label);
+    }
+
+    /**
+     * Returns the edits of each draft, bottom first. Files are assigned round-robin. A draft also
+     * edits the first file of its parent again, so its content depends on that draft.
+     */
+    public List<List<ScriptedEdit>> splitDrafts() {
+      int count = Math.min(draftCount, files.size());
+      List<List<ScriptedEdit>> drafts = new ArrayList<>();
+      for (int draftIndex = 0; draftIndex < count; draftIndex++) {
+        List<ScriptedEdit> edits = new ArrayList<>();
+        for (int fileIndex = draftIndex; fileIndex < files.size(); fileIndex += count) {
+          edits.add(files.get(fileIndex));
+        }
+        ScriptedEdit parentEdit = draftIndex == 0 ? null : files.get(draftIndex - 1);
+        if (parentEdit != null && parentEdit.action() != ScriptedEdit.Action.DELETE) {
+          edits.add(
+              new ScriptedEdit(
+                  parentEdit.path(),
+                  ScriptedEdit.Action.EDIT,
+                  parentEdit.size(),
+                  parentEdit.seed() + 1));
+        }
+        drafts.add(edits);
+      }
+      return drafts;
     }
 
     @Override

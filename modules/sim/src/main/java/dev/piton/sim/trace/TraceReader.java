@@ -21,6 +21,11 @@ public final class TraceReader implements AutoCloseable {
   static final int MAX_HOST_COUNT = 100_000;
   private static final int MAX_FILE_SIZE_BYTES = 1 << 30;
   private static final long MAX_TIME_MILLIS = 7L * 24 * 3600 * 1000;
+  private static final int MAX_DRAFT_COUNT = 100;
+
+  /** A watch that starts with the last job must end before the replay's drain timeout. */
+  private static final long MAX_WATCH_MILLIS = 60_000;
+
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private final Path file;
@@ -91,15 +96,21 @@ public final class TraceReader implements AutoCloseable {
       int baseLag = fields.has("base_lag") ? fields.getInt("base_lag", Integer.MAX_VALUE) : 0;
       List<ScriptedEdit> files =
           fields.getObjects("files").stream().map(TraceReader::parseEdit).toList();
-      return new TraceEvent.Merge(atMicros, host, baseLag, files, label);
+      int draftCount = fields.has("drafts") ? fields.getInt("drafts", MAX_DRAFT_COUNT) : 0;
+      return new TraceEvent.Merge(atMicros, host, baseLag, files, draftCount, label);
     }
     List<String> paths =
-        operation == Operation.CHECKOUT
-            ? fields.getStrings("paths")
-            : List.of(fields.getString("path"));
+        (operation == Operation.CHECKOUT || operation == Operation.WATCH
+                ? fields.getStrings("paths")
+                : List.of(fields.getString("path")))
+            .stream().map(TraceReader::trimPath).toList();
     Integer lag = fields.has("lag") ? fields.getInt("lag", Integer.MAX_VALUE) : null;
-    return new TraceEvent.Read(
-        atMicros, host, operation, paths.stream().map(TraceReader::trimPath).toList(), lag, label);
+    if (operation == Operation.WATCH) {
+      long durationMillis = (long) fields.getNumber("duration_ms", MAX_WATCH_MILLIS);
+      return new TraceEvent.Watch(
+          atMicros, host, paths, lag == null ? 0 : lag, durationMillis, label);
+    }
+    return new TraceEvent.Read(atMicros, host, operation, paths, lag, label);
   }
 
   private static ScriptedEdit parseEdit(TraceFields fields) {

@@ -45,6 +45,7 @@ public final class TraceSummary {
     switch (event) {
       case TraceEvent.Read read -> addJob(read, read.lag() == null ? 0 : read.lag());
       case TraceEvent.Merge merge -> addJob(merge, merge.baseLag());
+      case TraceEvent.Watch watch -> addJob(watch, watch.lag());
       case TraceEvent.Fault fault -> {
         faults.add(fault);
         if (fault.target().kind() == FaultTarget.Kind.HOST) {

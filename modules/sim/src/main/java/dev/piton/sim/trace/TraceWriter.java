@@ -56,6 +56,14 @@ public final class TraceWriter implements AutoCloseable {
       case TraceEvent.Merge merge -> {
         fields.put("base_lag", merge.baseLag());
         fields.put("files", merge.files());
+        if (merge.draftCount() > 0) {
+          fields.put("drafts", merge.draftCount());
+        }
+      }
+      case TraceEvent.Watch watch -> {
+        fields.put("paths", watch.paths());
+        fields.put("lag", watch.lag());
+        fields.put("duration_ms", watch.durationMillis());
       }
     }
     if (job.label() != null) {

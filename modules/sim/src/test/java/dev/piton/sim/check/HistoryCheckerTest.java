@@ -39,7 +39,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +107,7 @@ class HistoryCheckerTest {
             0,
             1,
             new Position(3, "other"),
+            List.of(),
             List.of());
     assertThat(findBroken(3, replaced, createUnlanded(15, 2, 3, Outcome.UNKNOWN, WRITE_X)))
         .containsExactly(DURABILITY);
@@ -334,8 +334,6 @@ class HistoryCheckerTest {
 
   private static List<Promise> findBroken(List<Path> histories, Duration clockError)
       throws IOException {
-    Violations violations =
-        HistoryChecker.checkHistories(repository, histories, clockError, _ -> {}, _ -> {});
-    return Stream.of(Promise.values()).filter(promise -> violations.getCount(promise) > 0).toList();
+    return ScriptedHistory.findBrokenPromises(repository, histories, clockError);
   }
 }

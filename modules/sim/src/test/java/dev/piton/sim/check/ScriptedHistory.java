@@ -22,9 +22,11 @@ import dev.piton.sim.trace.ScriptedEdit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.eclipse.jgit.api.Git;
 import org.eclipse.jgit.api.errors.GitAPIException;
 import org.eclipse.jgit.lib.PersonIdent;
@@ -87,6 +89,7 @@ final class ScriptedHistory {
         hashText(getAddedText(add)),
         1,
         createPosition(sequence),
+        List.of(),
         List.of());
   }
 
@@ -101,7 +104,8 @@ final class ScriptedHistory {
         hashText(getAddedText(edit)),
         1,
         null,
-        outcome == Outcome.CONFLICT ? List.of(edit.path()) : List.of());
+        outcome == Outcome.CONFLICT ? List.of(edit.path()) : List.of(),
+        List.of());
   }
 
   static Read createCat(long startMillis, String path, Long sequence, String text) {
@@ -180,7 +184,14 @@ final class ScriptedHistory {
     return file;
   }
 
-  private static long hashText(String text) {
+  static List<Promise> findBrokenPromises(
+      Path repository, List<Path> histories, Duration clockError) throws IOException {
+    Violations violations =
+        HistoryChecker.checkHistories(repository, histories, clockError, _ -> {}, _ -> {});
+    return Stream.of(Promise.values()).filter(promise -> violations.getCount(promise) > 0).toList();
+  }
+
+  static long hashText(String text) {
     return ContentDigest.hashContent(text.getBytes(UTF_8));
   }
 }

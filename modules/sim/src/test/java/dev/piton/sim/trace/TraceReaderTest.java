@@ -20,6 +20,8 @@ class TraceReaderTest {
       {"at_ms":121.5,"host":3,"op":"cat","path":"a/b/F.java","lag":4}
       {"at_ms":130,"host":4,"op":"merge","base_lag":12,"files":[{"path":"a","action":"edit","size":300,"seed":7},{"path":"x","action":"delete"}]}
       {"at_ms":9000,"op":"fault","action":"partition","target":"region:1","duration_ms":5000,"direction":"inbound"}
+      {"at_ms":9001,"host":4,"op":"merge","drafts":2,"files":[{"path":"y","action":"delete"}]}
+      {"at_ms":9002,"host":5,"op":"watch","paths":["c"],"lag":3,"duration_ms":2000}
       """;
 
   @TempDir Path directory;
@@ -35,7 +37,7 @@ class TraceReaderTest {
         writer.writeEvent(event);
       }
     }
-    assertThat(readEvents(Files.readString(copy))).hasSize(4).isEqualTo(events);
+    assertThat(readEvents(Files.readString(copy))).hasSize(6).isEqualTo(events);
   }
 
   @Test
@@ -58,6 +60,8 @@ class TraceReaderTest {
         "\"at_ms\":130|\"at_ms\":1|line 3: at_ms=1",
         "\"size\":300,|''|line 3: files[0].size is missing",
         "\"cat\"|\"read\"|line 2: op=\"read\"",
+        "\"drafts\":2|\"drafts\":101|line 5: drafts=101",
+        ",\"duration_ms\":2000|''|line 6: duration_ms is missing",
         "region:1|region:3|line 4: target=\"region:3\"",
         "\"lag\":4}|\"lag\":4|line 2: expected one JSON object"
       })

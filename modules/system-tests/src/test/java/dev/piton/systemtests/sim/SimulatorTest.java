@@ -144,7 +144,7 @@ class SimulatorTest {
             "--duration",
             50,
             "--traces",
-            "busy")
+            "faults")
         .runSuccessfully();
     List<String> faults =
         List.of(
@@ -155,7 +155,8 @@ class SimulatorTest {
             "wipe region-cache:1",
             "rollback store-follower",
             "kill central-cache");
-    Deque<String> lines = new ArrayDeque<>(Files.readAllLines(directory.resolve("busy.jsonl")));
+    Deque<String> lines = new ArrayDeque<>(Files.readAllLines(directory.resolve("faults.jsonl")));
+    lines.removeIf(line -> line.contains("\"op\":\"fault\""));
     List<String> merged = new ArrayList<>();
     for (int index = 0; index < faults.size(); index++) {
       int atMillis = 2000 + 5000 * index;
@@ -171,6 +172,8 @@ class SimulatorTest {
     JsonNode report = runSimulation(Files.write(directory.resolve("faults.jsonl"), merged));
     assertThat(report.get("faults")).hasSameSizeAs(faults);
     assertThat(report.get("warnings").toString()).doesNotContain("fault ");
+    assertThat(List.of("/groups/stack/merge/count", "/counts/draft_read/ok", "/counts/watch/ok", "/counts/watch_event/changeset"))
+        .allSatisfy(pointer -> assertThat(report.at(pointer).asInt(0)).isGreaterThan(20));
   }
 
   @Test
