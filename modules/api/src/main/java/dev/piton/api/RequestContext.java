@@ -29,6 +29,12 @@ public interface RequestContext {
   default void beginUpstreamWork() {}
 
   /**
+   * Reports a lower bound on the size of the answer. A large answer waits for capacity of its own,
+   * so that small ones do not wait behind it.
+   */
+  default void expectResponseBytes(long sizeBytes) {}
+
+  /**
    * As {@link Deadline#awaitResult}, for a wait during which the request holds no data. It may lend
    * its capacity to other requests meanwhile.
    */

@@ -96,6 +96,9 @@ public final class Walker implements Consumer<StoredObject> {
           "a fetch returned " + object.id().describe() + ", expected " + expectedId);
     }
     WalkStep.Read step = (WalkStep.Read) steps.removeFirst();
+    if (step instanceof WalkStep.Directory directory) {
+      reportSize(directory, object);
+    }
     for (WalkStep child : WalkStep.expand(step, object, treeParser).reversed()) {
       steps.addFirst(child);
     }
@@ -103,6 +106,20 @@ public final class Walker implements Consumer<StoredObject> {
       visitor.visitContent(object);
     } else if (visitor != null) {
       visitor.visitMetadata(object);
+    }
+  }
+
+  /** A node learns here, usually before its first byte, that an answer is large. */
+  private void reportSize(WalkStep.Directory directory, StoredObject tree) {
+    if (directory.depth() == Want.Depth.CONTENT
+        && directory.paths().isSelected()
+        && RequestContext.CURRENT.isBound()) {
+      RequestContext.CURRENT
+          .get()
+          .expectResponseBytes(
+              directory.sizeBytes() == Long.MAX_VALUE
+                  ? treeParser.apply(tree).toDirectory(directory.id()).sizeBytes()
+                  : directory.sizeBytes());
     }
   }
 }

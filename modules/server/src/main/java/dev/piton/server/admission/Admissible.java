@@ -1,6 +1,7 @@
 package dev.piton.server.admission;
 
 import dev.piton.model.PitonException;
+import java.time.Duration;
 
 /** A request as admission control sees it. Its methods are called from any thread. */
 public interface Admissible {
@@ -9,10 +10,13 @@ public interface Admissible {
   /** Returns the unit of fairness: a token's subject or a node's name. */
   String getSubject();
 
+  /** Returns the time from its arrival to its deadline. */
+  Duration getTimeout();
+
   /**
    * Serves the request on a thread of its own. Exactly one of this and {@link #refuse} is called.
    */
-  void serve();
+  void serve(Ticket ticket);
 
   /** Answers with {@code reason}, without blocking. */
   void refuse(PitonException reason);

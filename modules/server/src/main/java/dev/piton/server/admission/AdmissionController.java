@@ -10,9 +10,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,10 @@ public final class AdmissionController implements AutoCloseable {
   private final AdmissionLimits limits;
   private final MemoryBudget requestMemory;
   private final MemoryBudget responseMemory;
+  private final MemoryBudget missMemory;
+  private final MemoryBudget largeMemory;
+  private final List<MemoryBudget> budgets;
+  private final IdleRequests idleRequests;
   private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
   private final LongAdder abortedCount = new LongAdder();
 
@@ -63,6 +70,10 @@ public final class AdmissionController implements AutoCloseable {
         new MemoryBudget("request", limits.requestMemoryBytes(), limits, budgetDispatcher);
     responseMemory =
         new MemoryBudget("response", limits.responseMemoryBytes(), limits, budgetDispatcher);
+    missMemory = new MemoryBudget("miss", limits.responseMemoryBytes(), limits, budgetDispatcher);
+    largeMemory = new MemoryBudget("large", limits.responseMemoryBytes(), limits, budgetDispatcher);
+    budgets = List.of(requestMemory, responseMemory, missMemory, largeMemory);
+    idleRequests = new IdleRequests(limits.maxQueued());
     for (RequestClass requestClass : RequestClass.values()) {
       queues.put(requestClass, new ClassQueue(requestClass, limits));
     }
@@ -76,35 +87,73 @@ public final class AdmissionController implements AutoCloseable {
 
   /** Starts, queues or refuses {@code request}, without blocking. */
   public void submitRequest(Admissible request) {
-    ClassQueue queue = getQueue(request.getRequestClass());
-    boolean startsNow;
-    Admissible dropped = null;
-    synchronized (this) {
-      startsNow =
-          startingCount < limits.startWindow()
-              && queue.canStart(request.getSubject())
-              && (queuedCount == 0 || !hasStartableRequest());
-      if (startsNow) {
-        queue.markRunning(request);
-        startingCount++;
-      } else {
-        dropped = queue.addRequest(request, System.nanoTime());
-        queuedCount += dropped == null ? 1 : 0;
-      }
-    }
-    if (startsNow) {
-      startThread(request);
-    } else if (dropped != null) {
-      refuseRequest(dropped, "is full, with max_queued=" + limits.maxQueued());
+    Ticket ticket = new Ticket(this, request);
+    if (admitOrQueue(ticket, true)) {
+      startTicket(ticket);
     }
   }
 
-  public MemoryBudget getRequestMemory() {
+  /**
+   * Returns whether a request that already has a thread got a slot at once. Otherwise its
+   * readmission completes later.
+   */
+  boolean resubmitTicket(Ticket ticket) {
+    return admitOrQueue(ticket, false);
+  }
+
+  private boolean admitOrQueue(Ticket ticket, boolean needsThread) {
+    ClassQueue queue = getQueue(ticket.getRequestClass());
+    Ticket dropped;
+    synchronized (this) {
+      boolean isNext =
+          needsThread
+              ? startingCount < limits.startWindow() && (queuedCount == 0 || !hasStartableRequest())
+              : queue.findNextSubject() == null;
+      if (isNext && queue.canStart(ticket.getSubject())) {
+        queue.markRunning(ticket);
+        startingCount += needsThread ? 1 : 0;
+        return true;
+      }
+      dropped = queue.addRequest(ticket, System.nanoTime());
+      queuedCount += dropped == null ? 1 : 0;
+    }
+    if (dropped != null) {
+      refuseRequest(dropped, "is full, with max_queued=" + limits.maxQueued());
+    }
+    return false;
+  }
+
+  void leaveStartWindow() {
+    updateAndDispatch(() -> startingCount--);
+  }
+
+  void releaseSlot(Ticket ticket) {
+    updateAndDispatch(() -> getQueue(ticket.getRequestClass()).markFinished(ticket));
+  }
+
+  MemoryBudget getRequestMemory() {
     return requestMemory;
   }
 
-  public MemoryBudget getResponseMemory() {
-    return responseMemory;
+  MemoryBudget getResponseMemory(RequestClass requestClass) {
+    return requestClass.isMiss()
+        ? missMemory
+        : requestClass == RequestClass.LARGE ? largeMemory : responseMemory;
+  }
+
+  IdleRequests getIdleRequests() {
+    return idleRequests;
+  }
+
+  /** Returns, by the name of each budget, a reader of its reserved bytes. */
+  public Map<String, LongSupplier> getReservedBytes() {
+    return budgets.stream()
+        .collect(Collectors.toMap(MemoryBudget::getName, budget -> budget::getReservedBytes));
+  }
+
+  /** Returns the number of requests that wait for main without a slot. */
+  public int getIdleCount() {
+    return idleRequests.getCount();
   }
 
   public synchronized int getQueuedCount(RequestClass requestClass) {
@@ -130,24 +179,32 @@ public final class AdmissionController implements AutoCloseable {
     return requireNonNull(queues.get(requestClass));
   }
 
+  private synchronized boolean hasQueuedRequest() {
+    return queuedCount > 0;
+  }
+
   private boolean hasStartableRequest() {
     return queues.values().stream().anyMatch(queue -> queue.findNextSubject() != null);
   }
 
-  private void startThread(Admissible request) {
+  private void startTicket(Ticket request) {
+    CompletableFuture<@Nullable PitonException> readmission = request.getReadmission();
+    if (readmission != null) {
+      readmission.complete(null);
+      return;
+    }
     ThreadFactory threads =
         request.getRequestClass() == RequestClass.QUERY ? PLATFORM_THREADS : VIRTUAL_THREADS;
     threads.newThread(() -> runRequest(request)).start();
   }
 
-  private void runRequest(Admissible request) {
-    updateAndDispatch(() -> startingCount--);
+  private void runRequest(Ticket ticket) {
+    leaveStartWindow();
     try {
-      request.serve();
+      ticket.getRequest().serve(ticket);
     } finally {
-      requestMemory.releaseBytes(request);
-      responseMemory.releaseBytes(request);
-      updateAndDispatch(() -> getQueue(request.getRequestClass()).markFinished(request));
+      requestMemory.releaseBytes(ticket);
+      ticket.releaseSlot();
     }
   }
 
@@ -164,12 +221,12 @@ public final class AdmissionController implements AutoCloseable {
 
   private void dispatchRequests() {
     long nextSweepNanos = System.nanoTime();
-    while (!isClosed) {
-      requestMemory.grantWaiters();
-      responseMemory.grantWaiters();
-      Admissible request = takeNextRequest();
+    // A queued request may have a parked thread, so each gets its decision even after a close.
+    while (!isClosed || hasQueuedRequest()) {
+      budgets.forEach(MemoryBudget::grantWaiters);
+      Ticket request = takeNextRequest();
       if (request != null) {
-        startThread(request);
+        startTicket(request);
       } else {
         LockSupport.parkNanos(nextSweepNanos - System.nanoTime());
       }
@@ -180,7 +237,7 @@ public final class AdmissionController implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable Admissible takeNextRequest() {
+  private synchronized @Nullable Ticket takeNextRequest() {
     if (queuedCount == 0 || startingCount >= limits.startWindow()) {
       return null;
     }
@@ -200,7 +257,7 @@ public final class AdmissionController implements AutoCloseable {
       return null;
     }
     chosen.addCredit(-totalWeight);
-    Admissible request = chosen.takeRequest(requireNonNull(chosen.findNextSubject()));
+    Ticket request = chosen.takeRequest(requireNonNull(chosen.findNextSubject()));
     chosen.markRunning(request);
     queuedCount--;
     startingCount++;
@@ -209,9 +266,9 @@ public final class AdmissionController implements AutoCloseable {
 
   /** Refuses expired requests, and aborts stalled ones that hold what others are waiting for. */
   private void sweepRequests() {
-    List<Admissible> expired = new ArrayList<>();
-    Set<Admissible> contended = new HashSet<>(requestMemory.getContendedRequests());
-    contended.addAll(responseMemory.getContendedRequests());
+    List<Ticket> expired = new ArrayList<>();
+    Set<Ticket> contended = new HashSet<>();
+    budgets.forEach(budget -> contended.addAll(budget.getContendedRequests()));
     synchronized (this) {
       for (ClassQueue queue : queues.values()) {
         queue.removeExpired(System.nanoTime(), expired);
@@ -220,17 +277,24 @@ public final class AdmissionController implements AutoCloseable {
       queuedCount -= expired.size();
     }
     expired.forEach(request -> refuseRequest(request, "did not advance in time"));
-    for (Admissible request : contended) {
-      if (request.getStallNanos() > limits.stallTimeout().toNanos()) {
+    for (Ticket request : contended) {
+      if (request.getRequest().getStallNanos() > limits.stallTimeout().toNanos()) {
         abortedCount.increment();
-        request.abort();
+        request.getRequest().abort();
       }
     }
   }
 
-  private static void refuseRequest(Admissible request, String reason) {
-    request.refuse(
-        PitonException.overloaded(
-            "the queue of class=" + request.getRequestClass().getWireName() + " " + reason));
+  private static void refuseRequest(Ticket request, String reason) {
+    RequestClass requestClass = request.getRequestClass();
+    PitonException refusal =
+        requestClass.createRefusal(
+            "the queue of class=" + requestClass.getWireName() + " " + reason);
+    CompletableFuture<@Nullable PitonException> readmission = request.getReadmission();
+    if (readmission != null) {
+      readmission.complete(refusal);
+    } else {
+      request.getRequest().refuse(refusal);
+    }
   }
 }

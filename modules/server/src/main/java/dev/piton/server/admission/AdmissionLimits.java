@@ -9,14 +9,16 @@ import java.util.Map;
  * The bounds of one node.
  *
  * @param maxRunning the requests in progress, by class
- * @param maxQueued the requests waiting to start, in each class
+ * @param maxQueued the requests waiting to start, in each class; also those that wait for main
+ *     without a slot
  * @param startWindow the admitted requests that may be waiting for a processor
  * @param burstTimeout how long a request may wait during a burst. A queue that is not empty for
  *     this long indicates overload
  * @param stallTimeout how long a client may take for 64 KiB while others wait for what its request
  *     holds
  * @param requestMemoryBytes the budget for parsing request bodies
- * @param responseMemoryBytes the budget for streaming objects
+ * @param responseMemoryBytes the budget for streaming objects, once each for hits, misses and large
+ *     answers
  */
 public record AdmissionLimits(
     Map<RequestClass, Integer> maxRunning,
@@ -41,14 +43,21 @@ public record AdmissionLimits(
     // A running request holds up to 64 KiB outside the budgets; a queued or idle one about 10 KiB.
     int runningCount = Math.clamp(heapBytes >> 18, 64, 8192);
     int idleCount = Math.clamp(heapBytes >> 15, 256, 65_536);
+    int bulkCount = Math.min(runningCount, 128 * processorCount);
     return new AdmissionLimits(
         Map.of(
             RequestClass.READ,
             2 * runningCount,
             RequestClass.LAND,
             runningCount,
+            RequestClass.READ_MISS,
+            runningCount,
             RequestClass.BULK,
-            Math.min(runningCount, 128 * processorCount),
+            bulkCount,
+            RequestClass.BULK_MISS,
+            bulkCount,
+            RequestClass.LARGE,
+            Math.clamp(heapBytes >> 23, 8, bulkCount),
             RequestClass.STREAM,
             idleCount,
             RequestClass.QUERY,
@@ -58,7 +67,7 @@ public record AdmissionLimits(
         Duration.ofSeconds(8),
         Duration.ofSeconds(2),
         heapBytes / 4,
-        heapBytes / 4);
+        heapBytes / 8);
   }
 
   int getMaxRunning(RequestClass requestClass) {

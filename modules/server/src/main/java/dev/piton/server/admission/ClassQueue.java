@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * requests start in order. Not thread-safe.
  */
 final class ClassQueue {
-  private record Waiter(Admissible request, long arrivalNanos) {}
+  private record Waiter(Ticket request, long arrivalNanos) {}
 
   /**
    * The requests of one subject, which have been waiting without a gap since {@code sinceNanos}.
@@ -34,7 +34,7 @@ final class ClassQueue {
   private final int maxRunning;
   private final SequencedMap<String, Backlog> backlogs = new LinkedHashMap<>();
   private final Map<String, Integer> runningCounts = new HashMap<>();
-  private final Set<Admissible> running = new HashSet<>();
+  private final Set<Ticket> running = new HashSet<>();
   private int queuedCount;
   private int credit;
 
@@ -70,19 +70,19 @@ final class ClassQueue {
         && runningCounts.getOrDefault(subject, 0) < AdmissionLimits.getSubjectShare(maxRunning);
   }
 
-  void markRunning(Admissible request) {
+  void markRunning(Ticket request) {
     running.add(request);
     runningCounts.merge(request.getSubject(), 1, Integer::sum);
   }
 
-  void markFinished(Admissible request) {
+  void markFinished(Ticket request) {
     running.remove(request);
     runningCounts.computeIfPresent(
         request.getSubject(), (_, count) -> count == 1 ? null : count - 1);
   }
 
   /** Queues {@code request}. If the queue is full, returns the newest of the longest backlog. */
-  @Nullable Admissible addRequest(Admissible request, long nowNanos) {
+  @Nullable Ticket addRequest(Ticket request, long nowNanos) {
     backlogs
         .computeIfAbsent(request.getSubject(), _ -> new Backlog(new ArrayDeque<>(), nowNanos))
         .waiters()
@@ -94,7 +94,7 @@ final class ClassQueue {
     Backlog longest =
         Collections.max(
             backlogs.values(), Comparator.comparingInt(backlog -> backlog.waiters().size()));
-    Admissible dropped = longest.waiters().removeLast().request();
+    Ticket dropped = longest.waiters().removeLast().request();
     if (longest.waiters().isEmpty()) {
       backlogs.remove(dropped.getSubject());
     }
@@ -114,9 +114,9 @@ final class ClassQueue {
   }
 
   /** Removes the oldest request of {@code subject}, whose next turn then comes last. */
-  Admissible takeRequest(String subject) {
+  Ticket takeRequest(String subject) {
     Backlog backlog = requireNonNull(backlogs.remove(subject));
-    Admissible request = backlog.waiters().removeFirst().request();
+    Ticket request = backlog.waiters().removeFirst().request();
     queuedCount--;
     if (!backlog.waiters().isEmpty()) {
       backlogs.putLast(subject, backlog);
@@ -125,22 +125,26 @@ final class ClassQueue {
   }
 
   /**
-   * Moves the requests that have waited too long to {@code expired}. A backlog that outlasts a
-   * burst gets the short timeout, so that what is served under overload is still useful to its
-   * client.
+   * Moves the requests that are past their deadline or have waited too long to {@code expired}. A
+   * backlog that outlasts a burst gets the short timeout, so that what is served under overload is
+   * still useful to its client.
    */
-  void removeExpired(long nowNanos, List<Admissible> expired) {
+  void removeExpired(long nowNanos, List<Ticket> expired) {
     for (Iterator<Backlog> iterator = backlogs.values().iterator(); iterator.hasNext(); ) {
       Backlog backlog = iterator.next();
-      if (nowNanos - backlog.sinceNanos() < limits.burstTimeout().toNanos()) {
-        continue;
-      }
+      boolean isBurst = nowNanos - backlog.sinceNanos() < limits.burstTimeout().toNanos();
+      long timeoutNanos = isBurst ? Long.MAX_VALUE : requestClass.getOverloadTimeout().toNanos();
       Deque<Waiter> waiters = backlog.waiters();
-      long timeoutNanos = requestClass.getOverloadTimeout().toNanos();
-      while (!waiters.isEmpty() && nowNanos - waiters.getFirst().arrivalNanos() > timeoutNanos) {
-        expired.add(waiters.removeFirst().request());
-        queuedCount--;
-      }
+      waiters.removeIf(waiter -> {
+        boolean isExpired =
+            nowNanos - waiter.arrivalNanos() > timeoutNanos
+                || nowNanos - waiter.request().getDeadline().nanos() >= 0;
+        if (isExpired) {
+          expired.add(waiter.request());
+          queuedCount--;
+        }
+        return isExpired;
+      });
       if (waiters.isEmpty()) {
         iterator.remove();
       }
@@ -148,7 +152,7 @@ final class ClassQueue {
   }
 
   /** Returns the running requests if a waiting one needs the slot of one of them. */
-  Collection<Admissible> getContendedRequests() {
+  Collection<Ticket> getContendedRequests() {
     return queuedCount > 0 && findNextSubject() == null ? running : List.of();
   }
 }

@@ -2,7 +2,6 @@ package dev.piton.server.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.model.PitonException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -22,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Thread-safe.
  */
-public final class MemoryBudget {
+final class MemoryBudget {
   /** The thread that calls {@link #grantWaiters}. */
   interface Dispatcher {
     /**
@@ -38,14 +37,14 @@ public final class MemoryBudget {
     long reservedBytes;
   }
 
-  private record Waiter(Admissible request, long sizeBytes, CountDownLatch granted) {}
+  private record Waiter(Ticket request, long sizeBytes, CountDownLatch granted) {}
 
   private final String name;
   private final long capacityBytes;
   private final AdmissionLimits limits;
   private final Dispatcher dispatcher;
   private final SequencedMap<String, Account> accounts = new LinkedHashMap<>();
-  private final Map<Admissible, Long> holders = new HashMap<>();
+  private final Map<Ticket, Long> holders = new HashMap<>();
   private long reservedBytes;
   private int waiterCount;
   private int wakingCount;
@@ -58,11 +57,11 @@ public final class MemoryBudget {
   }
 
   /**
-   * Waits until {@code sizeBytes} are free, and holds them until {@code request} ends. A request
+   * Waits until {@code sizeBytes} are free, and holds them until {@link #releaseBytes}. A request
    * reserves at most once, so that none waits while it holds. One that exceeds the capacity runs
-   * alone. Throws OVERLOADED after the burst timeout.
+   * alone. Throws a refusal at the request's deadline.
    */
-  public void reserveBytes(Admissible request, long sizeBytes) {
+  void reserveBytes(Ticket request, long sizeBytes) {
     Waiter waiter = new Waiter(request, Math.min(sizeBytes, capacityBytes), new CountDownLatch(1));
     boolean isBusy = dispatcher.isBusy(request.getRequestClass());
     Account account;
@@ -80,14 +79,19 @@ public final class MemoryBudget {
     }
     dispatcher.wakeUp();
     if (!awaitGrant(account, waiter)) {
-      throw PitonException.overloaded(
-          "the %s memory of capacity_bytes=%d is in use".formatted(name, capacityBytes));
+      throw request
+          .getRequestClass()
+          .createRefusal(
+              "the %s memory of capacity_bytes=%d is in use".formatted(name, capacityBytes));
     }
   }
 
   private boolean awaitGrant(Account account, Waiter waiter) {
     try {
-      var _ = waiter.granted().await(limits.burstTimeout().toNanos(), TimeUnit.NANOSECONDS);
+      var _ =
+          waiter
+              .granted()
+              .await(waiter.request().getDeadline().getRemainingNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -106,11 +110,15 @@ public final class MemoryBudget {
     return isGranted;
   }
 
-  public synchronized long getReservedBytes() {
+  String getName() {
+    return name;
+  }
+
+  synchronized long getReservedBytes() {
     return reservedBytes;
   }
 
-  synchronized void releaseBytes(Admissible request) {
+  synchronized void releaseBytes(Ticket request) {
     Long sizeBytes = holders.remove(request);
     if (sizeBytes != null) {
       Account account = requireNonNull(accounts.get(request.getSubject()));
@@ -139,7 +147,7 @@ public final class MemoryBudget {
   }
 
   /** Returns the holders if the next waiter needs memory that they hold. */
-  synchronized List<Admissible> getContendedRequests() {
+  synchronized List<Ticket> getContendedRequests() {
     Account next = waiterCount > 0 ? findNextAccount() : null;
     return next == null || canGrant(next, next.waiters.getFirst())
         ? List.of()

@@ -1,18 +1,32 @@
 package dev.piton.server.admission;
 
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.Locale;
 
-/** The kinds of request, in the reverse order of shedding. */
+/**
+ * The kinds of request, in the reverse order of shedding. Each has its own slots and queue. A
+ * request starts in its route's class, and moves to a miss class or to {@link #LARGE} when it turns
+ * out to be one, so that it does not delay small cached reads.
+ */
 public enum RequestClass {
   /** Reads of main, of single objects and files, and of a node's state. */
   READ(64, Duration.ofSeconds(2)),
+  /** A {@link #READ} that needs the tier above for more than main. */
+  READ_MISS(32, Duration.ofSeconds(2)),
   /** Lands and drafts. */
   LAND(16, Duration.ofSeconds(1)),
   /** Archives, fetches, uploads and listings. */
   BULK(8, Duration.ofMillis(500)),
+  /** A {@link #BULK} request that needs the tier above for more than main. */
+  BULK_MISS(8, Duration.ofMillis(500)),
   /** The feed, watches and long polls, which are idle for most of their life. */
   STREAM(4, Duration.ofMillis(500)),
+  /**
+   * A read whose answer exceeds {@link Ticket#LARGE_RESPONSE_BYTES}. Its slots turn over slowly.
+   */
+  LARGE(1, Duration.ofSeconds(8)),
   /**
    * Diffs, greps and merges. They may compute for seconds, so they run on preemptible platform
    * threads.
@@ -35,6 +49,15 @@ public enum RequestClass {
   /** Returns how long a request may wait in a queue that has outlasted a burst. */
   Duration getOverloadTimeout() {
     return overloadTimeout;
+  }
+
+  boolean isMiss() {
+    return this == READ_MISS || this == BULK_MISS;
+  }
+
+  /** Misses advance at the pace of the tier above, so their refusal is UNAVAILABLE. */
+  PitonException createRefusal(String message) {
+    return new PitonException(isMiss() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED, message);
   }
 
   public String getWireName() {

@@ -2,6 +2,7 @@ package dev.piton.server.endpoint;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.client.wire.Headers;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Digest;
@@ -51,7 +52,11 @@ final class ContentAnswer {
     // Never derived from the name: a browser must not render a repository's file under this origin.
     exchange.setHeader("Content-Type", Headers.BINARY_TYPE);
     exchange.setHeader("Content-Length", Long.toString(range.lengthBytes()));
-    return exchange.isHead() ? ByteRange.EMPTY : range;
+    if (exchange.isHead()) {
+      return ByteRange.EMPTY;
+    }
+    RequestContext.getCurrent().expectResponseBytes(range.lengthBytes());
+    return range;
   }
 
   /** Returns whether the answer is certain to have every byte, whatever they are. */

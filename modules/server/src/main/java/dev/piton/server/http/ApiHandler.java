@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
 import dev.piton.api.LandResult;
+import dev.piton.api.RequestContext;
 import dev.piton.client.wire.ErrorBody;
 import dev.piton.client.wire.Headers;
 import dev.piton.model.Limits;
@@ -12,6 +13,7 @@ import dev.piton.model.PitonException;
 import dev.piton.server.admission.Admissible;
 import dev.piton.server.admission.AdmissionController;
 import dev.piton.server.admission.RequestClass;
+import dev.piton.server.admission.Ticket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -105,6 +107,17 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         : HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
   }
 
+  /** A caller may shorten the timeout, and each tier does so for the one above it. */
+  private static Duration parseTimeout(Request request) {
+    String text = request.getHeaders().get(Headers.TIMEOUT);
+    return text == null
+        ? RequestContext.TIMEOUT
+        : Duration.ofMillis(
+            Math.min(
+                QueryParameters.parseNumber(Headers.TIMEOUT, text),
+                RequestContext.TIMEOUT.toMillis()));
+  }
+
   /** One request. Admission control orders the handover between the threads that touch it. */
   private final class Call implements Admissible {
     private final Request request;
@@ -116,6 +129,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private @Nullable Caller caller;
     private @Nullable Route route;
     private @Nullable Exchange exchange;
+    private Duration timeout = RequestContext.TIMEOUT;
     private boolean delaysDrain;
 
     Call(Request request, Response response, Callback callback) {
@@ -131,6 +145,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         caller = authenticator.authenticate(request);
         route = router.findRoute(request.getMethod(), request.getHttpURI().getPath());
         Limits.checkLimit("Content-Length", request.getLength(), route.maxBodyBytes());
+        timeout = parseTimeout(request);
         delaysDrain = route.requestClass() != RequestClass.STREAM;
         // Counted before the check, so that a drain sees every request that passes it.
         unfinishedCount.addAndGet(delaysDrain ? 1 : 0);
@@ -168,23 +183,24 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     }
 
     @Override
-    public void serve() {
-      ScopedValue.where(Headers.CURRENT_REQUEST_ID, requestId).run(this::runEndpoint);
+    public Duration getTimeout() {
+      return timeout;
     }
 
-    private void runEndpoint() {
+    @Override
+    public void serve(Ticket ticket) {
+      ScopedValue.where(Headers.CURRENT_REQUEST_ID, requestId)
+          .where(RequestContext.CURRENT, ticket)
+          .run(() -> runEndpoint(ticket));
+    }
+
+    private void runEndpoint(Ticket ticket) {
       Throwable failure = null;
       try {
         channel.checkIsOpen();
         exchange =
             new Exchange(
-                request,
-                response,
-                requireNonNull(caller),
-                requireNonNull(route),
-                channel,
-                admission,
-                this);
+                request, response, requireNonNull(caller), requireNonNull(route), channel, ticket);
         setCommonHeaders();
         try {
           route.endpoint().serve(exchange);

@@ -8,8 +8,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
-import dev.piton.server.admission.Admissible;
-import dev.piton.server.admission.AdmissionController;
+import dev.piton.server.admission.Ticket;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,8 +40,7 @@ public final class Exchange {
   private final QueryParameters query;
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
-  private final AdmissionController admission;
-  private final Admissible ticket;
+  private final Ticket ticket;
   private @Nullable String outcome;
 
   Exchange(
@@ -51,15 +49,14 @@ public final class Exchange {
       Caller caller,
       Route route,
       ClientChannel channel,
-      AdmissionController admission,
-      Admissible ticket) {
+      Ticket ticket) {
     this.request = request;
     this.response = response;
     this.caller = caller;
     this.query = QueryParameters.parse(request.getHttpURI().getQuery(), route.parameters());
-    this.requestBody = new RequestBody(channel, route.maxBodyBytes());
-    this.responseBody = new ResponseBody(channel);
-    this.admission = admission;
+    this.requestBody = new RequestBody(channel, route.maxBodyBytes(), ticket);
+    this.responseBody = new ResponseBody(channel, ticket);
+
     this.ticket = ticket;
   }
 
@@ -102,7 +99,7 @@ public final class Exchange {
     if (length < 0 || length > SMALL_BODY_BYTES) {
       long heldBytes =
           length < 0 ? Limits.MAX_OBJECT_BYTES : Math.min(length, Limits.MAX_OBJECT_BYTES);
-      admission.getRequestMemory().reserveBytes(ticket, 4 * heldBytes);
+      ticket.reserveRequestMemory(4 * heldBytes);
     }
     return requestBody;
   }
@@ -112,15 +109,13 @@ public final class Exchange {
     long length = request.getLength();
     if (length >= 0) {
       if (length > SMALL_BODY_BYTES) {
-        admission.getRequestMemory().reserveBytes(ticket, PARSED_SIZE_FACTOR * length);
+        ticket.reserveRequestMemory(PARSED_SIZE_FACTOR * length);
       }
       return requestBody;
     }
     byte[] start = requestBody.readNBytes(SMALL_BODY_BYTES + 1);
     if (start.length > SMALL_BODY_BYTES) {
-      admission
-          .getRequestMemory()
-          .reserveBytes(ticket, (long) PARSED_SIZE_FACTOR * Limits.MAX_REQUEST_BYTES);
+      ticket.reserveRequestMemory((long) PARSED_SIZE_FACTOR * Limits.MAX_REQUEST_BYTES);
     }
     return new SequenceInputStream(new ByteArrayInputStream(start), requestBody);
   }
@@ -158,9 +153,7 @@ public final class Exchange {
    */
   public void reserveResponseMemory(long sizeBytes) {
     if (sizeBytes > ClientChannel.PROGRESS_BYTES) {
-      admission
-          .getResponseMemory()
-          .reserveBytes(ticket, Math.min(sizeBytes, Limits.MAX_OBJECT_BYTES));
+      ticket.reserveResponseMemory(Math.min(sizeBytes, Limits.MAX_OBJECT_BYTES));
     }
   }
 

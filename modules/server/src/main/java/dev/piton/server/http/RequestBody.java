@@ -1,6 +1,7 @@
 package dev.piton.server.http;
 
 import dev.piton.model.Limits;
+import dev.piton.server.admission.Ticket;
 import java.io.IOException;
 import java.io.InputStream;
 import org.eclipse.jetty.io.Content;
@@ -9,10 +10,12 @@ import org.eclipse.jetty.io.Content;
 final class RequestBody extends InputStream {
   private final ClientChannel channel;
   private final long maxBytes;
+  private final Ticket ticket;
   private Content.Chunk chunk = Content.Chunk.EMPTY;
   private long receivedBytes;
 
-  RequestBody(ClientChannel channel, long maxBytes) {
+  RequestBody(ClientChannel channel, long maxBytes, Ticket ticket) {
+    this.ticket = ticket;
     this.channel = channel;
     this.maxBytes = maxBytes;
   }
@@ -38,7 +41,13 @@ final class RequestBody extends InputStream {
       }
       chunk.release();
       chunk = Content.Chunk.EMPTY;
+      long startNanos = System.nanoTime();
       chunk = channel.readChunk();
+      // Waiting for the client does not count, and a long body is progress.
+      ticket.extendDeadline(System.nanoTime() - startNanos);
+      if (receivedBytes > ClientChannel.PROGRESS_BYTES) {
+        ticket.restartDeadline();
+      }
       receivedBytes += chunk.remaining();
       Limits.checkLimit("request size_bytes", receivedBytes, maxBytes);
     }

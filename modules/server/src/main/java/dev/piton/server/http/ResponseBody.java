@@ -1,5 +1,8 @@
 package dev.piton.server.http;
 
+import dev.piton.model.PitonException;
+import dev.piton.server.admission.RequestClass;
+import dev.piton.server.admission.Ticket;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -15,19 +18,24 @@ final class ResponseBody extends OutputStream {
   private static final int MAX_BUFFER_BYTES = ClientChannel.PROGRESS_BYTES;
   private static final int WRITES_PER_YIELD = 32;
 
+  /** Every runnable large answer adds one time slice to each wait of a small request. */
+  private static final int LARGE_WRITES_PER_YIELD = 2;
+
   /** The tier below takes a second of silence for a failure, however well the objects compress. */
   private static final long MAX_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final byte[] NO_BYTES = new byte[0];
 
   private final ClientChannel channel;
+  private final Ticket ticket;
   private byte[] buffer = NO_BYTES;
   private int bufferedBytes;
   private long sentBytes;
   private int writeCount;
   private long bufferedSinceNanos;
 
-  ResponseBody(ClientChannel channel) {
+  ResponseBody(ClientChannel channel, Ticket ticket) {
+    this.ticket = ticket;
     this.channel = channel;
   }
 
@@ -86,12 +94,25 @@ final class ResponseBody extends OutputStream {
     sendBytes(bytes, isLast);
   }
 
+  /** A refusal within a write leaves no room for an error frame, so it aborts the answer. */
+  private void reportProgress() throws IOException {
+    try {
+      ticket.recordResponseProgress(sentBytes);
+    } catch (PitonException e) {
+      throw new IOException(e);
+    }
+  }
+
   // Virtual threads are not preempted, and a write to a fast reader never blocks.
   @SuppressWarnings("ThreadPriorityCheck")
   private void sendBytes(ByteBuffer bytes, boolean isLast) throws IOException {
     sentBytes += bytes.remaining();
     channel.writeBytes(bytes, isLast);
-    if (++writeCount % WRITES_PER_YIELD == 0) {
+    if (!isLast) {
+      reportProgress();
+    }
+    boolean isLarge = ticket.getRequestClass() == RequestClass.LARGE;
+    if (++writeCount % (isLarge ? LARGE_WRITES_PER_YIELD : WRITES_PER_YIELD) == 0) {
       Thread.yield();
     }
   }

@@ -78,19 +78,19 @@ public final class NodeMetrics {
           "class",
           name);
     }
-    String description = "Memory that running requests have reserved";
     meters.addGauge(
-        "reserved.bytes",
-        description,
-        admission.getRequestMemory()::getReservedBytes,
-        "budget",
-        "request");
-    meters.addGauge(
-        "reserved.bytes",
-        description,
-        admission.getResponseMemory()::getReservedBytes,
-        "budget",
-        "response");
+        "idle.requests",
+        "Requests that wait for a late read of main, without a slot",
+        admission::getIdleCount);
+    admission
+        .getReservedBytes()
+        .forEach((budget, reservedBytes) ->
+            meters.addGauge(
+                "reserved.bytes",
+                "Memory that running requests have reserved",
+                reservedBytes::getAsLong,
+                "budget",
+                budget));
     meters.addCounter(
         "stalled.requests",
         "Requests aborted because their client stalled while others waited",

@@ -11,8 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -111,17 +114,80 @@ class AdmissionControllerTest {
 
   @Test
   void memoryBudgetAdmitsOversizedRequestAloneAndRefusesAfterTimeout() {
-    controller = AdmissionController.start(createLimits(1, 100, Duration.ofMillis(100)));
+    controller = AdmissionController.start(createLimits(1, 100, NEVER));
     MemoryBudget budget = controller.getRequestMemory();
-    FakeRequest large = new FakeRequest(BULK, "ci");
-    FakeRequest small = new FakeRequest(BULK, "other");
+    Ticket large = new Ticket(controller, new FakeRequest(BULK, "ci"));
+    FakeRequest request = new FakeRequest(BULK, "other");
+    request.timeout = Duration.ofMillis(100);
+    Ticket small = new Ticket(controller, request);
     budget.reserveBytes(large, Long.MAX_VALUE);
+
     assertThatThrownBy(() -> budget.reserveBytes(small, 1))
         .isInstanceOfSatisfying(
             PitonException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.OVERLOADED));
     budget.releaseBytes(large);
     budget.reserveBytes(small, 1);
     assertThat(budget.getReservedBytes()).isEqualTo(1);
+  }
+
+  @Test
+  void queuedRequestIsRefusedAtItsDeadline() {
+    controller = AdmissionController.start(createLimits(1, 100, NEVER));
+    submitRequest(BULK, "ci");
+
+    assertThat(submitWork(Duration.ofMillis(100), _ -> {}).awaitDecision()).isFalse();
+  }
+
+  @Test
+  void missesLeaveTheirSlotsAndMemoryToHitsAndFailAsUnavailable() {
+    controller = AdmissionController.start(createLimits(1, 100, NEVER));
+    Consumer<Ticket> hit = ticket -> ticket.reserveResponseMemory(1000);
+    Consumer<Ticket> miss = hit.andThen(Ticket::beginUpstreamWork);
+    assertThat(submitWork(NEVER, miss).workResult.join()).isEmpty();
+    FakeRequest queued = submitWork(NEVER, miss);
+
+    assertThat(submitWork(Duration.ofSeconds(1), miss).workResult.join())
+        .hasValue(ErrorCode.UNAVAILABLE);
+    assertThat(submitWork(NEVER, hit).workResult.join()).isEmpty();
+    assertThat(queued.workResult).isNotDone();
+    requests.getFirst().finished.complete(true);
+    assertThat(queued.workResult.join()).isEmpty();
+  }
+
+  @Test
+  void largeAnswersLeaveTheirSlotsToSmallOnes() {
+    controller = AdmissionController.start(createLimits(1, 100, NEVER));
+    Consumer<Ticket> large = ticket -> ticket.expectResponseBytes(Ticket.LARGE_RESPONSE_BYTES + 1);
+    assertThat(submitWork(NEVER, large).workResult.join()).isEmpty();
+    FakeRequest second = submitWork(NEVER, large);
+
+    assertThat(submitWork(NEVER, ticket -> ticket.expectResponseBytes(1)).workResult.join())
+        .isEmpty();
+    assertThat(second.workResult).isNotDone();
+  }
+
+  @Test
+  void idleRequestsLendTheirSlotsUpToABoundAndTakeThemBack() {
+    controller = AdmissionController.start(createLimits(1, 2, NEVER));
+    CompletableFuture<String> main = new CompletableFuture<>();
+    for (int index = 0; index < 3; index++) {
+      assertThat(submitWork(NEVER, ticket -> ticket.awaitWhileIdle(main, "main")).awaitDecision())
+          .isTrue();
+    }
+    var refusal =
+        CompletableFuture.anyOf(
+            requests.stream().map(request -> request.workResult).toArray(CompletableFuture[]::new));
+    assertThat(refusal.join()).isEqualTo(Optional.of(ErrorCode.UNAVAILABLE));
+    assertThat(submitRequest(BULK, "ci").awaitDecision()).isTrue();
+    assertThat(controller.getIdleCount()).isEqualTo(2);
+
+    main.complete("tip");
+    while (controller.getQueuedCount(BULK) < 2) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    assertThat(controller.getRunningCount(BULK)).isEqualTo(1);
+    requests.forEach(request -> request.finished.complete(true));
+    assertThat(requests).filteredOn(request -> request.workResult.join().isEmpty()).hasSize(3);
   }
 
   private static AdmissionLimits createLimits(
@@ -134,6 +200,15 @@ class AdmissionControllerTest {
 
   private FakeRequest submitRequest(RequestClass requestClass, String subject) {
     FakeRequest request = new FakeRequest(requestClass, subject);
+    requests.add(request);
+    controller.submitRequest(request);
+    return request;
+  }
+
+  private FakeRequest submitWork(Duration timeout, Consumer<Ticket> work) {
+    FakeRequest request = new FakeRequest(BULK, "ci");
+    request.timeout = timeout;
+    request.work = work;
     requests.add(request);
     controller.submitRequest(request);
     return request;

@@ -1,13 +1,23 @@
 package dev.piton.server.admission;
 
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A request that runs until it is finished or aborted. */
 final class FakeRequest implements Admissible {
   final CompletableFuture<Boolean> started = new CompletableFuture<>();
   final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+
+  /** The code with which {@link #work} failed, if it did. */
+  final CompletableFuture<Optional<ErrorCode>> workResult = new CompletableFuture<>();
+
   volatile long stallNanos;
+  Duration timeout = Duration.ofHours(1);
+  Consumer<Ticket> work = _ -> {};
   private final RequestClass requestClass;
   private final String subject;
 
@@ -32,9 +42,20 @@ final class FakeRequest implements Admissible {
   }
 
   @Override
-  public void serve() {
+  public Duration getTimeout() {
+    return timeout;
+  }
+
+  @Override
+  public void serve(Ticket ticket) {
     started.complete(true);
-    finished.join();
+    try {
+      work.accept(ticket);
+      workResult.complete(Optional.empty());
+      finished.join();
+    } catch (PitonException e) {
+      workResult.complete(Optional.of(e.getCode()));
+    }
   }
 
   @Override

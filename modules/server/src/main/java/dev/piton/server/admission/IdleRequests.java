@@ -1,0 +1,63 @@
+package dev.piton.server.admission;
+
+import dev.piton.api.Deadline;
+import dev.piton.model.PitonException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The requests that wait for the tier above with a thread and no slot. Bounded and thread-safe. */
+final class IdleRequests {
+  private final int maxCount;
+  private final Map<String, Integer> countsBySubject = new HashMap<>();
+  private final AtomicInteger lateCount = new AtomicInteger();
+  private int totalCount;
+
+  IdleRequests(int maxCount) {
+    this.maxCount = maxCount;
+  }
+
+  boolean hasLateRequest() {
+    return lateCount.get() > 0;
+  }
+
+  synchronized int getCount() {
+    return totalCount;
+  }
+
+  /**
+   * Waits for {@code future} until {@code deadline}, and counts as late from {@code lateDeadline}.
+   * Throws UNAVAILABLE at once if too many wait.
+   */
+  void awaitCompletion(String subject, Future<?> future, Deadline lateDeadline, Deadline deadline) {
+    addRequest(subject);
+    try {
+      if (!lateDeadline.awaitCompletion(future)) {
+        lateCount.incrementAndGet();
+        try {
+          deadline.awaitCompletion(future);
+        } finally {
+          lateCount.decrementAndGet();
+        }
+      }
+    } finally {
+      removeRequest(subject);
+    }
+  }
+
+  private synchronized void addRequest(String subject) {
+    if (totalCount >= maxCount
+        || countsBySubject.getOrDefault(subject, 0) >= AdmissionLimits.getSubjectShare(maxCount)) {
+      throw PitonException.unavailable(
+          "the tier above is late, and request_count=" + totalCount + " already wait for it");
+    }
+    totalCount++;
+    countsBySubject.merge(subject, 1, Integer::sum);
+  }
+
+  private synchronized void removeRequest(String subject) {
+    totalCount--;
+    countsBySubject.computeIfPresent(subject, (_, count) -> count == 1 ? null : count - 1);
+  }
+}

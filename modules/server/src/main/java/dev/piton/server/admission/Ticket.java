@@ -1,0 +1,164 @@
+package dev.piton.server.admission;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.RequestContext;
+import dev.piton.model.PitonException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request's deadline, class and reservations. The public methods are for the request's own
+ * thread; the controller's lock orders everything else.
+ */
+public final class Ticket implements RequestContext {
+  /** Above all but the largest jobs, and a fraction of a second of one processor. */
+  static final long LARGE_RESPONSE_BYTES = 32 << 20;
+
+  /**
+   * An idle wait keeps its slot for this long, which is more than a round trip between regions, so
+   * that a healthy node admits each request once.
+   */
+  private static final Duration IDLE_GRACE_PERIOD = Duration.ofMillis(250);
+
+  private final AdmissionController controller;
+  private final Admissible request;
+  private volatile RequestClass requestClass;
+  private volatile Deadline deadline;
+
+  /** Set once the request has a thread. It completes with the refusal, or with null. */
+  private volatile @Nullable CompletableFuture<@Nullable PitonException> readmission;
+
+  private boolean hasSlot = true;
+  private long responseMemoryBytes;
+
+  Ticket(AdmissionController controller, Admissible request) {
+    this.controller = controller;
+    this.request = request;
+    this.requestClass = request.getRequestClass();
+    this.deadline = Deadline.after(request.getTimeout());
+  }
+
+  @Override
+  public Deadline getDeadline() {
+    return deadline;
+  }
+
+  public void extendDeadline(long durationNanos) {
+    deadline = new Deadline(deadline.nanos() + durationNanos);
+  }
+
+  /** Starts the caller's timeout again. */
+  public void restartDeadline() {
+    deadline = Deadline.after(request.getTimeout());
+  }
+
+  /**
+   * Reports that the answer has reached {@code sentBytes}. The caller's timeout only bounds the
+   * wait for its start, so the next part gets the default.
+   */
+  public void recordResponseProgress(long sentBytes) {
+    deadline = Deadline.after(TIMEOUT);
+    expectResponseBytes(sentBytes);
+  }
+
+  /**
+   * Lands stay in their class, since all of them need the stores. Queries and streams run for as
+   * long as their input requires, so each of their waits has a timeout of its own.
+   */
+  @Override
+  public void beginUpstreamWork() {
+    switch (requestClass) {
+      case READ -> moveToClass(RequestClass.READ_MISS);
+      case BULK -> moveToClass(RequestClass.BULK_MISS);
+      case QUERY, STREAM -> deadline = Deadline.after(TIMEOUT);
+      case READ_MISS, BULK_MISS, LAND, LARGE -> {}
+    }
+  }
+
+  /** While any request is past its grace period, the tier above is late, and none gets one. */
+  @Override
+  public <T> T awaitWhileIdle(Future<T> future, String subject) {
+    IdleRequests idle = controller.getIdleRequests();
+    long graceNanos = Math.min(IDLE_GRACE_PERIOD.toNanos(), deadline.getRemainingNanos());
+    Deadline graceDeadline = Deadline.after(Duration.ofNanos(graceNanos));
+    if (idle.hasLateRequest() ? future.isDone() : graceDeadline.awaitCompletion(future)) {
+      return deadline.awaitResult(future, subject);
+    }
+    releaseSlot();
+    idle.awaitCompletion(getSubject(), future, graceDeadline, deadline);
+    T result = deadline.awaitResult(future, subject);
+    acquireSlot();
+    return result;
+  }
+
+  /** Waits for memory that the request holds until it ends. Call it at most once. */
+  public void reserveRequestMemory(long sizeBytes) {
+    controller.getRequestMemory().reserveBytes(this, sizeBytes);
+  }
+
+  /** Waits for the memory to stream an answer. Call it at most once. */
+  public void reserveResponseMemory(long sizeBytes) {
+    responseMemoryBytes = sizeBytes;
+    controller.getResponseMemory(requestClass).reserveBytes(this, sizeBytes);
+  }
+
+  @Override
+  public void expectResponseBytes(long sizeBytes) {
+    if (sizeBytes > LARGE_RESPONSE_BYTES
+        && (requestClass == RequestClass.READ
+            || requestClass == RequestClass.BULK
+            || requestClass.isMiss())) {
+      moveToClass(RequestClass.LARGE);
+    }
+  }
+
+  public RequestClass getRequestClass() {
+    return requestClass;
+  }
+
+  Admissible getRequest() {
+    return request;
+  }
+
+  String getSubject() {
+    return request.getSubject();
+  }
+
+  /** Returns null while the request has no thread yet. */
+  @Nullable CompletableFuture<@Nullable PitonException> getReadmission() {
+    return readmission;
+  }
+
+  void releaseSlot() {
+    if (hasSlot) {
+      hasSlot = false;
+      controller.getResponseMemory(requestClass).releaseBytes(this);
+      controller.releaseSlot(this);
+    }
+  }
+
+  private void moveToClass(RequestClass newClass) {
+    releaseSlot();
+    requestClass = newClass;
+    acquireSlot();
+  }
+
+  private void acquireSlot() {
+    CompletableFuture<@Nullable PitonException> decision = new CompletableFuture<>();
+    readmission = decision;
+    if (!controller.resubmitTicket(this)) {
+      // The controller decides by the deadline.
+      PitonException refusal = decision.join();
+      if (refusal != null) {
+        throw refusal;
+      }
+      controller.leaveStartWindow();
+    }
+    hasSlot = true;
+    if (responseMemoryBytes > 0) {
+      reserveResponseMemory(responseMemoryBytes);
+    }
+  }
+}
