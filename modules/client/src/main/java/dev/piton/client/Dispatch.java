@@ -121,11 +121,12 @@ final class Dispatch {
 
   private void startAttempt() throws InterruptedException {
     nextAttemptNanos = NEVER;
-    boolean isHedge = !pending.isEmpty();
-    if (isHedge && (pending.size() >= MAX_PENDING_COUNT || !router.tryAcquireExtraAttempt())) {
+    Endpoint endpoint = endpoints.get(attemptCount % endpoints.size());
+    if (!pending.isEmpty() && !tryAcquireHedge(endpoint)) {
+      scheduleHedge();
       return;
     }
-    Endpoint endpoint = endpoints.get(attemptCount++ % endpoints.size());
+    attemptCount++;
     pending.add(Attempt.start(endpoint, call, getRemainingTime(), completions));
     if (call.bodyStream() != null) {
       // The timeout counts from the end of an upload.
@@ -135,9 +136,21 @@ final class Dispatch {
     if (call.kind().isHedged
         && endpoints.size() > 1
         && (hasUntriedEndpoint() || policy == RetryPolicy.UNAVAILABLE)) {
-      nextAttemptNanos =
-          getElapsedNanos() + router.getHedgeDelayNanos(call.kind()) * pending.size();
+      scheduleHedge();
     }
+  }
+
+  /** Leaving nodes that are known to be at fault is a failover, and needs no budget. */
+  private boolean tryAcquireHedge(Endpoint next) {
+    boolean isFailover =
+        !next.isSuspect()
+            && pending.stream().allMatch(attempt -> attempt.getEndpoint().isSuspect());
+    return pending.size() < MAX_PENDING_COUNT && (isFailover || router.tryAcquireExtraAttempt());
+  }
+
+  private void scheduleHedge() {
+    nextAttemptNanos =
+        getElapsedNanos() + router.getHedgeDelay(call.kind()).getNanos() * pending.size();
   }
 
   /**
@@ -155,7 +168,7 @@ final class Dispatch {
         handleRefusal(attempt, refusal);
         return null;
       }
-      router.recordLatency(call.kind(), System.nanoTime() - attempt.getStartNanos());
+      router.getHedgeDelay(call.kind()).recordLatency(System.nanoTime() - attempt.getStartNanos());
       T answer = reader.readAnswer(attempt);
       markSlowerEndpoints(attempt);
       return answer;

@@ -1,11 +1,13 @@
 package dev.piton.client;
 
+import dev.piton.api.Deadline;
 import dev.piton.client.wire.Headers;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +29,17 @@ final class Endpoint {
   /** The node gives up this much sooner than its caller, so that its own error arrives. */
   private static final long ERROR_MARGIN_MILLIS = 500;
 
+  /** Clients return to a node that was down at random times within this, while its JVM is cold. */
+  private static final long MAX_RETURN_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** In the order of preference. */
+  enum Health {
+    HEALTHY,
+    /** It answers probes again, and is a standby until this client's time to return. */
+    RETURNING,
+    SUSPECT
+  }
+
   /** Jetty keeps one connection pool per distinct tag. */
   private record PoolTag(Endpoint endpoint, Call.Lane lane) {}
 
@@ -37,6 +50,8 @@ final class Endpoint {
   private final Transport transport;
   private final AtomicLong nextProbeNanos = new AtomicLong(System.nanoTime());
   private volatile boolean isSuspect;
+  private volatile boolean hasFailedProbe;
+  private volatile Deadline returnTime = new Deadline(System.nanoTime());
   private volatile long lastDataNanos = System.nanoTime();
 
   Endpoint(String url, ClientOptions options, HttpTransport httpTransport) {
@@ -103,6 +118,15 @@ final class Endpoint {
     return isSuspect;
   }
 
+  Health getHealth() {
+    return isSuspect ? Health.SUSPECT : returnTime.isExpired() ? Health.HEALTHY : Health.RETURNING;
+  }
+
+  /** Returns the time since the node last sent part of an answer. */
+  long getSilenceNanos() {
+    return System.nanoTime() - lastDataNanos;
+  }
+
   void markSuspect() {
     isSuspect = true;
   }
@@ -132,7 +156,7 @@ final class Endpoint {
     createRequest("/healthz", lane)
         .timeout(PROBE_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
         .send(result -> {
-          isSuspect = !result.isSucceeded() || result.getResponse().getStatus() != 200;
+          recordProbe(result.isSucceeded() && result.getResponse().getStatus() == 200);
           nextProbeNanos.set(System.nanoTime() + PROBE_INTERVAL_NANOS);
           // After a partition, TCP's retransmission backoff can keep an old connection silent for
           // minutes.
@@ -140,6 +164,19 @@ final class Endpoint {
             client.getExecutor().execute(this::closeConnections);
           }
         });
+  }
+
+  private void recordProbe(boolean isHealthy) {
+    boolean isReturning = isHealthy && hasFailedProbe;
+    hasFailedProbe = !isHealthy;
+    if (isReturning && options.affinityKey() != null) {
+      returnTime =
+          Deadline.after(
+              Duration.ofNanos(ThreadLocalRandom.current().nextLong(MAX_RETURN_DELAY_NANOS)));
+      // The probe has opened only one lane.
+      client.getExecutor().execute(this::warmConnections);
+    }
+    isSuspect = !isHealthy;
   }
 
   void closeConnections() {

@@ -5,14 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.Digest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,40 +17,40 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class Router implements AutoCloseable {
-  private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(150).toNanos();
-  private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(20);
-  // A call earns one credit, so extra attempts add at most a tenth to the load after the first
-  // burst.
-  private static final int EXTRA_ATTEMPT_CREDITS = 10;
-  private static final int MAX_CREDITS = 512 * EXTRA_ATTEMPT_CREDITS;
-
   private final ClientOptions options;
   private final List<Endpoint> endpoints;
-  private final AtomicInteger credits = new AtomicInteger(MAX_CREDITS);
-  private final Map<Call.Kind, AtomicLong> meanLatencyNanos = new EnumMap<>(Call.Kind.class);
+  private final ExtraAttemptBudget extraAttempts = new ExtraAttemptBudget();
+  private final Map<Call.Kind, HedgeDelay> hedgeDelays = new EnumMap<>(Call.Kind.class);
   private final @Nullable Thread keepAliveThread;
 
   Router(ClientOptions options, HttpTransport transport) {
     this.options = options;
     String key = options.affinityKey();
-    Comparator<String> rank =
-        Comparator.comparingLong(
-            url -> key == null ? 0 : Digest.compute((key + ' ' + url).getBytes(UTF_8)).word0());
     List<Endpoint> ranked =
-        options.urls().stream()
-            .sorted(rank)
+        rankUrls(options.urls(), key).stream()
             .map(url -> new Endpoint(url, options, transport))
             .toList();
     this.endpoints = ranked;
     for (Call.Kind kind : Call.Kind.values()) {
-      meanLatencyNanos.put(kind, new AtomicLong());
+      hedgeDelays.put(kind, new HedgeDelay());
     }
     // A node keeps its standby connections open too, so that a failover costs no handshake.
     this.keepAliveThread =
         key == null
             ? null
             : Thread.ofVirtual().name("piton-keep-alive").start(() -> keepWarm(ranked));
+  }
+
+  /**
+   * Ranks {@code urls} by rendezvous hashing on {@code key}, or keeps their order if it is null.
+   */
+  static List<String> rankUrls(List<String> urls, @Nullable String key) {
+    return urls.stream()
+        .sorted(
+            Comparator.comparingLong(
+                url -> key == null ? 0 : Digest.compute((key + ' ' + url).getBytes(UTF_8)).word0()))
+        .toList();
   }
 
   private static void keepWarm(List<Endpoint> endpoints) {
@@ -86,20 +83,22 @@ final class Router implements AutoCloseable {
 
   /** Starts a call: returns the nodes in the order in which to try them. */
   List<Endpoint> rankEndpoints() {
-    if (credits.get() < MAX_CREDITS) {
-      credits.incrementAndGet();
-    }
-    if (endpoints.stream().noneMatch(Endpoint::isSuspect)) {
+    extraAttempts.recordCall();
+    if (endpoints.stream().allMatch(endpoint -> endpoint.getHealth() == Endpoint.Health.HEALTHY)) {
       return endpoints;
     }
-    List<Endpoint> ranked = new ArrayList<>();
-    List<Endpoint> suspects = new ArrayList<>();
-    for (Endpoint endpoint : endpoints) {
-      (endpoint.isSuspect() ? suspects : ranked).add(endpoint);
-      endpoint.probeIfSuspect();
-    }
-    ranked.addAll(suspects);
-    return ranked;
+    endpoints.forEach(Endpoint::probeIfSuspect);
+    // The keys are read once, since they change during the sort.
+    record Candidate(Endpoint endpoint, Endpoint.Health health, long silenceNanos) {}
+    return endpoints.stream()
+        .map(endpoint ->
+            new Candidate(
+                endpoint,
+                endpoint.getHealth(),
+                endpoint.isSuspect() ? endpoint.getSilenceNanos() : 0))
+        .sorted(Comparator.comparing(Candidate::health).thenComparingLong(Candidate::silenceNanos))
+        .map(Candidate::endpoint)
+        .toList();
   }
 
   boolean hasBetterEndpoint(Endpoint endpoint) {
@@ -108,22 +107,11 @@ final class Router implements AutoCloseable {
 
   /** Returns whether the budget permits a hedge, or a retry after an answer. */
   boolean tryAcquireExtraAttempt() {
-    return credits.getAndUpdate(
-            balance -> balance >= EXTRA_ATTEMPT_CREDITS ? balance - EXTRA_ATTEMPT_CREDITS : balance)
-        >= EXTRA_ATTEMPT_CREDITS;
+    return extraAttempts.tryAcquireAttempt();
   }
 
-  long getHedgeDelayNanos(Call.Kind kind) {
-    return Math.clamp(2 * getMeanLatency(kind).get(), MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
-  }
-
-  void recordLatency(Call.Kind kind, long latencyNanos) {
-    getMeanLatency(kind)
-        .updateAndGet(mean -> mean + (Math.min(latencyNanos, MAX_HEDGE_DELAY_NANOS) - mean) / 8);
-  }
-
-  private AtomicLong getMeanLatency(Call.Kind kind) {
-    return requireNonNull(meanLatencyNanos.get(kind));
+  HedgeDelay getHedgeDelay(Call.Kind kind) {
+    return requireNonNull(hedgeDelays.get(kind));
   }
 
   @Override

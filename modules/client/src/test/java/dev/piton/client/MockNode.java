@@ -9,22 +9,31 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** An HTTP server on loopback whose health check always fails, so that it stays suspect. */
+/** An HTTP server on loopback whose health check fails by default, so that it stays suspect. */
 final class MockNode implements AutoCloseable {
   interface Handler {
     /** The connection is dropped if this throws, and left silent if it sends nothing. */
     void handleRequest(byte[] body, HttpExchange exchange) throws IOException;
   }
 
+  final AtomicInteger probeCount = new AtomicInteger();
+  volatile boolean isReady;
+
   private final HttpServer server;
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<byte[]> requestBodies = new CopyOnWriteArrayList<>();
 
   MockNode(Handler handler) throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 4096);
     server.setExecutor(executor);
-    server.createContext("/healthz", exchange -> sendAnswer(exchange, 503, new byte[1]));
+    server.createContext(
+        "/healthz",
+        exchange -> {
+          probeCount.incrementAndGet();
+          sendAnswer(exchange, isReady ? 200 : 503, new byte[1]);
+        });
     server.createContext(
         "/v1/",
         exchange -> {

@@ -1,0 +1,189 @@
+package dev.piton.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.RequestContext;
+import dev.piton.api.Tip;
+import dev.piton.client.wire.Headers;
+import dev.piton.client.wire.Rpc;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The load that nodes put on the tier above them. */
+@Timeout(60)
+class RoutingTest {
+  private static final MockNode.Handler GENESIS_TIP =
+      (_, exchange) ->
+          MockNode.sendAnswer(exchange, 200, Rpc.READ_MAIN.answerCodec().encode(Tip.GENESIS));
+
+  private final HttpTransport transport = new HttpTransport(null);
+  private final List<AutoCloseable> resources = new ArrayList<>(List.of(transport));
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void hostsSpreadEvenlyAndAFailedCachesHostsSpreadOverTheOthers() {
+    List<String> urls =
+        IntStream.range(0, 3).mapToObj("https://cache-%d.example.com:7443"::formatted).toList();
+    List<List<String>> rankings =
+        IntStream.range(0, 1000).mapToObj(index -> Router.rankUrls(urls, "host-" + index)).toList();
+
+    for (String url : urls) {
+      assertThat(rankings)
+          .filteredOn(ranking -> ranking.getFirst().equals(url))
+          .hasSizeBetween(300, 366);
+      assertThat(rankings)
+          .filteredOn(ranking ->
+              ranking.getFirst().equals(url) && ranking.get(1).compareTo(ranking.get(2)) < 0)
+          .hasSizeBetween(135, 200);
+    }
+  }
+
+  @Test
+  void startingHostWarmsTwoConnectionsToEachCache() throws IOException {
+    List<MockNode> nodes = List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP));
+    connectHost("host-0", nodes);
+
+    waitUntil(() -> nodes.stream().allMatch(node -> node.probeCount.get() == 2));
+  }
+
+  @Test
+  void slowTierGetsFewHedges() throws Exception {
+    MockNode.Handler slow =
+        (body, exchange) -> {
+          LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+          GENESIS_TIP.handleRequest(body, exchange);
+        };
+    List<MockNode> nodes = List.of(startNode(slow), startNode(slow));
+    PitonClient host = connectHost("host-0", nodes);
+    int callCount = 200;
+    long startNanos = System.nanoTime();
+    readMainConcurrently(host, callCount);
+
+    long freeCount = 1 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+    assertThat(nodes.stream().mapToLong(node -> node.getRequestBodies().size()).sum())
+        .isBetween(
+            callCount + 1L,
+            callCount
+                + ExtraAttemptBudget.BURST_COUNT
+                + callCount / ExtraAttemptBudget.CALLS_PER_ATTEMPT
+                + freeCount);
+  }
+
+  @Test
+  void callsBeyondTheHedgeBudgetLeaveASilentNode() throws Exception {
+    List<MockNode> nodes = List.of(startNode((_, _) -> {}), startNode(GENESIS_TIP));
+    nodes.getFirst().isReady = false;
+    PitonClient client =
+        new PitonClient(
+            ClientOptions.of(nodes.getFirst().getUrl() + "," + nodes.getLast().getUrl(), "token"),
+            transport);
+    resources.add(client);
+    IntStream.rangeClosed(0, ExtraAttemptBudget.BURST_COUNT)
+        .forEach(_ -> client.router.tryAcquireExtraAttempt());
+
+    readMainConcurrently(client, 50);
+  }
+
+  @Test
+  void hedgeDelayIgnoresAFewSlowAnswers() {
+    HedgeDelay delay = new HedgeDelay();
+    IntStream.range(0, 30)
+        .forEach(
+            index -> delay.recordLatency(Duration.ofMillis(index % 4 == 0 ? 5000 : 80).toNanos()));
+
+    assertThat(Duration.ofNanos(delay.getNanos())).hasMillis(120);
+  }
+
+  @Test
+  void hostsReturnToARestartedCacheGradually() throws IOException {
+    MockNode restarted = startNode(GENESIS_TIP);
+    restarted.isReady = false;
+    List<Router> hosts =
+        IntStream.range(0, 20)
+            .mapToObj(index -> connectHost("host-" + index, List.of(restarted)).router)
+            .toList();
+    waitUntil(() -> countHosts(hosts, Endpoint.Health.SUSPECT) == hosts.size());
+
+    restarted.isReady = true;
+    waitUntil(() -> countHosts(hosts, Endpoint.Health.SUSPECT) == 0);
+    assertThat(countHosts(hosts, Endpoint.Health.RETURNING)).isPositive();
+    waitUntil(() -> countHosts(hosts, Endpoint.Health.HEALTHY) > 0);
+  }
+
+  @Test
+  void callPassesWhatRemainsOfItsRequestsDeadline() throws IOException {
+    List<Long> timeoutMillis = new CopyOnWriteArrayList<>();
+    MockNode node =
+        startNode((body, exchange) -> {
+          timeoutMillis.add(Long.parseLong(exchange.getRequestHeaders().getFirst(Headers.TIMEOUT)));
+          GENESIS_TIP.handleRequest(body, exchange);
+        });
+    PitonClient host = connectHost("host-0", List.of(node));
+    Deadline deadline = Deadline.after(Duration.ofSeconds(20));
+    ScopedValue.where(RequestContext.CURRENT, () -> deadline).run(host::readMain);
+
+    assertThat(timeoutMillis.getFirst()).isBetween(1L, 19_500L);
+  }
+
+  private static void readMainConcurrently(PitonClient client, int callCount) throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Tip> tip :
+          executor.invokeAll(Collections.<Callable<Tip>>nCopies(callCount, client::readMain))) {
+        assertThat(tip.get()).isEqualTo(Tip.GENESIS);
+      }
+    }
+  }
+
+  private static long countHosts(List<Router> hosts, Endpoint.Health health) {
+    return hosts.stream()
+        .filter(host -> host.rankEndpoints().getFirst().getHealth() == health)
+        .count();
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    Deadline deadline = Deadline.after(Duration.ofSeconds(30));
+    while (!condition.getAsBoolean()) {
+      assertThat(deadline.isExpired()).as("the timeout expired").isFalse();
+      LockSupport.parkNanos(5_000_000);
+    }
+  }
+
+  private MockNode startNode(MockNode.Handler handler) throws IOException {
+    MockNode node = new MockNode(handler);
+    node.isReady = true;
+    resources.add(node);
+    return node;
+  }
+
+  private PitonClient connectHost(String name, List<MockNode> nodes) {
+    List<String> urls = nodes.stream().map(MockNode::getUrl).toList();
+    PitonClient client =
+        new PitonClient(
+            ClientOptions.ofNode(
+                name, urls, "epoch", ClientOptions.RetryPolicy.UNANSWERED, Duration.ofSeconds(30)),
+            transport);
+    resources.add(client);
+    return client;
+  }
+}
