@@ -4,10 +4,13 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
+import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.Benchmark;
 import dev.piton.sim.bench.BenchmarkOptions;
 import dev.piton.sim.bench.BenchmarkReport;
+import dev.piton.sim.bench.LandSections;
 import dev.piton.sim.bench.Section;
+import dev.piton.sim.bench.StoreClients;
 import dev.piton.sim.generate.RepositoryGenerator;
 import dev.piton.sim.generate.RepositoryShape;
 import java.io.IOException;
@@ -52,7 +55,8 @@ final class BenchCommand implements Subcommand {
       names = "--sections",
       paramLabel = "NAME",
       split = ",",
-      description = "Among import, checkout, cold, lands and floors (default: all).")
+      description =
+          "Among import, checkout, cold, lands, large, hot, aged and floors (default: all).")
   @Nullable List<Section> sections;
 
   @Option(
@@ -64,7 +68,7 @@ final class BenchCommand implements Subcommand {
   @Option(
       names = "--land-duration",
       paramLabel = "SECONDS",
-      description = "Of Piton's lands and the Git queue's (default: --duration).")
+      description = "Of the rate of Piton's lands (default: --duration).")
   @Nullable Integer landDurationSeconds;
 
   @Option(
@@ -94,11 +98,56 @@ final class BenchCommand implements Subcommand {
   @Option(names = "--keep", description = "Keep the work directory, with the nodes' logs.")
   boolean isKept;
 
+  @Option(
+      names = "--deployment",
+      description =
+          "Land on the running stores in PITON_URL, with PITON_TOKEN. Their main keeps the"
+              + " changesets. Sections: lands (default), large, hot and aged.")
+  boolean isDeployment;
+
   @Mixin JsonOption json;
 
   @Override
   public void run(Invocation invocation) throws IOException, InterruptedException {
     Consumer<String> steps = ReportOptions.createStepPrinter(invocation);
+    BenchmarkReport report =
+        isDeployment ? measureDeployment(invocation, steps) : measureOwnCluster(invocation, steps);
+    if (json.isEnabled()) {
+      invocation.out().printJson(report);
+    } else {
+      report
+          .formatLines()
+          .forEach(line -> invocation.out().printLine(TerminalText.escapeLine(line)));
+    }
+  }
+
+  private BenchmarkReport measureDeployment(Invocation invocation, Consumer<String> steps)
+      throws IOException, InterruptedException {
+    try (StoreClients stores =
+        new StoreClients(
+            invocation.requireVariable("PITON_URL"),
+            invocation.requireVariable("PITON_TOKEN"),
+            invocation
+                .getVariable("PITON_CA_FILE")
+                .map(file ->
+                    TlsContexts.createClientContext(invocation.workingDirectory().resolve(file)))
+                .orElse(null))) {
+      return LandSections.measureDeployment(
+          stores,
+          sections == null ? Set.of(Section.LANDS) : Set.copyOf(sections),
+          writerCount,
+          Duration.ofSeconds(durationSeconds),
+          getLandDuration(),
+          steps);
+    }
+  }
+
+  private Duration getLandDuration() {
+    return Duration.ofSeconds(Objects.requireNonNullElse(landDurationSeconds, durationSeconds));
+  }
+
+  private BenchmarkReport measureOwnCluster(Invocation invocation, Consumer<String> steps)
+      throws IOException, InterruptedException {
     try (WorkDirectory work = WorkDirectory.create(invocation, workDirectory, isKept);
         WorkDirectory jobs =
             WorkDirectory.create(
@@ -111,7 +160,7 @@ final class BenchCommand implements Subcommand {
               jobs.path(),
               sections == null ? Set.of(Section.values()) : Set.copyOf(sections),
               Duration.ofSeconds(durationSeconds),
-              Duration.ofSeconds(Objects.requireNonNullElse(landDurationSeconds, durationSeconds)),
+              getLandDuration(),
               writerCount,
               sampleCount);
       if (isKept) {
@@ -122,14 +171,7 @@ final class BenchCommand implements Subcommand {
         RepositoryGenerator.generate(
             options.repository(), RepositoryShape.ofScale(SEED, scale, false));
       }
-      BenchmarkReport report = Benchmark.runBenchmark(options, steps);
-      if (json.isEnabled()) {
-        invocation.out().printJson(report);
-      } else {
-        report
-            .formatLines()
-            .forEach(line -> invocation.out().printLine(TerminalText.escapeLine(line)));
-      }
+      return Benchmark.runBenchmark(options, steps);
     }
   }
 }

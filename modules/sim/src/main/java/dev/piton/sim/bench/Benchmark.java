@@ -1,5 +1,8 @@
 package dev.piton.sim.bench;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.config.Role;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.local.MachineResources;
@@ -76,6 +79,12 @@ public final class Benchmark {
     if (sections.contains(Section.FLOORS)) {
       compareFloors();
     }
+    if (!Collections.disjoint(sections, LandSections.SCENARIOS)) {
+      startSection("land_scenarios");
+      try (StoreClients stores = cluster.openStoreClients()) {
+        comparisons.addAll(createLandSections(stores).compareScenarios(sections));
+      }
+    }
     if (sections.contains(Section.LANDS)) {
       compareLands();
     }
@@ -115,12 +124,13 @@ public final class Benchmark {
     startSection("land_latency");
     Duration duration = Collections.min(List.of(options.duration(), MAX_FLOOR_DURATION));
     Figure piton;
-    try (LandTarget target = openPitonTarget(1)) {
-      piton =
-          new LandLoad(target, "benchmark-latency", 1)
-              .runWriters(duration, duration)
-              .latencies()
-              .toFigure("piton");
+    String directory = "benchmark-latency";
+    try (StoreClients stores = cluster.openStoreClients();
+        LandTarget target = new PitonLandTarget(stores, directory, 1)) {
+      LandLoad load = new LandLoad(target, directory, 1);
+      load.runLoop(duration);
+      piton = load.runLoop(duration).latencies().toFigure("piton");
+      load.checkMain();
     }
     comparisons.add(
         Comparison.of(
@@ -135,33 +145,40 @@ public final class Benchmark {
     String directory = "benchmark-lands";
     int writerCount = options.writerCount();
     Figure piton;
-    try (LandTarget target = openPitonTarget(writerCount)) {
+    long startBytes = cluster.measureDatabaseBytes();
+    try (StoreClients stores = cluster.openStoreClients()) {
+      String cacheUrl = cluster.openCluster().getNodes(Role.REGION).getFirst().url().toString();
       piton =
-          new LandLoad(target, directory, writerCount)
-              .measureRate("piton", options.duration(), options.landDuration());
+          createLandSections(stores)
+              .measureRate(
+                  writerCount, options.landDuration(), List.of(stores.openClient(cacheUrl)));
     }
+    double landCount = requireNonNull(piton.details().get(LandSections.CHECKED_LANDS));
+    piton
+        .details()
+        .put("disk_bytes_per_land", (cluster.measureDatabaseBytes() - startBytes) / landCount);
     // The stores' compaction and blame derivation must not slow the peers.
     cluster.killNodes();
     progress.accept("Measuring Git's lands");
     List<Figure> peers = new ArrayList<>();
-    // Git has no code to compile, and slows as packs accumulate, so it gets no warm-up.
+    // Git has no code to compile, and slows as packs accumulate, so it gets a short run and no
+    // warm-up.
     try (LandTarget target = new FastImportQueue(origin)) {
       peers.add(
           new LandLoad(target, directory, writerCount)
-              .measureRate("git_queue", Duration.ZERO, options.landDuration()));
+              .measureCheckedRate("git_queue", options.duration()));
     }
     int pusherCount = Math.min(writerCount, PushRetryLoop.MAX_WRITER_COUNT);
     try (LandTarget target = new PushRetryLoop(origin, pusherCount)) {
       peers.add(
           new LandLoad(target, directory, pusherCount)
-              .measureRate("git_push_retry", Duration.ZERO, options.duration()));
+              .measureCheckedRate("git_push_retry", options.duration()));
     }
     comparisons.add(Comparison.of("lands", "lands/s", piton, peers));
   }
 
-  private LandTarget openPitonTarget(int writerCount) throws IOException, InterruptedException {
-    return new PitonLandTarget(
-        cluster.listStoreUrls(), cluster.openCluster().getToken(), writerCount);
+  private LandSections createLandSections(StoreClients stores) {
+    return new LandSections(stores, "benchmark", options.duration(), progress);
   }
 
   private static String describeJobs(List<CheckoutJob> jobs) {

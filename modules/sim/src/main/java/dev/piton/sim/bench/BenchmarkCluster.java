@@ -8,11 +8,13 @@ import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.run.NodeMonitor;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -71,6 +73,19 @@ final class BenchmarkCluster implements AutoCloseable {
       urls.add(isLeader ? 0 : urls.size(), store.url().toString());
     }
     return String.join(",", urls);
+  }
+
+  StoreClients openStoreClients() throws IOException {
+    return new StoreClients(listStoreUrls(), openCluster().getToken(), null);
+  }
+
+  /** Returns the size of one store's database, without its write buffers and its Raft log. */
+  long measureDatabaseBytes() throws IOException {
+    Path directory = openCluster().getNodes(Role.STORE).getFirst().dataDirectory();
+    // File.length is 0 for a file that a compaction has just deleted.
+    try (Stream<Path> files = Files.list(directory.resolve("store/database/current"))) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
   }
 
   /** Times {@code piton import} as a process, and checks main's length against Git. */

@@ -14,7 +14,7 @@ import java.util.Set;
  * @param workDirectory an empty directory for the cluster and the peers' repositories
  * @param jobDirectory an empty directory for the files of checkouts
  * @param duration of each throughput measurement
- * @param landDuration replaces {@code duration} for Piton's lands and the Git queue
+ * @param landDuration replaces {@code duration} for the rate of Piton's lands
  * @param sampleCount the timed checkouts of each method
  */
 public record BenchmarkOptions(
@@ -29,14 +29,18 @@ public record BenchmarkOptions(
     int sampleCount) {
   public BenchmarkOptions {
     sections = Set.copyOf(sections);
-    checkRange("duration", duration.toSeconds(), 3600);
-    checkRange("land-duration", landDuration.toSeconds(), 3600);
-    checkRange("writers", writerCount, 2048);
+    checkLoad(duration, landDuration, writerCount);
     checkRange("samples", sampleCount, 1000);
     if (!Files.isRegularFile(executable) || !Files.isExecutable(executable)) {
       throw PitonException.invalidRequest(
           "executable=" + executable + " is not an executable file");
     }
+  }
+
+  static void checkLoad(Duration duration, Duration landDuration, int writerCount) {
+    checkRange("duration", duration.toSeconds(), 3600);
+    checkRange("land-duration", landDuration.toSeconds(), 3600);
+    checkRange("writers", writerCount, 2048);
   }
 
   private static void checkRange(String name, long value, long max) {

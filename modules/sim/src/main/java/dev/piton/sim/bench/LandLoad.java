@@ -1,7 +1,5 @@
 package dev.piton.sim.bench;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.ContentDigest;
 import java.io.IOException;
@@ -9,7 +7,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Writers that each rewrite their own 1 KB files at depth 10, one file per change. It keeps only
@@ -24,8 +21,7 @@ final class LandLoad {
   private final LandTarget target;
   private final String directory;
   private final long[] editCounts;
-  private final LongAdder acknowledgedCount = new LongAdder();
-  private final LongAdder receiptSum = new LongAdder();
+  private final LandLedger ledger = new LandLedger();
   private final Map<String, Long> fileHashes = new ConcurrentHashMap<>();
 
   /** {@code directory} is a top-level directory that main does not have yet. */
@@ -35,26 +31,43 @@ final class LandLoad {
     editCounts = new long[writerCount];
   }
 
-  /** Runs an untimed warm-up and a timed period, then checks every land of both against main. */
-  ClosedLoop runWriters(Duration warmUp, Duration duration)
-      throws IOException, InterruptedException {
-    ClosedLoop.runWorkers(editCounts.length, warmUp, this::landNextEdit);
-    ClosedLoop loop = ClosedLoop.runWorkers(editCounts.length, duration, this::landNextEdit);
-    checkMain();
-    return loop;
+  LandLedger getLedger() {
+    return ledger;
   }
 
-  /** Like {@link #runWriters}, with lands per second as the figure's value. */
-  Figure measureRate(String method, Duration warmUp, Duration duration)
-      throws IOException, InterruptedException {
-    ClosedLoop loop = runWriters(warmUp, duration);
+  ClosedLoop runLoop(Duration duration) throws IOException, InterruptedException {
+    return ClosedLoop.runWorkers(editCounts.length, duration, this::landNextEdit);
+  }
+
+  /** Returns lands per second, which count only once {@link #checkMain} has passed. */
+  Figure measureRate(String method, Duration duration) throws IOException, InterruptedException {
+    RateTimeline timeline = new RateTimeline(duration);
+    ClosedLoop loop =
+        ClosedLoop.runWorkers(
+            editCounts.length,
+            duration,
+            (writerIndex, deadlineNanos) -> {
+              boolean hasLanded = landNextEdit(writerIndex, deadlineNanos);
+              if (hasLanded) {
+                timeline.addAcknowledgement();
+              }
+              return hasLanded;
+            });
     Map<String, Double> details = loop.latencies().getDetails();
+    details.putAll(timeline.getDetails());
     details.put("writers", (double) editCounts.length);
     details.put("seconds", loop.seconds());
     return Figure.of(method, loop.getRatePerSecond(), details);
   }
 
-  private boolean landNextEdit(int writerIndex, long deadlineNanos)
+  Figure measureCheckedRate(String method, Duration duration)
+      throws IOException, InterruptedException {
+    Figure figure = measureRate(method, duration);
+    checkMain();
+    return figure;
+  }
+
+  boolean landNextEdit(int writerIndex, long deadlineNanos)
       throws IOException, InterruptedException {
     long editIndex = editCounts[writerIndex]++;
     String key = directory + "-" + writerIndex + "-" + editIndex;
@@ -73,35 +86,21 @@ final class LandLoad {
     if (receipt == null) {
       return false;
     }
-    acknowledgedCount.increment();
-    receiptSum.add(hashReceipt(receipt));
+    ledger.addReceipt(receipt);
     fileHashes.put(
         path,
         ContentDigest.hashFile(path, ContentDigest.Mode.FILE, ContentDigest.hashContent(content)));
     return true;
   }
 
-  private void checkMain() throws IOException, InterruptedException {
-    LongAdder foundCount = new LongAdder();
-    LongAdder foundSum = new LongAdder();
-    target.visitReceipts(receipt -> {
-      foundCount.increment();
-      foundSum.add(hashReceipt(receipt));
-    });
-    if (foundCount.sum() != acknowledgedCount.sum() || foundSum.sum() != receiptSum.sum()) {
-      throw new IOException(
-          "main differs from the acknowledged lands in directory=%s: found_count=%d, acknowledged_count=%d"
-              .formatted(directory, foundCount.sum(), acknowledgedCount.sum()));
-    }
+  /** Checks every land so far against main. */
+  void checkMain() throws IOException, InterruptedException {
+    ledger.checkMain(target);
     long expectedDigest = fileHashes.values().stream().mapToLong(Long::longValue).sum();
     if (!fileHashes.isEmpty() && target.digestDirectory(directory) != expectedDigest) {
       throw new IOException(
           "directory=" + directory + " at main's tip differs from the last acknowledged contents");
     }
-  }
-
-  private static long hashReceipt(String receipt) {
-    return ContentDigest.hashContent(receipt.getBytes(UTF_8));
   }
 
   private static byte[] generateContent(long seed) {

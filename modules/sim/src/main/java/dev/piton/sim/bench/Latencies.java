@@ -32,7 +32,7 @@ final class Latencies {
     return Figure.of(method, getPercentileMillis(50), getDetails());
   }
 
-  private double getPercentileMillis(int percentile) {
+  double getPercentileMillis(int percentile) {
     return nanos.getValueAtPercentile(percentile) / 1e6;
   }
 }

@@ -6,5 +6,8 @@ public enum Section {
   CHECKOUT,
   COLD,
   LANDS,
+  LARGE,
+  HOT,
+  AGED,
   FLOORS
 }

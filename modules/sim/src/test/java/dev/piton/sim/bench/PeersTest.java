@@ -82,10 +82,7 @@ class PeersTest {
     try (LandTarget queue = new FastImportQueue(origin);
         LandTarget pushes = new PushRetryLoop(origin, 3)) {
       for (LandTarget target : List.of(queue, pushes)) {
-        assertThat(
-                new LandLoad(target, "lands", 3)
-                    .measureRate("git", Duration.ZERO, DURATION)
-                    .value())
+        assertThat(new LandLoad(target, "lands", 3).measureCheckedRate("git", DURATION).value())
             .isPositive();
       }
     }
@@ -109,7 +106,7 @@ class PeersTest {
       throws Exception {
     try (LandTarget target =
         new CorruptingTarget(new FastImportQueue(createOrigin()), corruption)) {
-      assertThatThrownBy(() -> new LandLoad(target, "lands", 1).runWriters(Duration.ZERO, DURATION))
+      assertThatThrownBy(() -> new LandLoad(target, "lands", 1).measureCheckedRate("git", DURATION))
           .hasMessageContaining(expectedMessage);
     }
   }
