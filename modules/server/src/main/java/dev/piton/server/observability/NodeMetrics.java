@@ -1,5 +1,7 @@
 package dev.piton.server.observability;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.config.NodeConfig;
 import dev.piton.security.KeyStores;
 import dev.piton.server.admission.AdmissionController;
@@ -52,12 +54,14 @@ public final class NodeMetrics {
     addCertificateExpiry(meters, "node", config.keys().keyStore());
   }
 
-  /** Reads the file at each scrape, so that a renewal shows. */
+  /** Decrypting a key store takes about 10 ms, so it is read again only after it has changed. */
   public static void addCertificateExpiry(Meters meters, String kind, Path keyStore) {
+    LoadingCache<Long, Long> expiryByModificationTime =
+        Caffeine.newBuilder().maximumSize(1).executor(Runnable::run).build(_ -> KeyStores.readCertificate(keyStore).getNotAfter().toInstant().getEpochSecond());
     meters.addGauge(
         "certificate.expiry.timestamp.seconds",
         "When the certificate in the node's key store expires",
-        () -> KeyStores.readCertificate(keyStore).getNotAfter().toInstant().getEpochSecond(),
+        () -> expiryByModificationTime.get(keyStore.toFile().lastModified()),
         "kind",
         kind);
   }

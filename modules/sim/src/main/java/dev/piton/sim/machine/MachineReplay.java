@@ -51,6 +51,9 @@ public final class MachineReplay {
   /** The audit waits for the other machines' last merges. */
   private static final long AUDIT_DELAY_MICROS = 5_000_000;
 
+  /** A scrape takes the CPU time of half a checkout from the core that is being measured. */
+  private static final long HOST_SCRAPE_PERIOD_SECONDS = 10;
+
   private static final double CLOCK_TICKS_PER_SECOND = 100;
 
   private final MachineOptions options;
@@ -193,7 +196,8 @@ public final class MachineReplay {
           new CounterSampler.Source(
               config.name(),
               tier,
-              new NodeMonitor(getLoopbackUrl(), options.token())::readCounters));
+              new NodeMonitor(getLoopbackUrl(), options.token())::readCounters,
+ Duration.ofSeconds(jobs.isEmpty() ? 1 : HOST_SCRAPE_PERIOD_SECONDS)));
     }
     return sources;
   }

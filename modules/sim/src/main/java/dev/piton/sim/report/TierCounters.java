@@ -9,15 +9,15 @@ import java.util.TreeMap;
 final class TierCounters {
   private final Map<String, Map<String, Double>> totalsByTier = new TreeMap<>();
 
-  /** Adds the growth between two samples of one node. */
-  void addIncrease(Sample previous, Sample sample) {
+  /** Adds {@code fraction} of the growth between two samples of one node. */
+  void addIncrease(Sample previous, Sample sample, double fraction) {
     Map<String, Double> totals = totalsByTier.computeIfAbsent(sample.tier(), _ -> new TreeMap<>());
     sample
         .counters()
         .forEach((counter, value) -> {
           double before = previous.counters().getOrDefault(counter, value);
           // A counter that went down belongs to a restarted node.
-          totals.merge(counter, value >= before ? value - before : value, Double::sum);
+          totals.merge(counter, fraction * (value >= before ? value - before : value), Double::sum);
         });
   }
 

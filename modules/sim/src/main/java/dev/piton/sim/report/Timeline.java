@@ -42,10 +42,18 @@ final class Timeline {
       return;
     }
     Sample previous = previousSamples.put(sample.node(), sample);
-    long middleMicros = previous == null ? 0 : (previous.atMicros() + sample.atMicros()) / 2;
-    if (previous != null && middleMicros < startMicros + durationSeconds * 1_000_000) {
-      totals.addIncrease(previous, sample);
-      getBucket(middleMicros).counters().addIncrease(previous, sample);
+    if (previous == null) {
+      return;
+    }
+    // The increase is spread evenly over the seconds between the two samples.
+    long spanMicros = sample.atMicros() - previous.atMicros();
+    long secondCount = Math.max(1, Math.round(spanMicros / 1e6));
+    for (long index = 0; index < secondCount; index++) {
+      long middleMicros = previous.atMicros() + spanMicros * (2 * index + 1) / (2 * secondCount);
+      if (middleMicros < startMicros + durationSeconds * 1_000_000) {
+        totals.addIncrease(previous, sample, 1.0 / secondCount);
+        getBucket(middleMicros).counters().addIncrease(previous, sample, 1.0 / secondCount);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.piton.sim.run;
 
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import dev.piton.sim.history.HistoryRecord.Sample;
 import dev.piton.sim.history.HistoryWriter;
 import java.io.IOException;
@@ -9,10 +11,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Writes every source's counters to the history once a second. A source that is down is skipped.
+ * Writes every source's counters to the history, once in its period . A source that is down is skipped.
  */
 public final class CounterSampler implements AutoCloseable {
-  private static final long PERIOD_MICROS = 1_000_000;
+  
 
   /** Reads counters that never decrease while a node runs. */
   public interface CounterReader {
@@ -20,7 +22,11 @@ public final class CounterSampler implements AutoCloseable {
   }
 
   /** One node, or anything else that is counted. */
-  public record Source(String name, String tier, CounterReader reader) {}
+  public record Source(String name, String tier, CounterReader reader, Duration period) {
+    public Source(String name, String tier, CounterReader reader) {
+      this(name, tier, reader, Duration.ofSeconds(1));
+    }
+  }
 
   /** Virtual threads would queue behind the jobs, just when the counters matter most. */
   private final ExecutorService executor =
@@ -34,13 +40,13 @@ public final class CounterSampler implements AutoCloseable {
 
   private static void sampleUntilInterrupted(
       Source source, HistoryWriter history, long startMicros) {
-    // The sample before the start only loads the classes on both sides.
+    long periodMicros = TimeUnit.MICROSECONDS.convert(source.period());
+// The sample before the start only loads the classes on both sides.
     for (long dueMicros = 0;
         ;
         dueMicros =
             startMicros
-                + Math.max(0, Math.ceilDiv(RunClock.readMicros() - startMicros, PERIOD_MICROS))
-                    * PERIOD_MICROS) {
+                + Math.max(0, Math.ceilDiv(RunClock.readMicros() - startMicros, periodMicros)) * periodMicros) {
       try {
         RunClock.sleepUntil(dueMicros);
         Map<String, Double> counters = source.reader().readCounters();

@@ -1,5 +1,6 @@
 package dev.piton.sim.run;
 
+import java.nio.file.DirectoryStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -15,6 +16,21 @@ public final class FileTrees {
   /** Does nothing if {@code root} is absent. */
   public static void deleteTree(Path root) throws IOException {
     FileUtils.delete(root.toFile(), FileUtils.RECURSIVE | FileUtils.SKIP_MISSING);
+  }
+
+  /** Deletes the directory {@code root}, and runs {@code beforeEntry} before each entry. */
+  static void deleteTree(Path root, Runnable beforeEntry) throws IOException {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(root)) {
+      for (Path child : children) {
+        beforeEntry.run();
+        if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)) {
+          deleteTree(child, beforeEntry);
+        } else {
+          Files.delete(child);
+        }
+      }
+    }
+    Files.delete(root);
   }
 
   /** Copies {@code source} to {@code target}, which is absent. */

@@ -159,8 +159,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
               yieldToJobs.run();
               return inspectJob(operation, jobDirectory, yieldToJobs);
             } finally {
-              yieldToJobs.run();
-              FileTrees.deleteTree(jobDirectory);
+              FileTrees.deleteTree(jobDirectory, yieldToJobs);
             }
           })
           .get();

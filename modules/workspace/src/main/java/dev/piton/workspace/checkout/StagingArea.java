@@ -71,7 +71,11 @@ final class StagingArea implements AutoCloseable {
     Directory directory = null;
     StagingArea area = null;
     try {
-      if (!isNew) {
+      if (isNew) {
+        // Without a journal, ext4 scans a block group's recently deleted inodes for each new file.
+        // See journal/host-tail.md.
+        container.markTopDirectory();
+      } else {
         // In a shared parent such as /tmp, the owner of the container could replace staged files.
         if (container.getStatus().ownerId() != userId
             && parent.getStatus().ownerId() != container.getStatus().ownerId()) {

@@ -1,5 +1,6 @@
 package dev.piton.workspace.files;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +45,9 @@ public final class Directory implements AutoCloseable {
   private static final int AT_REMOVEDIR = 0x200;
   private static final int AT_EMPTY_PATH = 0x1000;
   private static final int LOCK_EXCLUSIVE_NONBLOCKING = 2 | 4;
+  private static final long FS_IOC_GETFLAGS = 0x80086601L;
+  private static final long FS_IOC_SETFLAGS = 0x40086602L;
+  private static final int FS_TOPDIR_FL = 0x20000;
   private static final int BUFFER_BYTES = 4096;
   private static final int DIRENT_LENGTH_OFFSET = 16;
   private static final int DIRENT_NAME_OFFSET = 19;
@@ -254,6 +258,20 @@ public final class Directory implements AutoCloseable {
   public boolean tryLock() {
     int result = calls.invoke(Call.FLOCK, descriptor, LOCK_EXCLUSIVE_NONBLOCKING, 0, 0, 0);
     return checkResultExcept(Errno.EAGAIN, "lock", "", result);
+  }
+
+  /**
+   * Tells ext4 that the subdirectories are unrelated, as {@code chattr +T} does, so that it spreads
+   * them over its block groups. It is only a hint, so a refusal is ignored.
+   */
+  public void markTopDirectory() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment flags = arena.allocate(Long.BYTES, Long.BYTES);
+      if (calls.invoke(Call.IOCTL, descriptor, FS_IOC_GETFLAGS, flags.address(), 0, 0) == 0) {
+        flags.set(JAVA_INT, 0, flags.get(JAVA_INT, 0) | FS_TOPDIR_FL);
+        calls.invoke(Call.IOCTL, descriptor, FS_IOC_SETFLAGS, flags.address(), 0, 0);
+      }
+    }
   }
 
   public void sync() {

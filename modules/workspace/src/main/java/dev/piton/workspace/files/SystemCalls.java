@@ -23,6 +23,7 @@ public interface SystemCalls {
     READLINKAT,
     RENAMEAT2,
     UNLINKAT,
+    IOCTL,
     GETEUID
   }
 
