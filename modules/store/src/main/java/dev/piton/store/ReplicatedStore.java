@@ -61,6 +61,7 @@ final class ReplicatedStore implements Store {
   private final QueryLimiter historyLimiter;
   private final QueryLimiter blameLimiter;
   private final BlameFollower blameFollower;
+  private final UploadCollector uploadCollector;
 
   private ReplicatedStore(
       StoreOptions options,
@@ -86,6 +87,11 @@ final class ReplicatedStore implements Store {
     historyLimiter = new QueryLimiter("history", Math.max(2, CORE_COUNT / 2), counters);
     blameLimiter = new QueryLimiter("blame", Math.clamp(CORE_COUNT / 2, 2, 8), counters);
     blameFollower = new BlameFollower(storage, machine.getTips(), replica.getBlameService());
+    uploadCollector = new UploadCollector(storage, machine, quorum, admission);
+  }
+
+  UploadCollector getUploadCollector() {
+    return uploadCollector;
   }
 
   static Store open(StoreOptions options, LogFactory logFactory, Function<String, Repository> peers)
@@ -240,6 +246,7 @@ final class ReplicatedStore implements Store {
 
   @Override
   public void close() {
+    uploadCollector.close();
     blameFollower.close();
     lander.close();
     log.close();

@@ -12,8 +12,10 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
+import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileMode;
@@ -24,7 +26,9 @@ import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.testing.InMemoryRepository;
+import java.io.ByteArrayInputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -77,6 +81,27 @@ final class Lands {
         new FileEdit.Inline(text.getBytes(UTF_8)),
         mode,
         copyFrom == null ? null : RepositoryPath.of(copyFrom));
+  }
+
+  static FileEdit writeUpload(String path, BlobId blob) {
+    return new FileEdit.Write(RepositoryPath.of(path), new FileEdit.Uploaded(blob), null, null);
+  }
+
+  static BlobId uploadBlob(Repository repository, byte[] content) {
+    return repository
+        .putBlob(ADMIN, new BlobId(Digest.compute(content)), new ByteArrayInputStream(content))
+        .id();
+  }
+
+  static int collectUploads(Store leader, Instant cutoff) {
+    return ((ReplicatedStore) leader).getUploadCollector().collectUploads(cutoff);
+  }
+
+  /** Returns a time after that of every earlier upload, and not after that of any later one. */
+  static Instant advanceClock() {
+    long startMillis = System.currentTimeMillis();
+    waitUntil(() -> System.currentTimeMillis() > startMillis);
+    return Instant.ofEpochMilli(startMillis + 1);
   }
 
   static List<RepositoryPath> toPaths(String... paths) {

@@ -36,6 +36,10 @@ public final class Admission {
     return MAX_WRITE_COUNT - writes.availablePermits();
   }
 
+  public boolean isIdle() {
+    return getWriteCount() == 0 && largeWrites.availablePermits() > 0;
+  }
+
   /** Returns the action that ends the write; throws OVERLOADED if there is no room for it. */
   Runnable admitWrite(long fileCount) {
     if (fileCount > MAX_SMALL_FILE_COUNT) {

@@ -24,6 +24,7 @@ final class Batch {
   private final CompletableFuture<Quorum.Outcome> outcome = new CompletableFuture<>();
   private long sizeBytes;
   private long fileCount;
+  private long collectionCount = Long.MAX_VALUE;
 
   Batch(ChangesetId expectedTip, DerivedTrees trees) {
     this.expectedTip = expectedTip;
@@ -57,6 +58,7 @@ final class Batch {
     entryLands.add(new LogEntry.Land(queued.key(), queued.fingerprint(), changesets, objects));
     lands.add(queued);
     landedTips.add(tip);
+    collectionCount = Math.min(collectionCount, queued.collectionCount());
     fileCount += queued.land().countFiles();
     changesets.forEach(changeset -> sizeBytes += changeset.encoded().length);
     objects.forEach(object -> sizeBytes += object.encoded().length);
@@ -66,7 +68,7 @@ final class Batch {
     trees.finishEditing();
     var _ =
         quorum
-            .proposeEntry(new LogEntry.Advance(expectedTip, entryLands), trees)
+            .proposeEntry(new LogEntry.Advance(expectedTip, collectionCount, entryLands), trees)
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }
@@ -82,7 +84,8 @@ final class Batch {
                 case APPLIED -> new QueuedLand.Landed(landedTips.get(index));
                 case REFUSED ->
                     new QueuedLand.Refused(
-                        PitonException.unavailable("the store is no longer the leader"));
+                        PitonException.unavailable(
+                            "an election or a collection of uploads preceded the land"));
                 case UNKNOWN -> new QueuedLand.Unknown();
               });
     }

@@ -45,6 +45,7 @@ public final class DraftWriter {
   }
 
   private ChangesetId writeDraft(Caller caller, Change change) {
+    long collectionCount = quorum.getCollectionCount();
     DraftStack stack = DraftStack.readStack(storage.objects(), change.base());
     Limits.checkLimit("stack draft count", stack.drafts().size() + 1L, DraftStack.MAX_DRAFT_COUNT);
     Limits.checkLimit(
@@ -72,7 +73,9 @@ public final class DraftWriter {
         new Changeset(
                 change.base(), null, root, description, FileListWriter.writeFiles(files, staging))
             .toObject();
-    LogEntry entry = new LogEntry.Draft(draft, staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES));
+    LogEntry entry =
+        new LogEntry.Draft(
+            collectionCount, draft, staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES));
     Quorum.awaitApplied(quorum.proposeEntry(entry, trees), Admission.computeTimeout(files.size()));
     return (ChangesetId) draft.id();
   }

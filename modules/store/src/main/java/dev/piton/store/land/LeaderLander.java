@@ -81,6 +81,7 @@ final class LeaderLander implements AutoCloseable {
     Digest fingerprint = RequestDigests.computeFingerprint(request);
     boolean isStateCurrent = false;
     do {
+      long collectionCount = quorum.getCollectionCount();
       LandPreparer.Verdict verdict;
       try {
         verdict = evaluateRequest(caller, request, key, fingerprint, attempt);
@@ -91,7 +92,8 @@ final class LeaderLander implements AutoCloseable {
         verdict = null;
       }
       if (verdict instanceof LandPreparer.Accepted(PreparedLand land)) {
-        QueuedLand queued = new QueuedLand(key, fingerprint, land, new CompletableFuture<>());
+        QueuedLand queued =
+            new QueuedLand(key, fingerprint, collectionCount, land, new CompletableFuture<>());
         attempt.lastSubmission = queued.outcome();
         LandResult result = sequenceLand(queued, deadline);
         if (result != null) {

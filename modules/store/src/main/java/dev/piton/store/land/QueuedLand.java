@@ -6,7 +6,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** A land on its way through the sequencer. {@code outcome} always completes, and never fails. */
 record QueuedLand(
-    Digest key, Digest fingerprint, PreparedLand land, CompletableFuture<Outcome> outcome) {
+    Digest key,
+    Digest fingerprint,
+    long collectionCount,
+    PreparedLand land,
+    CompletableFuture<Outcome> outcome) {
   sealed interface Outcome {}
 
   record Landed(Tip tip) implements Outcome {}

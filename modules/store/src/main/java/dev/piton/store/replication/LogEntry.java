@@ -5,6 +5,7 @@ import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
+import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import java.util.List;
 
@@ -15,11 +16,25 @@ public sealed interface LogEntry {
   /** Stores objects that nothing refers to yet. {@code timeMillis} is the leader's clock. */
   record Upload(long timeMillis, List<StoredObject> objects) implements LogEntry {}
 
-  /** Stores a draft and its remaining objects. Replicas derive its trees. */
-  record Draft(StoredObject changeset, List<StoredObject> objects) implements LogEntry {}
+  /**
+   * Stores a draft and its remaining objects. Replicas derive its trees.
+   *
+   * @param collectionCount that of the state when the preparation began. If it has changed, an
+   *     upload that the draft refers to may be gone, and the entry does nothing
+   */
+  record Draft(long collectionCount, StoredObject changeset, List<StoredObject> objects)
+      implements LogEntry {}
 
-  /** Appends to main if its tip is {@code expectedTip}, and otherwise does nothing. */
-  record Advance(ChangesetId expectedTip, List<Land> lands) implements LogEntry {}
+  /**
+   * Appends to main if its tip is {@code expectedTip}, and otherwise does nothing.
+   *
+   * @param collectionCount as in {@link Draft}; the lowest of the lands
+   */
+  record Advance(ChangesetId expectedTip, long collectionCount, List<Land> lands)
+      implements LogEntry {}
+
+  /** Deletes uploads if the last applied entry is {@code expectedIndex}, and otherwise nothing. */
+  record Collect(long expectedIndex, List<ObjectId> uploads) implements LogEntry {}
 
   /**
    * One request in an {@link Advance}. Replicas derive its trees.
@@ -51,14 +66,20 @@ public sealed interface LogEntry {
               .writeVarint(upload.timeMillis())
               .writeList(upload.objects(), StoredObject::writeTo);
       case Draft draft -> {
-        draft.changeset().writeTo(encoder.writeByte(2));
+        draft.changeset().writeTo(encoder.writeByte(2).writeVarint(draft.collectionCount()));
         encoder.writeList(draft.objects(), StoredObject::writeTo);
       }
       case Advance advance ->
           encoder
               .writeByte(3)
               .writeDigest(advance.expectedTip().digest())
+              .writeVarint(advance.collectionCount())
               .writeList(advance.lands(), Land::writeTo);
+      case Collect collect ->
+          encoder
+              .writeByte(4)
+              .writeVarint(collect.expectedIndex())
+              .writeList(collect.uploads(), (id, output) -> output.writeObjectId(id));
     }
     return encoder.toByteArray();
   }
@@ -71,8 +92,15 @@ public sealed interface LogEntry {
           int type = decoder.readByte();
           return switch (type) {
             case 1 -> new Upload(decoder.readVarint(), readObjects(decoder));
-            case 2 -> new Draft(StoredObject.readFrom(decoder), readObjects(decoder));
-            case 3 -> new Advance(decoder.readChangesetId(), decoder.readList(Land::readFrom));
+            case 2 ->
+                new Draft(
+                    decoder.readVarint(), StoredObject.readFrom(decoder), readObjects(decoder));
+            case 3 ->
+                new Advance(
+                    decoder.readChangesetId(),
+                    decoder.readVarint(),
+                    decoder.readList(Land::readFrom));
+            case 4 -> new Collect(decoder.readVarint(), decoder.readList(Decoder::readObjectId));
             default -> throw new CorruptDataException("log entry type=" + type + " is unknown");
           };
         });

@@ -30,7 +30,7 @@ public final class Quorum {
   public enum Outcome {
     /** Durable on a quorum and applied on this replica. */
     APPLIED,
-    /** Never appended. */
+    /** Never appended, or applied without effect because of a collection of uploads. */
     REFUSED,
     /** It may have taken effect, or may still do so. */
     UNKNOWN
@@ -60,6 +60,11 @@ public final class Quorum {
   /** Returns the applied tip, which may be stale. */
   public Tip getTip() {
     return machine.getTips().getTip();
+  }
+
+  /** A write reads this before it looks up any upload, and states it in its entry. */
+  public long getCollectionCount() {
+    return machine.getCollectionCount();
   }
 
   /** Proposes {@code entry} with the {@code trees} that it derives. The future never fails. */

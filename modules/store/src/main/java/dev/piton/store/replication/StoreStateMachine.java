@@ -57,16 +57,34 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   private volatile OptionalLong leaderTerm = OptionalLong.empty();
 
+  /** Published only after a collection's deletions are visible. */
+  private volatile long collectionCount;
+
   public StoreStateMachine(
       Storage storage, StoreCounters counters, Consumer<Throwable> fatalErrorHandler) {
     this.storage = storage;
     this.counters = counters;
     this.fatalErrorHandler = fatalErrorHandler;
     this.tips = new AppliedTips(storage.main().readTip());
+    this.collectionCount = storage.uploads().readCollectionCount();
   }
 
   public AppliedTips getTips() {
     return tips;
+  }
+
+  long getCollectionCount() {
+    return collectionCount;
+  }
+
+  /** Returns the applied index at a moment when every record through that entry is visible. */
+  public long readIndexBetweenEntries() {
+    applyLock.lock();
+    try {
+      return getAppliedIndex();
+    } finally {
+      applyLock.unlock();
+    }
   }
 
   OptionalLong getLeaderTerm() {
@@ -96,6 +114,12 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
             ? own
             : new Proposal(LogEntry.decode(committed.data()), null);
     WriteBuffer buffer = storage.createBuffer();
+    if (isInvalidatedByCollection(proposal.getEntry())) {
+      storage.main().setAppliedIndex(buffer, committed.index());
+      buffer.writeRecords();
+      proposal.getOutcome().complete(Quorum.Outcome.REFUSED);
+      return;
+    }
     Tip oldTip = tips.getTip();
     Tip newTip = oldTip;
     switch (proposal.getEntry()) {
@@ -103,7 +127,16 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
           upload
               .objects()
               .forEach(object -> storage.objects().addUpload(buffer, object, upload.timeMillis()));
-      case LogEntry.Draft draft -> addDraft(buffer, draft, proposal.getTrees());
+      case LogEntry.Draft draft -> {
+        addDraft(buffer, draft, proposal.getTrees());
+        storage
+            .references()
+            .addDraft(buffer, committed.index(), (ChangesetId) draft.changeset().id());
+      }
+      case LogEntry.Collect collect -> {
+        collect.uploads().forEach(id -> storage.uploads().deleteUpload(buffer, id));
+        storage.uploads().setCollectionCount(buffer, collectionCount + 1);
+      }
       case LogEntry.Advance advance -> {
         counters.compareAndSwaps.increment();
         if (advance.expectedTip().equals(oldTip.changeset())) {
@@ -113,6 +146,9 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     }
     storage.main().setAppliedIndex(buffer, committed.index());
     buffer.writeRecords();
+    if (proposal.getEntry() instanceof LogEntry.Collect) {
+      collectionCount = storage.uploads().readCollectionCount();
+    }
     boolean hasMainMoved = newTip.sequence() > oldTip.sequence();
     if (hasMainMoved) {
       counters.batches.increment();
@@ -122,6 +158,16 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     if (hasMainMoved || !(proposal.getEntry() instanceof LogEntry.Advance)) {
       proposal.getOutcome().complete(Quorum.Outcome.APPLIED);
     }
+  }
+
+  /** Returns true for a write that a collection has overtaken, and for the reverse. */
+  private boolean isInvalidatedByCollection(LogEntry entry) {
+    return switch (entry) {
+      case LogEntry.Upload upload -> !storage.uploads().hasAllChunks(upload.objects());
+      case LogEntry.Draft draft -> draft.collectionCount() != collectionCount;
+      case LogEntry.Advance advance -> advance.collectionCount() != collectionCount;
+      case LogEntry.Collect collect -> collect.expectedIndex() != getAppliedIndex();
+    };
   }
 
   private void addDraft(
@@ -263,6 +309,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     applyLock.lock();
     try {
       storage.loadSnapshot(directory);
+      collectionCount = storage.uploads().readCollectionCount();
     } finally {
       applyLock.unlock();
     }

@@ -11,7 +11,9 @@ enum Column {
   /** Records that are only read by exact key, and are mostly absent. */
   LOOKUPS("lookups"),
   /** Derived and not replicated, so it may be dropped. */
-  BLAME("blame");
+  BLAME("blame"),
+  /** Derived and not replicated, like {@link #BLAME}. */
+  REFERENCES("references");
 
   private final String familyName;
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -43,7 +44,8 @@ final class Database implements AutoCloseable {
     T readRecords(RocksIterator iterator) throws RocksDBException;
   }
 
-  record Put(Column column, byte[] key, byte[] value) {}
+  /** A null {@code value} deletes the key. */
+  record Put(Column column, byte[] key, byte @Nullable [] value) {}
 
   private final DatabaseDirectory directory;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -83,7 +85,11 @@ final class Database implements AutoCloseable {
     runOperation(rocks -> {
       try (WriteBatch batch = new WriteBatch()) {
         for (Put put : puts) {
-          batch.put(getHandle(put.column()), put.key(), put.value());
+          if (put.value() == null) {
+            batch.delete(getHandle(put.column()), put.key());
+          } else {
+            batch.put(getHandle(put.column()), put.key(), put.value());
+          }
         }
         rocks.write(options.getWriteOptions(), batch);
         return batch;
@@ -107,6 +113,18 @@ final class Database implements AutoCloseable {
         checkpoint.createCheckpoint(target.toString());
         return target;
       }
+    });
+  }
+
+  /** Runs {@code operations}, all against the same database. */
+  synchronized <T> T runWithoutReload(Supplier<T> operations) {
+    return operations.get();
+  }
+
+  void updateBlobCompaction() {
+    runOperation(rocks -> {
+      DatabaseOptions.updateBlobCompaction(rocks, getHandle(Column.OBJECTS));
+      return rocks;
     });
   }
 

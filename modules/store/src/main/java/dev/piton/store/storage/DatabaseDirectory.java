@@ -26,6 +26,10 @@ final class DatabaseDirectory {
     this.partial = root.resolve("partial");
   }
 
+  Path getCurrent() {
+    return current;
+  }
+
   /** Finishes a replacement and returns the directory to open. The database must be closed. */
   Path prepareCurrent() throws IOException {
     Files.createDirectories(root);

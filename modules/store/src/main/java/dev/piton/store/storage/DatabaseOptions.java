@@ -12,13 +12,16 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
 
 /** Owns the native option objects, which must outlive the database. */
@@ -29,6 +32,7 @@ final class DatabaseOptions implements AutoCloseable {
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
 
   private static final int MIN_BLOB_FILE_VALUE_BYTES = 128;
+  private static final double MAX_BLOB_GARBAGE_RATIO = 0.25;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final Cache blockCache = addResource(new LRUCache(BLOCK_CACHE_BYTES, 4, false, 0.5));
@@ -64,6 +68,24 @@ final class DatabaseOptions implements AutoCloseable {
           "cannot load RocksDB from directory=" + directory + ": " + e.getMessage(), e);
     }
     RocksDB.loadLibrary();
+  }
+
+  /** RocksDB's own collection would copy old blob files in every compaction, garbage or not. */
+  static void updateBlobCompaction(RocksDB rocks, ColumnFamilyHandle objects)
+      throws RocksDBException {
+    boolean hasExcessGarbage =
+        rocks.getLongProperty(objects, "rocksdb.live-blob-file-garbage-size")
+            > MAX_BLOB_GARBAGE_RATIO
+                * rocks.getLongProperty(objects, "rocksdb.live-blob-file-size");
+    if (hasExcessGarbage != rocks.getOptions(objects).enableBlobGarbageCollection()) {
+      rocks.setOptions(
+          objects,
+          MutableColumnFamilyOptions.builder()
+              .setEnableBlobGarbageCollection(hasExcessGarbage)
+              .setBlobGarbageCollectionAgeCutoff(1)
+              .setBlobGarbageCollectionForceThreshold(MAX_BLOB_GARBAGE_RATIO)
+              .build());
+    }
   }
 
   DBOptions getDatabaseOptions() {

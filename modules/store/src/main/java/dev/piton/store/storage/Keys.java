@@ -1,6 +1,7 @@
 package dev.piton.store.storage;
 
 import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
 import java.nio.ByteBuffer;
@@ -11,6 +12,17 @@ final class Keys {
   static final byte[] VERSION = {'v'};
   static final byte[] APPLIED_INDEX = {'a'};
   static final byte[] TIP = {'t'};
+  static final byte[] COLLECTION_COUNT = {'g'};
+  static final byte[] DRAFT_PREFIX = {'d'};
+  static final byte[] SEQUENCE_PREFIX = {'s'};
+  static final byte[] UPLOAD_PREFIX = {'u'};
+  static final byte[] IDEMPOTENCY_PREFIX = {'k'};
+  static final byte[] FILE_TOUCH_PREFIX = {'f'};
+  static final byte[] CHUNK_LINK_PREFIX = {'m'};
+  private static final byte[] LONG_PATH_PREFIX = {'/'};
+
+  /** Shorter than every object key. */
+  static final byte[] REFERENCE_CURSOR = {'c'};
 
   /** Shorter than every key of {@link #encodePathAtSequence}. */
   static final byte[] BLAME_CURSOR = {'c'};
@@ -20,19 +32,36 @@ final class Keys {
   private Keys() {}
 
   static byte[] encodeSequence(long sequence) {
-    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 's').putLong(sequence).array();
+    return encodeNumber(SEQUENCE_PREFIX, sequence);
+  }
+
+  static byte[] encodeDraft(long logIndex) {
+    return encodeNumber(DRAFT_PREFIX, logIndex);
+  }
+
+  /** Returns the number in a key of {@link #encodeSequence} or {@link #encodeDraft}. */
+  static long decodeNumber(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  static byte[] encodeChunkPrefix(ObjectId chunk) {
+    return addPrefix(CHUNK_LINK_PREFIX, chunk.toKey());
+  }
+
+  static byte[] encodeChunkLink(ObjectId chunk, ObjectId manifest) {
+    return new Encoder().writeRaw(encodeChunkPrefix(chunk)).writeObjectId(manifest).toByteArray();
   }
 
   static byte[] encodeIdempotencyKey(Digest key) {
-    return addPrefix('k', key.toBytes());
+    return addPrefix(IDEMPOTENCY_PREFIX, key.toBytes());
   }
 
   static byte[] encodeUpload(ObjectId id) {
-    return addPrefix('u', id.toKey());
+    return addPrefix(UPLOAD_PREFIX, id.toKey());
   }
 
   static byte[] encodeFileTouch(RepositoryPath path) {
-    return addPrefix('f', encodePath(path));
+    return addPrefix(FILE_TOUCH_PREFIX, encodePath(path));
   }
 
   /** The keys of one path are adjacent, newest first. */
@@ -62,10 +91,14 @@ final class Keys {
     byte[] bytes = path.toBytes();
     return bytes.length <= MAX_PLAIN_PATH_BYTES
         ? bytes
-        : addPrefix('/', Digest.compute(bytes).toBytes());
+        : addPrefix(LONG_PATH_PREFIX, Digest.compute(bytes).toBytes());
   }
 
-  private static byte[] addPrefix(char prefix, byte[] suffix) {
-    return ByteBuffer.allocate(1 + suffix.length).put((byte) prefix).put(suffix).array();
+  private static byte[] encodeNumber(byte[] prefix, long number) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(prefix).putLong(number).array();
+  }
+
+  private static byte[] addPrefix(byte[] prefix, byte[] suffix) {
+    return ByteBuffer.allocate(1 + suffix.length).put(prefix).put(suffix).array();
   }
 }

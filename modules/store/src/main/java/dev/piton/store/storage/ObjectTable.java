@@ -10,7 +10,6 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
-import dev.piton.model.Encoder;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
@@ -121,27 +120,14 @@ public final class ObjectTable implements TreeSource {
     buffer.addRecord(Column.OBJECTS, object.id().toKey(), object.encoded());
     if (object.id() instanceof ManifestId) {
       // A large blob has no object of its own, so only this record maps its id to its manifest.
-      addUploadRecord(buffer, object, 0);
+      UploadTable.addRecords(buffer, object, 0);
     }
   }
 
   /** Adds an object that nothing may refer to yet, with the time from which it must be kept. */
   public void addUpload(WriteBuffer buffer, StoredObject object, long timeMillis) {
     buffer.addRecord(Column.OBJECTS, object.id().toKey(), object.encoded());
-    addUploadRecord(buffer, object, timeMillis);
-  }
-
-  private static void addUploadRecord(WriteBuffer buffer, StoredObject object, long timeMillis) {
-    ObjectId id = object.id();
-    Encoder value = new Encoder(96).writeVarint(timeMillis);
-    if (id instanceof BlobId) {
-      BlobRef.of(object).writeTo(value);
-    } else if (id instanceof ManifestId manifestId) {
-      Manifest manifest = Manifest.decode(object);
-      new BlobRef(manifest.blob(), manifest.sizeBytes(), manifestId).writeTo(value);
-      id = manifest.blob();
-    }
-    buffer.addRecord(Column.LOOKUPS, Keys.encodeUpload(id), value.toByteArray());
+    UploadTable.addRecords(buffer, object, timeMillis);
   }
 
   void cacheTree(TreeId id, Tree tree) {

@@ -21,6 +21,8 @@ public final class Storage implements AutoCloseable {
   private final MainTable main;
   private final PathHistory history;
   private final BlameTable blame;
+  private final UploadTable uploads;
+  private final ReferenceIndex references;
   private final ExecutorService writerThreads =
       Executors.newFixedThreadPool(
           WRITER_THREAD_COUNT, Thread.ofPlatform().name("piton-writer-", 0).daemon().factory());
@@ -31,6 +33,8 @@ public final class Storage implements AutoCloseable {
     this.main = new MainTable(database);
     this.history = new PathHistory(database, main, objects);
     this.blame = new BlameTable(database);
+    this.uploads = new UploadTable(database, objects);
+    this.references = new ReferenceIndex(database, main, objects);
   }
 
   /** Opens the state in {@code dataDirectory}, or creates that of a new repository. */
@@ -63,6 +67,18 @@ public final class Storage implements AutoCloseable {
 
   public BlameTable blame() {
     return blame;
+  }
+
+  public UploadTable uploads() {
+    return uploads;
+  }
+
+  public ReferenceIndex references() {
+    return references;
+  }
+
+  Database getDatabase() {
+    return database;
   }
 
   public WriteBuffer createBuffer() {

@@ -20,6 +20,11 @@ public final class WriteBuffer {
     sizeBytes += key.length + value.length;
   }
 
+  void deleteRecord(Column column, byte[] key) {
+    puts.add(new Database.Put(column, key, null));
+    sizeBytes += key.length;
+  }
+
   /** Bounds memory by writing early. Every record so far must be harmless without the rest. */
   void spillIfLarge() {
     if (sizeBytes >= SPILL_BYTES) {

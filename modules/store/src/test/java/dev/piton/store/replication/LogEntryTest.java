@@ -36,7 +36,8 @@ class LogEntryTest {
   @Test
   void encodesDraft() {
     assertEncoding(
-        new LogEntry.Draft(CHANGESET, List.of(BLOB)), "0102" + CHANGESET_HEX + "01" + BLOB_HEX);
+        new LogEntry.Draft(7, CHANGESET, List.of(BLOB)),
+        "0102" + "07" + CHANGESET_HEX + "01" + BLOB_HEX);
   }
 
   @Test
@@ -44,14 +45,21 @@ class LogEntryTest {
     assertEncoding(
         new LogEntry.Advance(
             new ChangesetId(ONES),
+            7,
             List.of(new LogEntry.Land(TWOS, ONES, List.of(CHANGESET), List.of(BLOB)))),
-        "0103" + ONES + "01" + TWOS + ONES + "01" + CHANGESET_HEX + "01" + BLOB_HEX);
+        "0103" + ONES + "07" + "01" + TWOS + ONES + "01" + CHANGESET_HEX + "01" + BLOB_HEX);
+  }
+
+  @Test
+  void encodesCollect() {
+    assertEncoding(
+        new LogEntry.Collect(300, List.of(BLOB.id())), "0104" + "ac02" + "01" + "01" + ONES);
   }
 
   @Test
   void refusesUnknownVersionAndType() {
     assertThatThrownBy(() -> LogEntry.decode(new byte[] {2, 1, 0, 0}))
         .hasMessageContaining("version=2");
-    assertThatThrownBy(() -> LogEntry.decode(new byte[] {1, 4})).hasMessageContaining("type=4");
+    assertThatThrownBy(() -> LogEntry.decode(new byte[] {1, 99})).hasMessageContaining("type=99");
   }
 }

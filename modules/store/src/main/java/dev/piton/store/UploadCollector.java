@@ -1,0 +1,154 @@
+package dev.piton.store;
+
+import dev.piton.api.Deadline;
+import dev.piton.model.BlobId;
+import dev.piton.model.FileListId;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import dev.piton.store.land.Admission;
+import dev.piton.store.replication.LogEntry;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.StoreStateMachine;
+import dev.piton.store.storage.ReferenceIndex;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.storage.UploadTable;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the uploads that nothing has referred to for {@link #RETENTION}. The leader chooses them
+ * in the background, and every replica deletes them when it applies the entry. Two conditions,
+ * which the state machine checks, make that safe:
+ *
+ * <ul>
+ *   <li>The entry takes effect only in the exact state from which it was chosen.
+ *   <li>A land or a draft takes effect only if no collection did since it was prepared.
+ * </ul>
+ *
+ * <p>Thread-safe. journal/upload-collection.md has the alternatives.
+ */
+final class UploadCollector implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UploadCollector.class);
+  private static final Duration RETENTION = Duration.ofDays(7);
+  private static final Duration STEP_INTERVAL = Duration.ofMinutes(1);
+
+  /** The time after a scan that found nothing. A scan reads every upload record. */
+  private static final Duration SCAN_INTERVAL = Duration.ofHours(6);
+
+  /** Few enough that they can be checked again between two lands. */
+  private static final int MAX_UPLOAD_COUNT = 4096;
+
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
+  private final UploadTable uploads;
+  private final ReferenceIndex references;
+  private final StoreStateMachine machine;
+  private final Quorum quorum;
+  private final Admission admission;
+  private final Thread thread =
+      Thread.ofPlatform().name("piton-collector").daemon().unstarted(this::runLoop);
+
+  UploadCollector(Storage storage, StoreStateMachine machine, Quorum quorum, Admission admission) {
+    this.uploads = storage.uploads();
+    this.references = storage.references();
+    this.machine = machine;
+    this.quorum = quorum;
+    this.admission = admission;
+    thread.start();
+  }
+
+  private void runLoop() {
+    Deadline nextScan = Deadline.after(Duration.ZERO);
+    while (!thread.isInterrupted()) {
+      try {
+        Deadline.after(STEP_INTERVAL).sleepUntilExpired();
+        uploads.updateBlobCompaction();
+        if (quorum.isLeader()
+            && nextScan.isExpired()
+            && collectUploads(Instant.now().minus(RETENTION)) == 0) {
+          nextScan = Deadline.after(SCAN_INTERVAL);
+        }
+      } catch (PitonException e) {
+        if (!thread.isInterrupted()) {
+          LOGGER.info("the collection of uploads is postponed: {}", e.getMessage());
+        }
+      }
+    }
+  }
+
+  /**
+   * Deletes some of the unreferenced uploads from before {@code cutoff}, and returns their number,
+   * which is 0 only if there are none. Throws UNAVAILABLE if other writes leave no gap for it.
+   */
+  int collectUploads(Instant cutoff) {
+    long cutoffMillis = cutoff.toEpochMilli();
+    if (uploads.streamUploads().noneMatch(upload -> isExpired(upload, cutoffMillis))) {
+      return 0;
+    }
+    updateReferences();
+    List<ObjectId> candidates =
+        uploads
+            .streamUploads()
+            .filter(upload -> isGarbage(upload, cutoffMillis))
+            .map(UploadTable.Upload::id)
+            .limit(MAX_UPLOAD_COUNT)
+            .toList();
+    for (int attemptCount = 0;
+        attemptCount < MAX_ATTEMPT_COUNT && quorum.isLeader();
+        attemptCount++) {
+      long index = machine.readIndexBetweenEntries();
+      updateReferences();
+      List<ObjectId> garbage =
+          candidates.stream()
+              .filter(id -> isGarbage(uploads.findUpload(id), cutoffMillis))
+              .toList();
+      if (garbage.isEmpty()) {
+        return 0;
+      }
+      // Safety does not depend on this test. It spares writes a retry, and the log a useless entry.
+      if (admission.isIdle() && machine.getAppliedIndex() == index) {
+        CompletableFuture<Quorum.Outcome> outcome =
+            quorum.proposeEntry(new LogEntry.Collect(index, garbage), null);
+        if (Deadline.after(Quorum.COMMIT_TIMEOUT).awaitCompletion(outcome)
+            && outcome.join() == Quorum.Outcome.APPLIED) {
+          LOGGER.info("collected upload_count={} from before time={}", garbage.size(), cutoff);
+          return garbage.size();
+        }
+      }
+      Deadline.after(Quorum.RETRY_INTERVAL).sleepUntilExpired();
+    }
+    throw PitonException.unavailable("other writes or an election preceded every attempt");
+  }
+
+  private void updateReferences() {
+    while (references.indexNext()) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw PitonException.unavailable("the store is stopping");
+      }
+    }
+  }
+
+  private static boolean isExpired(UploadTable.Upload upload, long cutoffMillis) {
+    return upload.timeMillis() < cutoffMillis;
+  }
+
+  private boolean isGarbage(UploadTable.@Nullable Upload upload, long cutoffMillis) {
+    // The reference index covers no other kind of object.
+    return upload != null
+        && (upload.id() instanceof BlobId || upload.id() instanceof FileListId)
+        && isExpired(upload, cutoffMillis)
+        && !references.isReferenced(upload.id())
+        && !uploads.isChunk(upload.id());
+  }
+
+  /** Does not wait: once the log and the database are closed, the thread's next call fails. */
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

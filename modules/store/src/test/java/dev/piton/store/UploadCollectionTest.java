@@ -1,0 +1,114 @@
+package dev.piton.store;
+
+import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.advanceClock;
+import static dev.piton.store.Lands.assertFailsWith;
+import static dev.piton.store.Lands.collectUploads;
+import static dev.piton.store.Lands.createChange;
+import static dev.piton.store.Lands.createRequest;
+import static dev.piton.store.Lands.uploadBlob;
+import static dev.piton.store.Lands.waitUntil;
+import static dev.piton.store.Lands.writeUpload;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.LandResult;
+import dev.piton.model.BlobId;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.Manifest;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** The races of a collection, one at a time. {@link UploadCollectionModelTest} combines them. */
+class UploadCollectionTest extends ClusterTestBase {
+  private static final byte[] CONTENT = "an upload".getBytes(UTF_8);
+
+  private <T> CompletableFuture<T> startHeld(Supplier<T> write) {
+    cluster.holdProposals();
+    int pendingCount = cluster.getPendingCount();
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(write, Thread::startVirtualThread);
+    waitUntil(() -> cluster.getPendingCount() > pendingCount);
+    return result;
+  }
+
+  private CompletableFuture<Integer> startHeldCollection(Instant cutoff) {
+    return startHeld(() -> collectUploads(store, cutoff));
+  }
+
+  @Test
+  void refusesLandThatWasPreparedBeforeItsUploadWasCollected() {
+    BlobId blob = uploadBlob(store, CONTENT);
+    CompletableFuture<Integer> collection = startHeldCollection(advanceClock());
+    CompletableFuture<LandResult> land =
+        startHeldLand(createRequest(GENESIS, writeUpload("f", blob)));
+    cluster.releaseProposals();
+
+    assertThat(collection.join()).isEqualTo(1);
+    assertThatThrownBy(land::join).hasMessageContaining(blob + " does not exist");
+    assertThat(store.readMain().sequence()).isZero();
+  }
+
+  @Test
+  void refusesDraftThatWasPreparedBeforeItsUploadWasCollected() {
+    BlobId blob = uploadBlob(store, CONTENT);
+    var _ = startHeldCollection(advanceClock());
+    CompletableFuture<ChangesetId> draft =
+        startHeld(() -> store.createDraft(ADMIN, createChange(GENESIS, writeUpload("f", blob))));
+    cluster.releaseProposals();
+
+    assertThatThrownBy(draft::join).hasMessageContaining(blob + " does not exist");
+  }
+
+  @Test
+  void repeatsUnrelatedLandThatCollectionOvertook() {
+    uploadBlob(store, CONTENT);
+    var _ = startHeldCollection(advanceClock());
+    CompletableFuture<LandResult> land = startHeldLand(createRequest(GENESIS, writeText("f", "1")));
+    cluster.releaseProposals();
+
+    assertThat(land.join()).isInstanceOf(LandResult.Landed.class);
+    assertThat(store.readMain().sequence()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsUploadThatIsRepeatedAheadOfCollection() {
+    BlobId blob = uploadBlob(store, CONTENT);
+    Instant cutoff = advanceClock();
+    var _ = startHeld(() -> uploadBlob(store, CONTENT));
+    CompletableFuture<Integer> collection = startHeldCollection(cutoff);
+    cluster.releaseProposals();
+
+    assertThat(collection.join()).isZero();
+    assertThat(store.findBlob(blob).sizeBytes()).isEqualTo(CONTENT.length);
+  }
+
+  @Test
+  void refusesLargeBlobWhoseChunkWasCollectedDuringItsUpload() {
+    byte[] content = new byte[4 * Manifest.CHUNK_BYTES];
+    new Random(1).nextBytes(content);
+    BlobId blob = new BlobId(Digest.compute(content));
+    InputStream input =
+        new ByteArrayInputStream(content) {
+          @Override
+          public byte[] readNBytes(int length) throws IOException {
+            if (available() == 0 && cluster.getCommittedEntries().size() < 3) {
+              assertThat(collectUploads(store, advanceClock())).isPositive();
+            }
+            return super.readNBytes(length);
+          }
+        };
+
+    assertFailsWith(ErrorCode.UNAVAILABLE, () -> store.putBlob(ADMIN, blob, input));
+    assertFailsWith(ErrorCode.NOT_FOUND, () -> store.findBlob(blob));
+  }
+}
