@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,10 +75,12 @@ final class FeedFollower implements Runnable {
 
   private void followFeed() {
     try {
-      Tip recent = upstream.beginRequest().readRecentTip();
-      tips.observeTip(recent);
+      if (position != null) {
+        // Concurrent, since jobs miss for as long as a change of source takes.
+        var _ = CompletableFuture.runAsync(this::observeRecentTip, Thread::startVirtualThread);
+      }
       tipAtLastHeartbeat = Tip.GENESIS;
-      Tip start = position != null ? position : skipTo(recent);
+      Tip start = position != null ? position : skipTo(observeRecentTip());
       upstream.beginRequest().streamFeed(start.sequence(), this::applyEvent);
     } catch (RuntimeException e) {
       if (backoffMillis == 1 && !Thread.currentThread().isInterrupted()) {
@@ -86,6 +89,13 @@ final class FeedFollower implements Runnable {
     } finally {
       tips.setFedTip(null);
     }
+  }
+
+  /** The tip shows a gap for which the source has no events. */
+  private Tip observeRecentTip() {
+    Tip recent = upstream.beginRequest().readRecentTip();
+    tips.observeTip(recent);
+    return recent;
   }
 
   private void applyEvent(FeedEvent event) {

@@ -29,7 +29,17 @@ final class MainReader {
   /** While a request is in flight, the next starts no sooner than this after the previous one. */
   private static final long PACING_NANOS = Duration.ofMillis(1).toNanos();
 
+  /**
+   * Once the upstream is late, more requests would only add to its backlog, so the interval grows
+   * with the delay.
+   */
+  private static final long LATE_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final long MAX_PACING_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final int MAX_IN_FLIGHT_COUNT = 256;
+
+  private record Batch(CompletableFuture<Tip> result, long startNanos) {}
 
   private final Upstream upstream;
   private final TipTracker tips;
@@ -38,7 +48,7 @@ final class MainReader {
   private final Condition requestEnded = lock.newCondition();
 
   /** The unanswered batches whose requests have started, by number. */
-  private final NavigableMap<Long, CompletableFuture<Tip>> started = new TreeMap<>();
+  private final NavigableMap<Long, Batch> started = new TreeMap<>();
 
   private @Nullable CompletableFuture<Tip> waiting;
   private long batchCount;
@@ -110,28 +120,38 @@ final class MainReader {
   private long closeBatch(long number, CompletableFuture<Tip> batch) {
     lock.lock();
     try {
-      while (inFlightCount >= MAX_IN_FLIGHT_COUNT
-          || (inFlightCount > 0 && System.nanoTime() - lastStartNanos < PACING_NANOS)) {
-        requestEnded.awaitNanos(
-            inFlightCount >= MAX_IN_FLIGHT_COUNT
-                ? Long.MAX_VALUE
-                : lastStartNanos + PACING_NANOS - System.nanoTime());
+      for (long nanos = computeDelayNanos(); nanos > 0; nanos = computeDelayNanos()) {
+        requestEnded.awaitNanos(nanos);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {
       waiting = null;
-      started.put(number, batch);
-      inFlightCount++;
       lastStartNanos = System.nanoTime();
+      started.put(number, new Batch(batch, lastStartNanos));
+      inFlightCount++;
       lock.unlock();
     }
     return System.nanoTime();
   }
 
+  /** Returns the time until the next request may start, unless one ends sooner. */
+  private long computeDelayNanos() {
+    if (inFlightCount >= MAX_IN_FLIGHT_COUNT) {
+      return Long.MAX_VALUE;
+    }
+    if (started.isEmpty()) {
+      return 0;
+    }
+    long lateNanos = lastStartNanos - started.firstEntry().getValue().startNanos() - LATE_NANOS;
+    return lastStartNanos
+        + Math.clamp(lateNanos / 4, PACING_NANOS, MAX_PACING_NANOS)
+        - System.nanoTime();
+  }
+
   /** An answer also serves every earlier batch, so one slow request delays nobody past the next. */
   private void endBatch(long number, @Nullable Tip tip) {
-    List<CompletableFuture<Tip>> answered = new ArrayList<>();
+    List<Batch> answered = new ArrayList<>();
     lock.lock();
     try {
       inFlightCount--;
@@ -139,12 +159,12 @@ final class MainReader {
       if (tip == null) {
         started.remove(number);
       }
-      Map<Long, CompletableFuture<Tip>> served = started.headMap(tip == null ? 0 : number + 1);
+      Map<Long, Batch> served = started.headMap(tip == null ? 0 : number + 1);
       answered.addAll(served.values());
       served.clear();
     } finally {
       lock.unlock();
     }
-    answered.forEach(earlier -> earlier.complete(tip));
+    answered.forEach(earlier -> earlier.result().complete(tip));
   }
 }

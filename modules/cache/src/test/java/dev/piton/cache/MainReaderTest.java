@@ -14,9 +14,11 @@ import dev.piton.api.Tip;
 import dev.piton.model.PitonException;
 import dev.piton.testing.InMemoryRepository;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -84,15 +86,7 @@ class MainReaderTest {
   @Test
   void readFailsAtItsRequestsDeadlineAndReadsResumeAfterTheOutage() {
     CountDownLatch recovered = new CountDownLatch(1);
-    InMemoryRepository origin =
-        new InMemoryRepository() {
-          @Override
-          public Tip readMain() {
-            awaitLatch(recovered);
-            return super.readMain();
-          }
-        };
-    CacheRepository host = openCache(origin, Tier.HOST);
+    CacheRepository host = openCache(createSilentOrigin(recovered), Tier.HOST);
     Deadline deadline = Deadline.after(Duration.ofMillis(100));
     Deadline defaultDeadline = Deadline.after(RequestContext.TIMEOUT);
 
@@ -104,6 +98,36 @@ class MainReaderTest {
 
     recovered.countDown();
     assertThat(host.readMain()).isEqualTo(Tip.GENESIS);
+  }
+
+  @Test
+  void silentUpstreamGetsFewRequests() {
+    CountDownLatch recovered = new CountDownLatch(1);
+    Upstream upstream = new Upstream(createSilentOrigin(recovered));
+    MainReader reader = new MainReader(upstream, new TipTracker());
+    List<Future<Tip>> reads = new ArrayList<>(List.of(reader.startRead()));
+    LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+
+    long startNanos = System.nanoTime();
+    for (int index = 0; index < 200; index++) {
+      reads.add(reader.startRead());
+      LockSupport.parkNanos(2_000_000);
+    }
+
+    assertThat(upstream.requestCount.sum())
+        .isLessThan(5 + (System.nanoTime() - startNanos) / 50_000_000);
+    recovered.countDown();
+    assertThat(reads).allMatch(read -> reader.awaitRead(read).equals(Tip.GENESIS));
+  }
+
+  private static InMemoryRepository createSilentOrigin(CountDownLatch recovered) {
+    return new InMemoryRepository() {
+      @Override
+      public Tip readMain() {
+        awaitLatch(recovered);
+        return super.readMain();
+      }
+    };
   }
 
   @Test

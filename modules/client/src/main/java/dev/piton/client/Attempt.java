@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.client.OutputStreamRequestContent;
 import org.eclipse.jetty.client.Request;
 import org.eclipse.jetty.io.Content;
@@ -28,7 +29,10 @@ final class Attempt extends InputStream {
   private static final int UPLOAD_BUFFER_BYTES = 64 << 10;
   private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofSeconds(20);
 
+  private static final long SILENCE_CHECK_NANOS = Duration.ofMillis(25).toNanos();
+
   private final Endpoint endpoint;
+  private final LanePool pool;
   private final Request request;
   private final long startNanos = System.nanoTime();
   private final AtomicBoolean isReported = new AtomicBoolean();
@@ -40,6 +44,7 @@ final class Attempt extends InputStream {
   private volatile @Nullable Throwable failure;
   private Content.Chunk chunk = Content.Chunk.EMPTY;
   private long readTimeoutNanos;
+  private @Nullable BooleanSupplier isReplaceable;
 
   /**
    * Sends {@code call}. The attempt is added to {@code completions} once, when its headers arrive
@@ -47,7 +52,9 @@ final class Attempt extends InputStream {
    */
   static Attempt start(Endpoint endpoint, Call call, Duration timeout, Queue<Attempt> completions)
       throws InterruptedException {
-    Attempt attempt = new Attempt(endpoint, endpoint.createRequest(call, timeout));
+    Attempt attempt =
+        new Attempt(
+            endpoint, endpoint.getPool(call.kind().lane), endpoint.createRequest(call, timeout));
     if (call.bodyStream() == null) {
       attempt.sendRequest(completions);
     } else {
@@ -56,7 +63,8 @@ final class Attempt extends InputStream {
     return attempt;
   }
 
-  private Attempt(Endpoint endpoint, Request request) {
+  private Attempt(Endpoint endpoint, LanePool pool, Request request) {
+    this.pool = pool;
     this.endpoint = endpoint;
     this.request = request;
   }
@@ -70,7 +78,7 @@ final class Attempt extends InputStream {
         .onResponseContentSource((response, contentSource) -> {
           status = response.getStatus();
           source = contentSource;
-          endpoint.recordData();
+          pool.recordData();
           reportOnce(completions);
         })
         .send(result -> {
@@ -158,6 +166,14 @@ final class Attempt extends InputStream {
     readTimeoutNanos = timeout.toNanos();
   }
 
+  /**
+   * Ends a wait for data early once {@code condition} holds: when other calls have found the node
+   * silent, this one need not wait for its own timeout.
+   */
+  void setReplaceable(BooleanSupplier condition) {
+    isReplaceable = condition;
+  }
+
   @Override
   public int read() throws IOException {
     return fillChunk() ? chunk.getByteBuffer().get() & 0xff : -1;
@@ -182,7 +198,7 @@ final class Attempt extends InputStream {
       chunk.release();
       chunk = Content.Chunk.EMPTY;
       chunk = awaitChunk(requireNonNull(source));
-      endpoint.recordData();
+      pool.recordData();
     }
     return true;
   }
@@ -195,15 +211,26 @@ final class Attempt extends InputStream {
           throw toIoException(failure);
         }
         contentSource.demand(contentSignal::release);
-        if (!contentSignal.tryAcquire(readTimeoutNanos, TimeUnit.NANOSECONDS)) {
-          throw new SocketTimeoutException("no data for " + readTimeoutNanos / 1_000_000 + " ms");
-        }
+        awaitSignal();
         next = failure == null ? contentSource.read() : null;
       }
       return next;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  private void awaitSignal() throws InterruptedException, SocketTimeoutException {
+    long waitStartNanos = System.nanoTime();
+    long intervalNanos = isReplaceable == null ? Long.MAX_VALUE : SILENCE_CHECK_NANOS;
+    while (!contentSignal.tryAcquire(
+        Math.min(readTimeoutNanos, intervalNanos), TimeUnit.NANOSECONDS)) {
+      long waitedNanos = System.nanoTime() - waitStartNanos;
+      if (waitedNanos >= readTimeoutNanos
+          || (isReplaceable != null && isReplaceable.getAsBoolean())) {
+        throw new SocketTimeoutException("no data for " + waitedNanos / 1_000_000 + " ms");
+      }
     }
   }
 

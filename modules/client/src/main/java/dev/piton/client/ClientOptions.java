@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param affinityKey if not null, ranks {@code urls} by rendezvous hashing; otherwise they are
  *     tried in order
  * @param timeout how long a call may go without an answer
+ * @param monitorsConnections whether quiet connections are probed twice a second, and silent ones
+ *     redialed. It suits the few central and region caches; the handshakes of a thousand hosts
+ *     would overload a cache that had only paused
  */
 public record ClientOptions(
     List<String> urls,
@@ -24,7 +27,8 @@ public record ClientOptions(
     @Nullable String epoch,
     @Nullable String affinityKey,
     RetryPolicy retryPolicy,
-    Duration timeout) {
+    Duration timeout,
+    boolean monitorsConnections) {
   /** Which failures a call retries until its timeout. Every policy fails over to the other URLs. */
   public enum RetryPolicy {
     NONE,
@@ -64,13 +68,18 @@ public record ClientOptions(
         null,
         null,
         RetryPolicy.NONE,
-        DEFAULT_TIMEOUT);
+        DEFAULT_TIMEOUT,
+        false);
   }
 
   /** Returns the options of the node {@code name} for the tier above it. */
   public static ClientOptions ofNode(
       String name, List<String> urls, String epoch, RetryPolicy retryPolicy, Duration timeout) {
-    return new ClientOptions(urls, null, epoch, name, retryPolicy, timeout);
+    return new ClientOptions(urls, null, epoch, name, retryPolicy, timeout, false);
+  }
+
+  public ClientOptions withConnectionMonitoring() {
+    return new ClientOptions(urls, token, epoch, affinityKey, retryPolicy, timeout, true);
   }
 
   /** Omits the token, which must not reach a log. */

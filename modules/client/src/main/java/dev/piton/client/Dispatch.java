@@ -29,6 +29,7 @@ final class Dispatch {
   private static final long NEVER = Long.MAX_VALUE;
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(320).toNanos();
+  private static final long FAILOVER_CHECK_NANOS = Duration.ofMillis(250).toNanos();
   private static final int MAX_PENDING_COUNT = 6;
 
   /** Consumes a successful answer. An IOException counts as a failed attempt. */
@@ -133,24 +134,37 @@ final class Dispatch {
       timeout = computeTimeout();
       originNanos = System.nanoTime();
     }
-    if (call.kind().isHedged
+    if (call.bodyStream() == null
         && endpoints.size() > 1
         && (hasUntriedEndpoint() || policy == RetryPolicy.UNAVAILABLE)) {
       scheduleHedge();
     }
   }
 
-  /** Leaving nodes that are known to be at fault is a failover, and needs no budget. */
+  /**
+   * Leaving nodes that other calls have found silent is a failover. It needs no budget, and applies
+   * to long calls too.
+   */
   private boolean tryAcquireHedge(Endpoint next) {
     boolean isFailover =
-        !next.isSuspect()
-            && pending.stream().allMatch(attempt -> attempt.getEndpoint().isSuspect());
-    return pending.size() < MAX_PENDING_COUNT && (isFailover || router.tryAcquireExtraAttempt());
+        !next.isSuspect() && pending.stream().map(Attempt::getEndpoint).allMatch(this::hasFailed);
+    return pending.size() < MAX_PENDING_COUNT
+        && (isFailover || (call.kind().isHedged && router.tryAcquireExtraAttempt()));
+  }
+
+  private boolean hasFailed(Endpoint endpoint) {
+    return endpoint.isSuspect()
+        && (call.kind().isHedged
+            ? endpoint.getPool(call.kind().lane).getSilenceNanos() > Router.MIN_SILENCE_NANOS
+            : endpoint.getSilenceNanos() > STALL_TIMEOUT.toNanos());
   }
 
   private void scheduleHedge() {
     nextAttemptNanos =
-        getElapsedNanos() + router.getHedgeDelay(call.kind()).getNanos() * pending.size();
+        getElapsedNanos()
+            + (call.kind().isHedged
+                ? router.getHedgeDelay(call.kind()).getNanos() * pending.size()
+                : FAILOVER_CHECK_NANOS);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.piton.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Deadline;
 import dev.piton.client.wire.Headers;
 import dev.piton.model.ErrorCode;
@@ -7,8 +9,12 @@ import dev.piton.model.PitonException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jetty.client.BytesRequestContent;
@@ -23,14 +29,21 @@ import org.eclipse.jetty.io.Transport;
  * down. Thread-safe.
  */
 final class Endpoint {
+  static final Duration MONITOR_INTERVAL = Duration.ofMillis(400);
+
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long PROBE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long PROBE_TIMEOUT_NANOS = LanePool.PROBE_TIMEOUT.toNanos();
+
+  /** A probe has then been unanswered for at least one {@link #MONITOR_INTERVAL}. */
+  private static final long REDIAL_SILENCE_NANOS = Duration.ofMillis(1250).toNanos();
 
   /** The node gives up this much sooner than its caller, so that its own error arrives. */
   private static final long ERROR_MARGIN_MILLIS = 500;
 
   /** Clients return to a node that was down at random times within this, while its JVM is cold. */
   private static final long MAX_RETURN_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final List<Call.Lane> JOB_LANES = List.of(Call.Lane.CONTROL, Call.Lane.FETCH);
 
   /** In the order of preference. */
   enum Health {
@@ -40,31 +53,33 @@ final class Endpoint {
     SUSPECT
   }
 
-  /** Jetty keeps one connection pool per distinct tag. */
-  private record PoolTag(Endpoint endpoint, Call.Lane lane) {}
-
   private final String url;
   private final ClientOptions options;
   private final HttpClient client;
-  private final URI origin;
-  private final Transport transport;
+  private final Map<Call.Lane, LanePool> pools = new EnumMap<>(Call.Lane.class);
   private final AtomicLong nextProbeNanos = new AtomicLong(System.nanoTime());
+  private final Set<Call.Lane> warmLanes = new CopyOnWriteArraySet<>(JOB_LANES);
   private volatile boolean isSuspect;
   private volatile boolean hasFailedProbe;
   private volatile Deadline returnTime = new Deadline(System.nanoTime());
-  private volatile long lastDataNanos = System.nanoTime();
 
   Endpoint(String url, ClientOptions options, HttpTransport httpTransport) {
     this.url = url;
     this.options = options;
     String unixPrefix = "unix://";
     boolean isUnix = url.regionMatches(true, 0, unixPrefix + "/", 0, unixPrefix.length() + 1);
-    this.origin = isUnix ? URI.create("http://localhost") : parseOrigin(url);
-    this.transport =
+    URI origin = isUnix ? URI.create("http://localhost") : parseOrigin(url);
+    Transport transport =
         isUnix
             ? new Transport.TCPUnix(Path.of(url.substring(unixPrefix.length())))
             : Transport.TCP_IP;
     this.client = httpTransport.getClient(origin.getScheme().equalsIgnoreCase("https"));
+    for (Call.Lane lane : Call.Lane.values()) {
+      pools.put(
+          lane,
+          new LanePool(
+              client, target -> client.newRequest(origin).transport(transport).path(target)));
+    }
   }
 
   private static URI parseOrigin(String url) {
@@ -89,7 +104,7 @@ final class Endpoint {
 
   /** {@code timeout} is how long the caller will wait for the answer. */
   Request createRequest(Call call, Duration timeout) {
-    Request request = createRequest(call.target(), call.kind().lane).method(call.method());
+    Request request = getPool(call.kind().lane).createRequest(call.target()).method(call.method());
     String token = call.token() != null ? call.token() : options.token();
     long timeoutMillis = Math.max(timeout.toMillis() - ERROR_MARGIN_MILLIS, timeout.toMillis() / 2);
     request.headers(headers -> {
@@ -110,8 +125,8 @@ final class Endpoint {
         : request.body(new BytesRequestContent(call.contentType(), call.body()));
   }
 
-  private Request createRequest(String target, Call.Lane lane) {
-    return client.newRequest(origin).transport(transport).path(target).tag(new PoolTag(this, lane));
+  LanePool getPool(Call.Lane lane) {
+    return requireNonNull(pools.get(lane));
   }
 
   boolean isSuspect() {
@@ -124,15 +139,11 @@ final class Endpoint {
 
   /** Returns the time since the node last sent part of an answer. */
   long getSilenceNanos() {
-    return System.nanoTime() - lastDataNanos;
+    return pools.values().stream().mapToLong(LanePool::getSilenceNanos).min().orElseThrow();
   }
 
   void markSuspect() {
     isSuspect = true;
-  }
-
-  void recordData() {
-    lastDataNanos = System.nanoTime();
   }
 
   /** Starts a probe if the node is suspect and none is due later. */
@@ -147,21 +158,42 @@ final class Endpoint {
 
   /** Opens or refreshes the connections of the lanes that jobs wait on. */
   void warmConnections() {
-    sendProbe(Call.Lane.CONTROL);
-    sendProbe(Call.Lane.FETCH);
+    warmLanes.forEach(this::sendProbe);
+  }
+
+  void keepLaneWarm(Call.Lane lane) {
+    if (warmLanes.add(lane)) {
+      sendProbe(lane);
+    }
+  }
+
+  /**
+   * Probes the lanes that jobs wait on if they are quiet, and redials those that stay silent. The
+   * bulk lane is left alone, since an upload can delay a probe and cannot be repeated.
+   */
+  void monitorConnections() {
+    for (Call.Lane lane : JOB_LANES) {
+      long silenceNanos = getPool(lane).getSilenceNanos();
+      if (silenceNanos > REDIAL_SILENCE_NANOS) {
+        markSuspect();
+        getPool(lane).redial();
+      }
+      if (silenceNanos > MONITOR_INTERVAL.toNanos()) {
+        sendProbe(lane);
+      }
+    }
   }
 
   private void sendProbe(Call.Lane lane) {
-    long startNanos = System.nanoTime();
-    createRequest("/healthz", lane)
-        .timeout(PROBE_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
-        .send(result -> {
+    getPool(lane)
+        .sendProbe(result -> {
           recordProbe(result.isSucceeded() && result.getResponse().getStatus() == 200);
           nextProbeNanos.set(System.nanoTime() + PROBE_INTERVAL_NANOS);
           // After a partition, TCP's retransmission backoff can keep an old connection silent for
           // minutes.
-          if (result.getFailure() instanceof TimeoutException && lastDataNanos - startNanos < 0) {
-            client.getExecutor().execute(this::closeConnections);
+          if (result.getFailure() instanceof TimeoutException
+              && getSilenceNanos() >= PROBE_TIMEOUT_NANOS) {
+            client.getExecutor().execute(this::closeSilentConnections);
           }
         });
   }
@@ -179,11 +211,17 @@ final class Endpoint {
     isSuspect = !isHealthy;
   }
 
+  /** Monitoring replaces the other lanes' connections itself, and closing would end its redials. */
+  private void closeSilentConnections() {
+    if (options.monitorsConnections()) {
+      getPool(Call.Lane.BULK).closeConnections();
+    } else {
+      closeConnections();
+    }
+  }
+
   void closeConnections() {
-    client.getDestinations().stream()
-        .filter(destination ->
-            destination.getOrigin().getTag() instanceof PoolTag tag && tag.endpoint().equals(this))
-        .forEach(client::removeDestination);
+    pools.values().forEach(LanePool::closeConnections);
   }
 
   @Override

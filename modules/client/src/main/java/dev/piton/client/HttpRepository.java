@@ -137,6 +137,7 @@ public class HttpRepository implements Repository {
   /** Does not resume, because only the reader knows which sequence it has applied. */
   @Override
   public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    router.keepLaneWarm(Call.Kind.FEED.lane);
     Attempt attempt =
         router.openStream(
             Call.ofBody(
@@ -148,6 +149,7 @@ public class HttpRepository implements Repository {
                 null));
     try (attempt) {
       attempt.setReadTimeout(FEED_STALL_TIMEOUT);
+      router.abandonIfSilent(attempt);
       // Calls have moved to another node by now, and its tips would be ahead of this node's feed.
       while (!router.hasBetterEndpoint(attempt.getEndpoint())) {
         sink.accept(FeedProtocol.readEvent(attempt));

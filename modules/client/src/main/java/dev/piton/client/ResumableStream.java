@@ -35,6 +35,9 @@ final class ResumableStream {
       try (attempt) {
         attempt.setReadTimeout(
             options.urls().size() > 1 && failureCount == 0 ? stallTimeout : options.timeout());
+        if (failureCount == 0) {
+          router.abandonIfSilent(attempt);
+        }
         reader.readAnswer(attempt);
         return;
       } catch (IOException e) {

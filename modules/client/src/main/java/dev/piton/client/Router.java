@@ -3,6 +3,7 @@ package dev.piton.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Deadline;
 import dev.piton.model.Digest;
 import java.time.Duration;
 import java.util.Comparator;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Router implements AutoCloseable {
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(20);
+
+  /** A suspect node that has sent nothing for this long is taken to have failed, not to be slow. */
+  static final long MIN_SILENCE_NANOS = Duration.ofMillis(100).toNanos();
+
   private final ClientOptions options;
   private final List<Endpoint> endpoints;
   private final ExtraAttemptBudget extraAttempts = new ExtraAttemptBudget();
@@ -39,7 +44,9 @@ final class Router implements AutoCloseable {
     this.keepAliveThread =
         key == null
             ? null
-            : Thread.ofVirtual().name("piton-keep-alive").start(() -> keepWarm(ranked));
+            : Thread.ofVirtual()
+                .name("piton-keep-alive")
+                .start(() -> keepWarm(ranked, options.monitorsConnections()));
   }
 
   /**
@@ -53,14 +60,20 @@ final class Router implements AutoCloseable {
         .toList();
   }
 
-  private static void keepWarm(List<Endpoint> endpoints) {
+  private static void keepWarm(List<Endpoint> endpoints, boolean monitorsConnections) {
     try {
       while (true) {
         endpoints.forEach(Endpoint::warmConnections);
-        Thread.sleep(
-            KEEP_ALIVE_INTERVAL
-                .multipliedBy(ThreadLocalRandom.current().nextInt(75, 125))
-                .dividedBy(100));
+        Deadline next =
+            Deadline.after(
+                KEEP_ALIVE_INTERVAL
+                    .multipliedBy(ThreadLocalRandom.current().nextInt(75, 125))
+                    .dividedBy(100));
+        while (monitorsConnections && !next.isExpired()) {
+          Thread.sleep(Endpoint.MONITOR_INTERVAL);
+          endpoints.forEach(Endpoint::monitorConnections);
+        }
+        Thread.sleep(Duration.ofNanos(next.getRemainingNanos()));
       }
     } catch (InterruptedException _) {
       // The router is closed.
@@ -103,6 +116,20 @@ final class Router implements AutoCloseable {
 
   boolean hasBetterEndpoint(Endpoint endpoint) {
     return endpoint.isSuspect() && !endpoints.stream().allMatch(Endpoint::isSuspect);
+  }
+
+  /** Lets {@code stream} fail early if its node is suspect and silent, and another is not. */
+  void abandonIfSilent(Attempt stream) {
+    Endpoint endpoint = stream.getEndpoint();
+    if (endpoints.size() > 1) {
+      stream.setReplaceable(
+          () -> hasBetterEndpoint(endpoint) && endpoint.getSilenceNanos() > MIN_SILENCE_NANOS);
+    }
+  }
+
+  /** From now on, keeps a connection of {@code lane} open to every node. */
+  void keepLaneWarm(Call.Lane lane) {
+    endpoints.forEach(endpoint -> endpoint.keepLaneWarm(lane));
   }
 
   /** Returns whether the budget permits a hedge, or a retry after an answer. */

@@ -240,7 +240,7 @@ class FailoverTest {
     PitonClient client =
         new PitonClient(
             new ClientOptions(
-                List.of(urls), "token", null, null, ClientOptions.RetryPolicy.NONE, timeout),
+                List.of(urls), "token", null, null, ClientOptions.RetryPolicy.NONE, timeout, false),
             transport);
     resources.add(client);
     return client;

@@ -1,6 +1,7 @@
 package dev.piton.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
@@ -8,18 +9,20 @@ import dev.piton.api.Tip;
 import dev.piton.client.wire.Headers;
 import dev.piton.client.wire.Rpc;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,40 +72,97 @@ class RoutingTest {
 
   @Test
   void slowTierGetsFewHedges() throws Exception {
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
     MockNode.Handler slow =
         (body, exchange) -> {
-          LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
+          released.join();
           GENESIS_TIP.handleRequest(body, exchange);
         };
     List<MockNode> nodes = List.of(startNode(slow), startNode(slow));
+    LongSupplier requestCount =
+        () -> nodes.stream().mapToLong(node -> node.getRequestBodies().size()).sum();
     PitonClient host = connectHost("host-0", nodes);
     int callCount = 200;
     long startNanos = System.nanoTime();
-    readMainConcurrently(host, callCount);
+    List<CompletableFuture<Tip>> reads = startReads(host, callCount);
+    waitUntil(() -> requestCount.getAsLong() > callCount);
+    Thread.sleep(1000);
 
+    // Once one node answers and the other does not, failovers follow, which have no budget.
+    long hedgeCount = requestCount.getAsLong() - callCount;
     long freeCount = 1 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
-    assertThat(nodes.stream().mapToLong(node -> node.getRequestBodies().size()).sum())
-        .isBetween(
-            callCount + 1L,
-            callCount
-                + ExtraAttemptBudget.BURST_COUNT
+    released.complete(true);
+    assertThat(hedgeCount)
+        .isLessThanOrEqualTo(
+            ExtraAttemptBudget.BURST_COUNT
                 + callCount / ExtraAttemptBudget.CALLS_PER_ATTEMPT
                 + freeCount);
+    assertThat(reads).allMatch(read -> read.join().equals(Tip.GENESIS));
   }
 
   @Test
   void callsBeyondTheHedgeBudgetLeaveASilentNode() throws Exception {
     List<MockNode> nodes = List.of(startNode((_, _) -> {}), startNode(GENESIS_TIP));
     nodes.getFirst().isReady = false;
-    PitonClient client =
-        new PitonClient(
-            ClientOptions.of(nodes.getFirst().getUrl() + "," + nodes.getLast().getUrl(), "token"),
-            transport);
-    resources.add(client);
+    PitonClient client = connectInOrder(nodes);
     IntStream.rangeClosed(0, ExtraAttemptBudget.BURST_COUNT)
         .forEach(_ -> client.router.tryAcquireExtraAttempt());
 
-    readMainConcurrently(client, 50);
+    assertThat(startReads(client, 50)).allMatch(read -> read.join().equals(Tip.GENESIS));
+  }
+
+  @Test
+  void streamEndsOnceAnotherCallHasFoundItsNodeSilent() throws Exception {
+    CountDownLatch streaming = new CountDownLatch(1);
+    MockNode silent =
+        startNode((_, exchange) -> {
+          if (streaming.getCount() > 0) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().flush();
+          }
+        });
+    silent.isReady = false;
+    PitonClient client = connectInOrder(List.of(silent, startNode(GENESIS_TIP)));
+    try (Attempt stream = client.router.openStream(Call.ofGet("/v1/watch", Call.Kind.BULK))) {
+      streaming.countDown();
+      stream.setReadTimeout(Duration.ofHours(1));
+      client.router.abandonIfSilent(stream);
+      client.readMain();
+
+      assertThatThrownBy(stream::read).isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  void longCallLeavesANodeThatAnotherCallHasFoundSilent() throws IOException {
+    MockNode silent = startNode((_, _) -> {});
+    silent.isReady = false;
+    PitonClient client = connectInOrder(List.of(silent, startNode(GENESIS_TIP)));
+    var longCall =
+        CompletableFuture.supplyAsync(
+            () -> client.router.exchange(Call.ofGet("/v1/grep", Call.Kind.BULK)),
+            Thread::startVirtualThread);
+    waitUntil(() -> !silent.getRequestBodies().isEmpty());
+    client.readMain();
+
+    assertThat(longCall.join()).isNotEmpty();
+  }
+
+  @Test
+  void redialReplacesASilentConnectionAndRetriesItsCalls() throws IOException {
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    MockNode node =
+        startNode((body, exchange) -> {
+          if (!isFirst.getAndSet(false)) {
+            GENESIS_TIP.handleRequest(body, exchange);
+          }
+        });
+    PitonClient client = connectInOrder(List.of(node));
+    CompletableFuture<Tip> read = startReads(client, 1).getFirst();
+    waitUntil(() -> !isFirst.get());
+
+    client.router.rankEndpoints().getFirst().getPool(Call.Lane.CONTROL).redial();
+    assertThat(read.join()).isEqualTo(Tip.GENESIS);
   }
 
   @Test
@@ -146,13 +206,11 @@ class RoutingTest {
     assertThat(timeoutMillis.getFirst()).isBetween(1L, 19_500L);
   }
 
-  private static void readMainConcurrently(PitonClient client, int callCount) throws Exception {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<Tip> tip :
-          executor.invokeAll(Collections.<Callable<Tip>>nCopies(callCount, client::readMain))) {
-        assertThat(tip.get()).isEqualTo(Tip.GENESIS);
-      }
-    }
+  private static List<CompletableFuture<Tip>> startReads(PitonClient client, int callCount) {
+    return Stream.generate(
+            () -> CompletableFuture.supplyAsync(client::readMain, Thread::startVirtualThread))
+        .limit(callCount)
+        .toList();
   }
 
   private static long countHosts(List<Router> hosts, Endpoint.Health health) {
@@ -174,6 +232,13 @@ class RoutingTest {
     node.isReady = true;
     resources.add(node);
     return node;
+  }
+
+  private PitonClient connectInOrder(List<MockNode> nodes) {
+    String urls = nodes.stream().map(MockNode::getUrl).collect(Collectors.joining(","));
+    PitonClient client = new PitonClient(ClientOptions.of(urls, "token"), transport);
+    resources.add(client);
+    return client;
   }
 
   private PitonClient connectHost(String name, List<MockNode> nodes) {

@@ -51,8 +51,9 @@ final class CacheBackend implements Backend {
             ? ClientOptions.RetryPolicy.UNAVAILABLE
             : ClientOptions.RetryPolicy.UNANSWERED;
     List<String> urls = config.upstreams().stream().map(Object::toString).toList();
-    return ClientOptions.ofNode(
-        config.name(), urls, config.epoch(), policy, RequestContext.TIMEOUT);
+    ClientOptions options =
+        ClientOptions.ofNode(config.name(), urls, config.epoch(), policy, RequestContext.TIMEOUT);
+    return tier == Tier.HOST ? options : options.withConnectionMonitoring();
   }
 
   @Override

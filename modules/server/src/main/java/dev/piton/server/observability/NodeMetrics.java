@@ -1,7 +1,7 @@
 package dev.piton.server.observability;
 
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.piton.config.NodeConfig;
 import dev.piton.security.KeyStores;
 import dev.piton.server.admission.AdmissionController;
@@ -57,7 +57,11 @@ public final class NodeMetrics {
   /** Decrypting a key store takes about 10 ms, so it is read again only after it has changed. */
   public static void addCertificateExpiry(Meters meters, String kind, Path keyStore) {
     LoadingCache<Long, Long> expiryByModificationTime =
-        Caffeine.newBuilder().maximumSize(1).executor(Runnable::run).build(_ -> KeyStores.readCertificate(keyStore).getNotAfter().toInstant().getEpochSecond());
+        Caffeine.newBuilder()
+            .maximumSize(1)
+            .executor(Runnable::run)
+            .build(_ ->
+                KeyStores.readCertificate(keyStore).getNotAfter().toInstant().getEpochSecond());
     meters.addGauge(
         "certificate.expiry.timestamp.seconds",
         "When the certificate in the node's key store expires",
