@@ -21,7 +21,7 @@ public record LogStatus(
 
   /** What the replica is doing. */
   public enum Role {
-    /** The recovery gate is closed: the replica is probing its peers or catching up. */
+    /** The replica is probing its peers, or has not yet received and applied the log. */
     RECOVERING,
     FOLLOWER,
     CANDIDATE,

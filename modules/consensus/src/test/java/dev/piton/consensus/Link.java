@@ -14,6 +14,7 @@ final class Link implements AutoCloseable {
   final AtomicLong forwardedBytes = new AtomicLong();
   volatile boolean stalled;
   volatile boolean newestConnectionStalled;
+  volatile long delayMillis;
   volatile long stallAfterBytes = Long.MAX_VALUE;
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -60,6 +61,7 @@ final class Link implements AutoCloseable {
     try {
       target.setTcpNoDelay(true);
       for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+        Thread.sleep(delayMillis);
         while (isStalled(source) && !source.isClosed()) {
           Thread.sleep(5);
         }

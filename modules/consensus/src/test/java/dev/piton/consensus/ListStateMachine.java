@@ -27,6 +27,9 @@ final class ListStateMachine implements ReplicatedStateMachine {
 
   volatile boolean saveStarted;
 
+  /** Every apply waits for it. */
+  volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
+
   private final List<String> values = new ArrayList<>();
   private long appliedIndex;
 
@@ -40,7 +43,12 @@ final class ListStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public synchronized void applyEntries(List<CommittedEntry> entries) throws IOException {
+  public void applyEntries(List<CommittedEntry> entries) throws IOException {
+    applyPermission.join();
+    appendValues(entries);
+  }
+
+  private synchronized void appendValues(List<CommittedEntry> entries) throws IOException {
     for (CommittedEntry entry : entries) {
       String value = new String(entry.data(), UTF_8);
       if (entry.index() <= appliedIndex || value.equals(FAILING_VALUE)) {

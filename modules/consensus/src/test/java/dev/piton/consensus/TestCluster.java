@@ -141,6 +141,10 @@ final class TestCluster implements AutoCloseable {
     getLink(second, first).stalled = stalled;
   }
 
+  void setLinkDelay(long delayMillis) {
+    links.values().forEach(link -> link.delayMillis = delayMillis);
+  }
+
   void isolateNode(TestNode node) {
     nodes.forEach(other -> setStalled(node, other, true));
   }
@@ -227,6 +231,7 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     healPartitions();
+    nodes.forEach(node -> node.machine.applyPermission.complete(null));
     nodes.forEach(this::stopNode);
     for (Link link : links.values()) {
       link.close();

@@ -13,12 +13,18 @@ import java.io.IOException;
  * @param leader whether the replica leads {@code term}
  */
 public record PeerState(
-    long term, LogPosition lastPosition, Membership membership, boolean recovered, boolean leader) {
+    long term,
+    LogPosition lastPosition,
+    long appliedIndex,
+    Membership membership,
+    boolean recovered,
+    boolean leader) {
   public byte[] encode() {
     return Binary.encode(output -> {
       output.writeLong(term);
       output.writeLong(lastPosition.term());
       output.writeLong(lastPosition.index());
+      output.writeLong(appliedIndex);
       Binary.writeList(output, membership.voterIds(), output::writeUTF);
       Binary.writeList(output, membership.oldVoterIds(), output::writeUTF);
       output.writeBoolean(recovered);
@@ -31,6 +37,7 @@ public record PeerState(
     return new PeerState(
         input.readLong(),
         new LogPosition(input.readLong(), input.readLong()),
+        input.readLong(),
         new Membership(
             Binary.readList(input, input::readUTF), Binary.readList(input, input::readUTF)),
         input.readBoolean(),

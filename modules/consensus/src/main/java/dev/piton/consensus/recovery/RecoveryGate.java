@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -89,6 +90,11 @@ public final class RecoveryGate {
     return replica.readState(open).encode();
   }
 
+  /** Returns the state of {@code peerId}, without any effect on it. */
+  public CompletableFuture<PeerState> probePeer(String peerId) {
+    return prober.probePeer(peerId, Set.of());
+  }
+
   /** Opens the gate, then maintains the vote fence until {@link #stop}. */
   public void run() throws IOException, InterruptedException {
     if (!options.lostPeerIds().isEmpty()) {
@@ -140,11 +146,11 @@ public final class RecoveryGate {
     knownPeerIds.remove(options.nodeId());
     ProbeRound first =
         createRound(
-            prober
-                .probePeers(knownPeerIds, Set.of(), states -> createRound(states).isSufficient())
-                .join());
+            awaitAnswers(
+                prober.probePeers(
+                    knownPeerIds, Set.of(), states -> createRound(states).isSufficient())));
     knownPeerIds.addAll(first.getMembership().getAllVoterIds());
-    if (!checkSufficient(first)) {
+    if (hasReachedBound() || !checkSufficient(first)) {
       return;
     }
     Set<String> responderIds = first.states().keySet();
@@ -154,8 +160,10 @@ public final class RecoveryGate {
     boolean firstBound = bound == null;
     ProbeRound second =
         createRound(
-            prober.probePeers(peerIds, firstBound ? responderIds : Set.of(), _ -> false).join());
-    if (!checkSufficient(second)
+            awaitAnswers(
+                prober.probePeers(peerIds, firstBound ? responderIds : Set.of(), _ -> false)));
+    if (hasReachedBound()
+        || !checkSufficient(second)
         || second.getHighestTerm() < first.getHighestTerm()
         || !second.states().keySet().equals(responderIds)) {
       return;
@@ -168,6 +176,20 @@ public final class RecoveryGate {
     // Every bound is safe. Raising it would chase the end of a growing log.
     LogPosition current = bound;
     bound = current != null && renewed.isAtLeast(current) ? current : renewed;
+  }
+
+  /** Returns no answers once the bound is reached, so that a silent peer cannot delay the gate. */
+  private Map<String, PeerState> awaitAnswers(CompletableFuture<Map<String, PeerState>> answers) {
+    while (!answers.isDone()) {
+      if (hasReachedBound()) {
+        return Map.of();
+      }
+      answers
+          .copy()
+          .completeOnTimeout(Map.of(), CLOSED_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    }
+    return answers.join();
   }
 
   private ProbeRound createRound(Map<String, PeerState> peerStates) {
@@ -195,8 +217,7 @@ public final class RecoveryGate {
       if ((includeUnfenced || fence.isFenced(peerId)) && peerIdsInProbe.add(peerId)) {
         long generation = fence.getGeneration();
         var _ =
-            prober
-                .probePeer(peerId, Set.of())
+            probePeer(peerId)
                 .thenAccept(state -> fence.recordTerm(peerId, state.term(), generation))
                 .whenComplete((_, _) -> peerIdsInProbe.remove(peerId));
       }

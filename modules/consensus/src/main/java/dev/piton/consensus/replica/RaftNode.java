@@ -13,6 +13,7 @@ import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.Membership;
 import dev.piton.consensus.storage.ReplicaStorage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,17 +25,19 @@ final class RaftNode implements GatedReplica {
 
   final String nodeId;
   final NodeImpl node;
+  final Elections elections;
   private final ReplicaStorage storage;
 
-  RaftNode(String nodeId, ReplicaStorage storage) {
+  RaftNode(String nodeId, ReplicaStorage storage, Duration electionTimeout) {
     this.nodeId = nodeId;
     this.storage = storage;
+    elections = new Elections(nodeId, electionTimeout, System::nanoTime);
     node = new NodeImpl("piton-" + GROUP_COUNT.incrementAndGet(), Membership.toPeerId(nodeId));
   }
 
   boolean start(NodeOptions options) {
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    return node.init(options);
+    return ScopedValue.where(RaftTimers.ELECTIONS, elections).call(() -> node.init(options));
   }
 
   Optional<String> getLeaderId() {
@@ -68,8 +71,17 @@ final class RaftNode implements GatedReplica {
       LogPosition sent = leader ? new LogPosition(term, node.getLastLogIndex()) : LogPosition.EMPTY;
       LogPosition position = LogPosition.max(sent, storage.getLastPosition());
       if (leader == isLeader() && term == storage.term.getTerm()) {
-        return new PeerState(term, position, storage.getMembership(), recovered, leader);
+        return new PeerState(
+            term, position, getAppliedIndex(), storage.getMembership(), recovered, leader);
       }
+    }
+  }
+
+  private long getAppliedIndex() {
+    try {
+      return node.getLastAppliedLogIndex();
+    } catch (IllegalStateException e) {
+      return 0; // The node has stopped.
     }
   }
 

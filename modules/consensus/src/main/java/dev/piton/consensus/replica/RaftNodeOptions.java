@@ -24,6 +24,7 @@ final class RaftNodeOptions extends NodeOptions {
 
   final TransportClient client;
   final CommitNotifier commitNotifier;
+  final Elections elections;
 
   /** Set by {@link RaftRpcClient} while the node starts. */
   volatile @Nullable ReplicatorGroup replicatorGroup;
@@ -32,7 +33,9 @@ final class RaftNodeOptions extends NodeOptions {
       ReplicatedLogOptions options,
       ReplicaStorage storage,
       TransportClient client,
-      CommitNotifier commitNotifier) {
+      CommitNotifier commitNotifier,
+      Elections elections) {
+    this.elections = elections;
     this.client = client;
     this.commitNotifier = commitNotifier;
     setInitialConf(

@@ -101,10 +101,32 @@ final class RaftRequestHandler implements RequestHandler {
             .setGranted(false)
             .build();
       }
-      return request.getPreVote()
-          ? node.handlePreVoteRequest(request)
-          : node.handleRequestVoteRequest(request);
+      return request.getPreVote() ? answerPreVote(candidateId, request) : castVote(request);
     }
+  }
+
+  private Message answerPreVote(String candidateId, RequestVoteRequest request) {
+    Message response = node.handlePreVoteRequest(request);
+    if (isGranted(response)) {
+      raftNode.elections.recordGrantedPreVote(candidateId);
+    }
+    return response;
+  }
+
+  private Message castVote(RequestVoteRequest request) {
+    boolean granted = false;
+    raftNode.elections.startVote();
+    try {
+      Message response = node.handleRequestVoteRequest(request);
+      granted = isGranted(response);
+      return response;
+    } finally {
+      raftNode.elections.endVote(granted);
+    }
+  }
+
+  private static boolean isGranted(Message response) {
+    return response instanceof RequestVoteResponse vote && vote.getGranted();
   }
 
   private CompletableFuture<byte[]> handleReadIndex(ReadIndexRequest request) throws IOException {

@@ -21,6 +21,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import dev.piton.consensus.replica.Elections.VoteCall;
 import dev.piton.consensus.transport.MessageType;
 import java.io.IOException;
 import java.time.Duration;
@@ -63,15 +64,25 @@ final class RaftRpcClient implements RpcClient {
         request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0
             ? CommitNotifier.createNotice(append)
             : null;
+    VoteCall voteCall =
+        request instanceof RequestVoteRequest vote
+            ? node.elections.startCall(endpoint.getIp(), vote.getPreVote())
+            : null;
     var response = new CompletableFuture<byte[]>();
     var _ =
         response.whenComplete((body, error) -> {
+          if (voteCall != null) {
+            node.elections.endCall(voteCall);
+          }
           if (error != null) {
             callback.complete(null, error);
             return;
           }
           try {
             Message message = call.responsePrototype().getParserForType().parseFrom(body);
+            if (voteCall != null) {
+              message = node.elections.filterResponse(voteCall, (RequestVoteResponse) message);
+            }
             callback.complete(message, null);
             if (commitNotice != null && ((AppendEntriesResponse) message).getSuccess()) {
               node.commitNotifier.recordAcknowledgement(endpoint.getIp(), commitNotice);
@@ -80,11 +91,17 @@ final class RaftRpcClient implements RpcClient {
             callback.complete(null, e);
           }
         });
-    Duration timeout = Duration.ofMillis(Math.max(timeoutMillis, MIN_TIMEOUT_MILLIS));
+    Duration timeout =
+        voteCall != null
+            ? Elections.VOTE_TIMEOUT
+            : Duration.ofMillis(Math.max(timeoutMillis, MIN_TIMEOUT_MILLIS));
     try {
       byte[] body = ((Message) request).toByteArray();
       node.client.startCall(endpoint.getIp(), call.type(), body, timeout, response);
     } catch (IOException e) {
+      if (voteCall != null) {
+        node.elections.endCall(voteCall);
+      }
       throw new RemotingException(e.getMessage(), e);
     }
   }

@@ -49,7 +49,7 @@ final class RaftStateMachine extends StateMachineAdapter {
   /** The last data entry that SOFAJRaft has delivered, directly or in a snapshot. */
   private long lastDataIndex;
 
-  private boolean leading;
+  private volatile boolean leading;
 
   RaftStateMachine(
       ReplicatedStateMachine machine,
@@ -70,6 +70,11 @@ final class RaftStateMachine extends StateMachineAdapter {
   /** Thread-safe. */
   long getBytesSinceSnapshot() {
     return bytesSinceSnapshot.get();
+  }
+
+  /** Returns whether the machine has been told that it leads. Thread-safe. */
+  boolean isLeading() {
+    return leading;
   }
 
   @Override

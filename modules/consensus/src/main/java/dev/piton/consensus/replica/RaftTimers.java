@@ -7,20 +7,21 @@ import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** The service provider for SOFAJRaft's timers. Its own wake up every millisecond while idle. */
 @SPI(priority = 1)
 public final class RaftTimers extends DefaultRaftTimerFactory {
-  private static final int ELECTION_CHECKS_PER_TIMEOUT = 4;
-  private static final int MAX_BACKOFF_FACTOR = 16;
-  private static final long BACKOFF_RESET_NANOS = TimeUnit.SECONDS.toNanos(20);
+  /** Bound while a node creates its timers, since this factory is process-wide. */
+  static final ScopedValue<Elections> ELECTIONS = ScopedValue.newInstance();
+
+  private static final int CHECKS_PER_TIMEOUT = 4;
 
   @Override
   public Timer createTimer(String name) {
-    return new SleepingTimer(name, false, 1);
+    return new SleepingTimer(name, 1, () -> {}, () -> false);
   }
 
   /**
@@ -30,59 +31,59 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
    */
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new SleepingTimer(name, false, ELECTION_CHECKS_PER_TIMEOUT);
+    return new SleepingTimer(
+        name, CHECKS_PER_TIMEOUT, () -> {}, ELECTIONS.get()::isAwaitingCandidate);
   }
 
-  /** An election needs three syncs in a row, which on slow disks outlast any fixed timeout. */
+  /** Ends a candidacy soon after it is lost, and no sooner. */
   @Override
   public Timer getVoteTimer(boolean shared, String name) {
-    return new SleepingTimer(name, true, 1);
+    Elections elections = ELECTIONS.get();
+    return new SleepingTimer(
+        name, CHECKS_PER_TIMEOUT, elections::startCandidacy, elections::isCandidacyUndecided);
   }
 
   private static final class SleepingTimer implements Timer {
     private final ScheduledThreadPoolExecutor executor;
     private final int delayDivisor;
 
-    private final boolean backingOff;
-    private int backoffFactor = 1;
-    private long lastExpiryNanos = System.nanoTime();
+    private final Runnable startListener;
+    private final BooleanSupplier isPostponed;
 
     /**
-     * @param backingOff whether each recent expiry doubles the delay
+     * @param isPostponed whether an expiry waits for another delay instead of running its task
      */
-    SleepingTimer(String name, boolean backingOff, int delayDivisor) {
-      this.backingOff = backingOff;
+    SleepingTimer(
+        String name, int delayDivisor, Runnable startListener, BooleanSupplier isPostponed) {
+      this.startListener = startListener;
+      this.isPostponed = isPostponed;
       this.delayDivisor = delayDivisor;
       executor =
           new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().daemon().name(name).factory());
-      executor.setRemoveOnCancelPolicy(true);
       executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
     @Override
     public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
       var timeout = new ScheduledTimeout(this, task);
-      timeout.future =
-          executor.schedule(
-              () -> {
-                recordExpiry();
-                task.run(timeout);
-                return timeout;
-              },
-              unit.toNanos(delay) * getBackoffFactor() / delayDivisor,
-              TimeUnit.NANOSECONDS);
+      startListener.run();
+      scheduleExpiry(timeout, unit.toNanos(delay) / delayDivisor);
       return timeout;
     }
 
-    private synchronized void recordExpiry() {
-      if (backingOff) {
-        backoffFactor = Math.min(2 * getBackoffFactor(), MAX_BACKOFF_FACTOR);
-        lastExpiryNanos = System.nanoTime();
-      }
-    }
-
-    private synchronized int getBackoffFactor() {
-      return System.nanoTime() - lastExpiryNanos > BACKOFF_RESET_NANOS ? 1 : backoffFactor;
+    private void scheduleExpiry(ScheduledTimeout timeout, long delayNanos) {
+      var _ =
+          executor.schedule(
+              () -> {
+                if (!timeout.isCancelled() && isPostponed.getAsBoolean()) {
+                  scheduleExpiry(timeout, delayNanos);
+                } else if (timeout.expiry.complete(null)) {
+                  timeout.task.run(timeout);
+                }
+                return timeout;
+              },
+              delayNanos,
+              TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -95,7 +96,7 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
   private static final class ScheduledTimeout implements Timeout {
     private final Timer timer;
     private final TimerTask task;
-    private volatile Future<?> future = new CompletableFuture<>();
+    private final CompletableFuture<Void> expiry = new CompletableFuture<>();
 
     ScheduledTimeout(Timer timer, TimerTask task) {
       this.timer = timer;
@@ -114,17 +115,17 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
     @Override
     public boolean isExpired() {
-      return future.isDone() && !future.isCancelled();
+      return expiry.isDone() && !expiry.isCancelled();
     }
 
     @Override
     public boolean isCancelled() {
-      return future.isCancelled();
+      return expiry.isCancelled();
     }
 
     @Override
     public boolean cancel() {
-      return future.cancel(false);
+      return expiry.cancel(false);
     }
   }
 }

@@ -49,6 +49,7 @@ public final class Replica implements ReplicatedLog {
   private final RaftStateMachine stateMachine;
   private final RaftNodeOptions nodeOptions;
   private final RecoveryGate gate;
+  private final ApplyBacklog backlog;
   private final Proposals proposals;
   private final Reads reads;
   private final Administration administration;
@@ -119,7 +120,7 @@ public final class Replica implements ReplicatedLog {
     var tls = new MutualTls(options.tls());
     addressBook = new AddressBook(options.dataDirectory().resolve("addresses"), options.voters());
     client = new TransportClient(options.nodeId(), tls, addressBook);
-    raftNode = new RaftNode(options.nodeId(), storage);
+    raftNode = new RaftNode(options.nodeId(), storage, options.electionTimeout());
     proposals = new Proposals(lifecycle);
     reads = new Reads(lifecycle);
     administration = new Administration(raftNode, addressBook, lifecycle);
@@ -129,7 +130,8 @@ public final class Replica implements ReplicatedLog {
     stateMachine =
         new RaftStateMachine(
             machine, raftNode, storage.snapshots, commitNotifier, reads, lifecycle);
-    nodeOptions = new RaftNodeOptions(options, storage, client, commitNotifier);
+    backlog = new ApplyBacklog(raftNode, stateMachine, gate, reads, client);
+    nodeOptions = new RaftNodeOptions(options, storage, client, commitNotifier, raftNode.elections);
     nodeOptions.setFsm(stateMachine);
     server = new TransportServer(options.nodeId(), options.bindAddress(), tls, addressBook);
   }
@@ -167,6 +169,7 @@ public final class Replica implements ReplicatedLog {
       reads.expireReads();
       if (!lifecycle.isStopped()) {
         startSnapshotIfDue();
+        backlog.checkBacklog();
         StalledReplicators.resumeReplicators(requireNonNull(nodeOptions.replicatorGroup));
       }
     } catch (RuntimeException | Error e) {
@@ -198,7 +201,7 @@ public final class Replica implements ReplicatedLog {
   @Override
   public CompletableFuture<Long> readIndex() {
     // A leader's gate is open, except in the first moments of a single voter, which needs none.
-    if (raftNode.isLeader() ? raftNode.isOutgoingLeader() : !gate.isOpen()) {
+    if (raftNode.isLeader() ? raftNode.isOutgoingLeader() : isRecovering(getLeaderId())) {
       return CompletableFuture.failedFuture(
           new ConsensusException(
               Reason.UNAVAILABLE,
@@ -217,7 +220,8 @@ public final class Replica implements ReplicatedLog {
     NodeImpl node = raftNode.node;
     long commitIndex = 0;
     long appliedIndex = 0;
-    Role role = getRole();
+    Optional<String> leaderId = getLeaderId();
+    Role role = getRole(leaderId);
     try {
       appliedIndex = node.getLastAppliedLogIndex();
       commitIndex = node.getLastCommittedIndex();
@@ -232,7 +236,7 @@ public final class Replica implements ReplicatedLog {
     return new LogStatus(
         role,
         storage.term.getTerm(),
-        getLeaderId().orElse(null),
+        leaderId.orElse(null),
         storage.getLastPosition().index(),
         commitIndex,
         appliedIndex,
@@ -241,12 +245,17 @@ public final class Replica implements ReplicatedLog {
         gate.getAwaitedPeerIds());
   }
 
-  private Role getRole() {
+  /** Without a leader nothing can be applied, so a replica with an open gate is not behind. */
+  private boolean isRecovering(Optional<String> leaderId) {
+    return !gate.isOpen() || (!backlog.hasCaughtUp() && leaderId.isPresent());
+  }
+
+  private Role getRole(Optional<String> leaderId) {
     if (lifecycle.isStopped()) {
       return Role.STOPPED;
     } else if (raftNode.isLeader()) {
       return Role.LEADER;
-    } else if (!gate.isOpen()) {
+    } else if (isRecovering(leaderId)) {
       return Role.RECOVERING;
     }
     return raftNode.node.getNodeState() == State.STATE_CANDIDATE ? Role.CANDIDATE : Role.FOLLOWER;

@@ -1,0 +1,62 @@
+package dev.piton.consensus;
+
+import static dev.piton.consensus.TestCluster.awaitFailure;
+import static dev.piton.consensus.TestCluster.readValues;
+import static dev.piton.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replicas whose log is complete, but whose state machine is behind it. */
+class ApplyBacklogTest {
+  @TempDir Path directory;
+
+  @Test
+  void wipedReplicaIsRecoveringUntilItHasAppliedItsLog() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      TestNode leader = cluster.startAll();
+      cluster.commitValue("value");
+      TestNode follower = cluster.listOthers(leader).getFirst();
+      cluster.stopNode(follower);
+      follower.wipeDisk();
+      follower.machine.applyPermission = new CompletableFuture<>();
+
+      cluster.startNode(follower);
+      waitUntil("the whole log", () -> hasLogOf(follower, leader));
+      Thread.sleep(TestCluster.ELECTION_TIMEOUT);
+
+      assertThat(follower.getRole()).isEqualTo(LogStatus.Role.RECOVERING);
+      assertThat(awaitFailure(follower.log.readIndex()))
+          .isEqualTo(ConsensusException.Reason.UNAVAILABLE);
+      follower.machine.applyPermission.complete(null);
+      TestCluster.waitUntilRecovered(follower);
+      assertThat(follower.machine.getValues()).contains("value");
+    }
+  }
+
+  @Test
+  void electedReplicaWithBacklogHandsLeadershipToOneThatCanServe() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      TestNode leader = cluster.startAll();
+      TestNode slow = cluster.listOthers(leader).getFirst();
+      TestNode fast = cluster.listOthers(leader).getLast();
+      // Only the slow replica gets the entry, so only it can win the next election.
+      slow.machine.applyPermission = new CompletableFuture<>();
+      cluster.setStalled(leader, fast, true);
+      cluster.commitValue("first");
+      cluster.stopNode(leader);
+
+      assertThat(TestCluster.waitForLeader(List.of(slow, fast))).isSameAs(fast);
+      cluster.commitValue("second");
+      assertThat(readValues(fast)).containsExactly("first", "second");
+    }
+  }
+
+  private static boolean hasLogOf(TestNode follower, TestNode leader) {
+    return follower.log.getStatus().lastLogIndex() == leader.log.getStatus().lastLogIndex();
+  }
+}
