@@ -12,14 +12,27 @@
  * - Renewing a bound is a restart with an intact disk.
  * - Membership is fixed.
  *
- * Parameters: VOTERS, MAX_TERM, MAX_RESTARTS. CAN_RUN(node, term) and CAN_RESTART(node, count)
- * restrict the roles, to fit five voters in memory. Each of NO_GATE, NO_VOTE_FORFEIT,
- * NO_RECOVERED_CHECK, NO_LEADER_CHECK, NO_FENCE, NO_FIRST_BOUND and NO_SECOND_ROUND
- * removes one rule.
+ * Parameters: VOTERS, MAX_TERM, MAX_RESTARTS. Three more restrict the runs, to fit five voters in
+ * memory: FIXED_CANDIDATES (only node N runs for term N), CAN_START(term) and
+ * CAN_RESTART(node, count). Each of NO_GATE, NO_VOTE_FORFEIT, NO_RECOVERED_CHECK, NO_LEADER_CHECK,
+ * NO_FENCE, NO_FIRST_BOUND and NO_SECOND_ROUND removes one rule.
  */
 
-#ifndef CAN_RUN
-#define CAN_RUN(node, term) true
+#ifndef CAN_START
+#define CAN_START(term) true
+#endif
+/*
+ * With fixed candidates, a fence matters only for a node that has a term, and only as far as it
+ * covers that term. Storing no more than that merges states that behave alike.
+ */
+#ifdef FIXED_CANDIDATES
+#define IS_CANDIDATE(node) ((node) >= 1 && (node) <= MAX_TERM)
+#define CAN_RUN(node, term) ((node) == (term) && IS_CANDIDATE(node) && CAN_START(term))
+#define LAST_OWN_TERM(node, term) ((term) >= (node) -> (node) : 0)
+#else
+#define IS_CANDIDATE(node) true
+#define CAN_RUN(node, term) CAN_START(term)
+#define LAST_OWN_TERM(node, term) (term)
 #endif
 #ifndef CAN_RESTART
 #define CAN_RESTART(node, count) true
@@ -118,7 +131,8 @@ inline reset_probes() {
 inline fence_all_except(node, responder_set) {
 #ifndef NO_FENCE
   for (k : 0 .. VOTERS - 1) {
-    node.denied_term[k] = ((responder_set) & BIT(k) -> node.denied_term[k] : FENCED)
+    node.denied_term[k] =
+        ((responder_set) & BIT(k) || !IS_CANDIDATE(k) -> node.denied_term[k] : FENCED)
   };
 #endif
   skip
@@ -233,7 +247,8 @@ inline take_peer_step(j) {
        self.highest_log = MAX(self.highest_log, peer.log)
      }
   :: d_step { /* Probe a fenced peer. */
-       self.phase != probing && self.denied_term[j] == FENCED -> self.denied_term[j] = peer.term
+       self.phase != probing && self.denied_term[j] == FENCED ->
+       self.denied_term[j] = LAST_OWN_TERM(j, peer.term)
      }
   fi
 }
