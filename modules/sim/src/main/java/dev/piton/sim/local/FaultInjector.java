@@ -125,7 +125,7 @@ final class FaultInjector implements AutoCloseable {
         Tasks.runAll(subjects, FaultSubject::pause);
         yield () -> Tasks.runAll(subjects, FaultSubject::resume);
       }
-      case KILL, WIPE, ROLLBACK -> {
+      case KILL, WIPE, ROLLBACK, CORRUPT -> {
         Tasks.runAll(subjects, FaultSubject::kill);
         // Region 0 holds every store, and nothing survives the loss of all their disks.
         boolean sparesStores = fault.target().kind() == FaultTarget.Kind.REGION;
@@ -136,7 +136,8 @@ final class FaultInjector implements AutoCloseable {
                     subject.restart(
                         sparesStores && subject.getName().startsWith("store-")
                             ? FaultAction.KILL
-                            : fault.action()));
+                            : fault.action(),
+                        fault.atMicros()));
       }
     };
   }

@@ -9,8 +9,8 @@ interface FaultSubject {
 
   void kill() throws IOException, InterruptedException;
 
-  /** Starts the killed subject, after losing its disk if {@code action} says so. */
-  void restart(TraceEvent.FaultAction action) throws IOException, InterruptedException;
+  /** Starts the killed subject, after damaging its disk as {@code action} and {@code seed} say. */
+  void restart(TraceEvent.FaultAction action, long seed) throws IOException, InterruptedException;
 
   void pause() throws IOException, InterruptedException;
 

@@ -3,16 +3,20 @@ package dev.piton.sim.local;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
 import dev.piton.cluster.NodeLauncher;
+import dev.piton.config.Role;
 import dev.piton.sim.run.FileTrees;
 import dev.piton.sim.run.NodeMonitor;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Random;
 
 /** A node of the local cluster. The cluster tracks its process by id and start time. */
 record NodeProcess(LocalCluster cluster, NodeLauncher launcher, LocalNode node)
     implements FaultSubject {
+  private static final int CORRUPTED_FILE_COUNT = 3;
+
   @Override
   public String getName() {
     return node.name();
@@ -24,8 +28,11 @@ record NodeProcess(LocalCluster cluster, NodeLauncher launcher, LocalNode node)
   }
 
   @Override
-  public void restart(TraceEvent.FaultAction action) throws IOException {
-    if (action != TraceEvent.FaultAction.KILL) {
+  public void restart(TraceEvent.FaultAction action, long seed) throws IOException {
+    if (action == TraceEvent.FaultAction.CORRUPT) {
+      Path state = node.dataDirectory().resolve(node.role() == Role.STORE ? "store" : "cache");
+      FileTrees.flipBytes(state, CORRUPTED_FILE_COUNT, new Random(seed));
+    } else if (action != TraceEvent.FaultAction.KILL) {
       FileTrees.deleteTree(node.dataDirectory());
     }
     if (action == TraceEvent.FaultAction.ROLLBACK) {

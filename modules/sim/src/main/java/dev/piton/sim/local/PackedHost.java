@@ -64,7 +64,7 @@ final class PackedHost implements FaultSubject, AutoCloseable {
   }
 
   @Override
-  public synchronized void restart(TraceEvent.FaultAction action) {
+  public synchronized void restart(TraceEvent.FaultAction action, long seed) {
     addCacheCounters(endedCounters);
     upstream = connector.get();
     cache = openCache();

@@ -2,10 +2,15 @@ package dev.piton.sim.run;
 
 import java.nio.file.DirectoryStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.eclipse.jgit.util.FileUtils;
 
@@ -31,6 +36,25 @@ public final class FileTrees {
       }
     }
     Files.delete(root);
+  }
+
+  /** Inverts one byte in each of {@code fileCount} random files that are not empty. */
+  public static void flipBytes(Path root, int fileCount, Random random) throws IOException {
+    List<Path> files;
+    try (Stream<Path> paths =
+        Files.find(root, Integer.MAX_VALUE, (_, file) -> file.isRegularFile() && file.size() > 0)) {
+      files = new ArrayList<>(paths.sorted().toList());
+    }
+    Collections.shuffle(files, random);
+    for (Path path : files.subList(0, Math.min(fileCount, files.size()))) {
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        long offset = random.nextLong(file.length());
+        file.seek(offset);
+        int value = file.read();
+        file.seek(offset);
+        file.write(~value);
+      }
+    }
   }
 
   /** Copies {@code source} to {@code target}, which is absent. */

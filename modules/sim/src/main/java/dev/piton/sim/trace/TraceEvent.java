@@ -140,7 +140,8 @@ public sealed interface TraceEvent {
     PAUSE,
     PARTITION,
     WIPE,
-    ROLLBACK
+    ROLLBACK,
+    CORRUPT
   }
 
   /** Which traffic a partition blocks, as seen from its target. */

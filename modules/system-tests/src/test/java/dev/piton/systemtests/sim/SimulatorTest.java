@@ -154,7 +154,8 @@ class SimulatorTest {
             "kill host:2",
             "wipe region-cache:1",
             "rollback store-follower",
-            "kill central-cache");
+            "kill central-cache",
+            "corrupt store-leader");
     Deque<String> lines = new ArrayDeque<>(Files.readAllLines(directory.resolve("faults.jsonl")));
     lines.removeIf(line -> line.contains("\"op\":\"fault\""));
     List<String> merged = new ArrayList<>();
@@ -172,7 +173,12 @@ class SimulatorTest {
     JsonNode report = runSimulation(Files.write(directory.resolve("faults.jsonl"), merged));
     assertThat(report.get("faults")).hasSameSizeAs(faults);
     assertThat(report.get("warnings").toString()).doesNotContain("fault ");
-    assertThat(List.of("/groups/stack/merge/count", "/counts/draft_read/ok", "/counts/watch/ok", "/counts/watch_event/changeset"))
+    assertThat(
+            List.of(
+                "/groups/stack/merge/count",
+                "/counts/draft_read/ok",
+                "/counts/watch/ok",
+                "/counts/watch_event/changeset"))
         .allSatisfy(pointer -> assertThat(report.at(pointer).asInt(0)).isGreaterThan(20));
   }
 
