@@ -126,7 +126,7 @@ final class DiskCache implements AutoCloseable {
     try {
       Files.createDirectories(directory);
       generations = new DiskGenerations(directory, capacityBytes);
-    } catch (IOException | RocksDBException | NumberFormatException e) {
+    } catch (IOException | RocksDBException | RuntimeException | UnsatisfiedLinkError e) {
       reportDamage(e);
     }
   }
@@ -139,7 +139,7 @@ final class DiskCache implements AutoCloseable {
     }
   }
 
-  private void reportDamage(Exception cause) {
+  private void reportDamage(Throwable cause) {
     if (!isDamaged) {
       isDamaged = true;
       LOGGER.warn("dropping the disk cache in directory={}: {}", directory, cause.toString());

@@ -47,7 +47,8 @@ public final class DataDirectory implements AutoCloseable {
     FileChannel lockChannel = acquireLock(directory);
     try {
       Path stateDirectory = directory.resolve(role == Role.STORE ? STORE_NAME : CACHE_NAME);
-      if (!validateMarker(directory, role, epoch)) {
+      if (!validateMarker(directory, role, epoch)
+          || (role != Role.STORE && Files.isRegularFile(stateDirectory))) {
         if (role != Role.STORE) {
           deleteRecursively(stateDirectory);
         }

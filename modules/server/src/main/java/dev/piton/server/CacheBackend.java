@@ -17,6 +17,7 @@ import dev.piton.server.observability.Meters;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A cache of any tier over the nodes of the tier above. */
 final class CacheBackend implements Backend {
@@ -30,7 +31,8 @@ final class CacheBackend implements Backend {
     this.cache = cache;
   }
 
-  static CacheBackend open(NodeConfig config, Path stateDirectory, HttpTransport transport) {
+  static CacheBackend open(
+      NodeConfig config, @Nullable Path stateDirectory, HttpTransport transport) {
     Tier tier =
         switch (config.role()) {
           case CENTRAL -> Tier.CENTRAL;

@@ -8,12 +8,14 @@ import dev.piton.consensus.CorruptLogException;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,14 +28,11 @@ public final class Node {
   private static final Duration MIN_RECOVERY_INTERVAL = Duration.ofSeconds(10);
 
   private final NodeConfig config;
-  private final Path stateDirectory;
   private final SSLContext tlsContext;
   private final HttpTransport transport;
 
-  private Node(
-      NodeConfig config, Path stateDirectory, SSLContext tlsContext, HttpTransport transport) {
+  private Node(NodeConfig config, SSLContext tlsContext, HttpTransport transport) {
     this.config = config;
-    this.stateDirectory = stateDirectory;
     this.tlsContext = tlsContext;
     this.transport = transport;
   }
@@ -45,11 +44,12 @@ public final class Node {
    */
   public static void runNode(NodeConfig config) throws IOException {
     SSLContext tlsContext = TlsContexts.createNodeContext(config.keys());
-    try (DataDirectory directory = DataDirectory.open(config);
-        HttpTransport transport = new HttpTransport(tlsContext)) {
-      Node node = new Node(config, directory.getStateDirectory(), tlsContext, transport);
+    try (HttpTransport transport = new HttpTransport(tlsContext)) {
+      Node node = new Node(config, tlsContext, transport);
       if (config.role() == Role.STORE) {
-        node.runStore();
+        try (DataDirectory directory = DataDirectory.open(config)) {
+          node.runStore(directory.getStateDirectory());
+        }
       } else {
         node.runCache();
       }
@@ -60,12 +60,28 @@ public final class Node {
   }
 
   private void runCache() throws IOException, InterruptedException {
-    try (Backend backend = CacheBackend.open(config, stateDirectory, transport)) {
+    try (DataDirectory directory = openCacheDirectory();
+        Backend backend =
+            CacheBackend.open(
+                config, directory == null ? null : directory.getStateDirectory(), transport)) {
       serveUntilStopped(backend, new CompletableFuture<>());
     }
   }
 
-  private void runStore() throws IOException, InterruptedException {
+  /** Returns null if the disk is unusable, since a cache can serve from memory alone. */
+  private @Nullable DataDirectory openCacheDirectory() {
+    try {
+      return DataDirectory.open(config);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.error(
+          "cannot open data_directory={}; caching in memory only until the next start: {}",
+          config.dataDirectory(),
+          e.toString());
+      return null;
+    }
+  }
+
+  private void runStore(Path stateDirectory) throws IOException, InterruptedException {
     Instant lastRecovery = Instant.MIN;
     while (true) {
       CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -79,6 +95,8 @@ public final class Node {
         }
         StoreRecovery.discardState(config, stateDirectory, transport, e);
         lastRecovery = Instant.now();
+      } catch (IOException e) {
+        StoreRecovery.awaitFreeSpace(config, stateDirectory, e);
       }
     }
   }

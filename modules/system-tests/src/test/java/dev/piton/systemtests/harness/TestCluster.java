@@ -1,5 +1,6 @@
 package dev.piton.systemtests.harness;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,6 +158,12 @@ public final class TestCluster implements AutoCloseable {
     Polling.waitUntil(
         node.name() + " to be ready",
         () -> getApi(node).sendRequest("GET", "/healthz", new byte[0]).statusCode() == 200);
+  }
+
+  public void waitForLogMessage(TestNode node, String message) {
+    Path log = directory.resolve("logs/" + node.name() + ".log");
+    Polling.waitUntil(
+        node.name() + " to log " + message, () -> Files.readString(log).contains(message));
   }
 
   /** Returns the only running store that leads. No store may be paused. */

@@ -2,7 +2,6 @@ package dev.piton.systemtests.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
@@ -41,12 +40,7 @@ class NodeLifecycleTest {
       Files.writeString(findFile(store, "CURRENT"), "damaged");
     }
     stores.forEach(cluster::startNode);
-    for (TestNode store : stores) {
-      Path log = cluster.getDirectory().resolve("logs/" + store.name() + ".log");
-      Polling.waitUntil(
-          store.name() + " to report the damage",
-          () -> Files.readString(log).contains("is damaged; waiting"));
-    }
+    stores.forEach(store -> cluster.waitForLogMessage(store, "is damaged; waiting"));
     assertThat(cluster.getApi().sendRequest("GET", "/v1/main", new byte[0]).statusCode())
         .isEqualTo(503);
     assertThat(stores).noneMatch(store -> Files.exists(store.dataDirectory().resolve("damaged")));
