@@ -12,11 +12,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Derives blame for each landed changeset on one thread, so that it takes one core at most. A query
- * derives whatever is missing, so lag never changes an answer.
+ * derives whatever is missing, so lag never changes an answer. Past a bounded backlog it skips the
+ * oldest changesets, whose files are then derived by their next change or their first query.
  */
 final class BlameFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlameFollower.class);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** Takes about two minutes to derive. */
+  private static final long MAX_BACKLOG_CHANGESET_COUNT = 100_000;
 
   private final Storage storage;
   private final AppliedTips tips;
@@ -52,9 +56,11 @@ final class BlameFollower implements AutoCloseable {
     // A snapshot brings its own records and cursor, so the cursor is read each time.
     long cursor = storage.blame().readCursor();
     derivedSequence = cursor;
-    if (tips.awaitTip(cursor, Deadline.after(RETRY_INTERVAL)).sequence() <= cursor) {
+    long tipSequence = tips.awaitTip(cursor, Deadline.after(RETRY_INTERVAL)).sequence();
+    if (tipSequence <= cursor) {
       return;
     }
+    cursor = Math.max(cursor, tipSequence - MAX_BACKLOG_CHANGESET_COUNT);
     try {
       service.deriveChangeset(storage.main().readChangesetId(cursor + 1));
     } catch (RuntimeException e) {

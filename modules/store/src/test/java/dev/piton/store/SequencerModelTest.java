@@ -166,6 +166,14 @@ class SequencerModelTest {
               ? new FileEdit.Delete(path)
               : writeFile(path.toString(), "" + random.nextInt(3), mode, null));
     }
+    if (random.nextInt(12) == 0) {
+      // Makes the change large, so that its trees are staged and its history is written late.
+      String directory = generatePath(random) + "/large" + random.nextInt(1000);
+      for (int index = 0; index < 300; index++) {
+        FileEdit file = writeFile(directory + "/" + index, "text", null, null);
+        files.put(file.path(), file);
+      }
+    }
     List<RepositoryPath> required =
         random.nextInt(5) == 0 ? List.of(generatePath(random).getParent()) : List.of();
     return new Change(base, "author", "", List.copyOf(files.values()), required);

@@ -7,6 +7,7 @@ import dev.piton.model.StoredObject;
 import dev.piton.store.replication.LogEntry;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,9 +54,11 @@ final class Batch {
         || (sizeBytes < TARGET_BYTES && fileCount + land.countFiles() <= MAX_FILE_COUNT);
   }
 
-  void addLand(QueuedLand queued, List<StoredObject> changesets, Tip tip) {
+  void addLand(
+      QueuedLand queued, List<StoredObject> changesets, List<StagedEdit> stagedEdits, Tip tip) {
     List<StoredObject> objects = queued.land().objects();
-    entryLands.add(new LogEntry.Land(queued.key(), queued.fingerprint(), changesets, objects));
+    entryLands.add(
+        new LogEntry.Land(queued.key(), queued.fingerprint(), changesets, objects, stagedEdits));
     lands.add(queued);
     landedTips.add(tip);
     collectionCount = Math.min(collectionCount, queued.collectionCount());

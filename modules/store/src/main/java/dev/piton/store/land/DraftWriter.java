@@ -10,6 +10,7 @@ import dev.piton.model.FileListWriter;
 import dev.piton.model.Limits;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
+import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.store.replication.LogEntry;
 import dev.piton.store.replication.Quorum;
@@ -56,8 +57,13 @@ public final class DraftWriter {
     Uploader.Staging staging = uploader.startStaging();
     List<FileChange> files =
         new ChangeResolver(storage.objects()).resolveFiles(change, baseRoot, baseRoot, staging);
+    boolean hasStagedTrees = files.size() > PreparedLand.MAX_SMALL_FILE_COUNT;
     DerivedTrees trees = new DerivedTrees(storage);
-    TreeId root = trees.applyChanges(storage.objects(), baseRoot, files.iterator());
+    TreeId root =
+        hasStagedTrees
+            ? TreeEditor.applyChanges(
+                storage.objects(), baseRoot, files.iterator(), (tree, _) -> staging.accept(tree))
+            : trees.applyChanges(storage.objects(), baseRoot, files.iterator());
     trees.finishEditing();
     Description description =
         new Description(
@@ -75,7 +81,10 @@ public final class DraftWriter {
             .toObject();
     LogEntry entry =
         new LogEntry.Draft(
-            collectionCount, draft, staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES));
+            collectionCount,
+            draft,
+            staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES),
+            hasStagedTrees);
     Quorum.awaitApplied(quorum.proposeEntry(entry, trees), Admission.computeTimeout(files.size()));
     return (ChangesetId) draft.id();
   }

@@ -199,7 +199,12 @@ final class LandPreparer {
       List<RepositoryPath> paths, Tip tip, List<ImportedCommit> commits, Uploader.Staging staging) {
     return new Accepted(
         new PreparedLand(
-            paths, tip, commits, staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES), false));
+            paths,
+            tip,
+            commits,
+            staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES),
+            false,
+            List.of()));
   }
 
   /**
@@ -232,7 +237,8 @@ final class LandPreparer {
                   source.extensions()),
               commit.files()));
     }
-    return new Accepted(new PreparedLand(List.of(), tip, commits, staging.commitBulk(0), true));
+    return new Accepted(
+        new PreparedLand(List.of(), tip, commits, staging.commitBulk(0), true, List.of()));
   }
 
   private void checkReferences(ImportedCommit commit) {

@@ -30,7 +30,7 @@ public final class Lander implements AutoCloseable {
       StoreCounters counters) {
     this.router = router;
     this.preparer = new LandPreparer(storage, uploader);
-    this.leaderLander = new LeaderLander(storage, quorum, preparer, admission, counters);
+    this.leaderLander = new LeaderLander(storage, quorum, preparer, uploader, admission, counters);
   }
 
   public LandResult land(Caller caller, LandRequest request) {

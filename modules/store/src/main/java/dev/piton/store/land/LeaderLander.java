@@ -36,6 +36,8 @@ final class LeaderLander implements AutoCloseable {
   private final Admission admission;
   private final StoreCounters counters;
   private final LandPreparer preparer;
+  private final Uploader uploader;
+  private final TreeStager stager;
   private final Map<Digest, Attempt> attempts = new ConcurrentHashMap<>();
   private final Sequencer sequencer;
 
@@ -43,6 +45,7 @@ final class LeaderLander implements AutoCloseable {
       Storage storage,
       Quorum quorum,
       LandPreparer preparer,
+      Uploader uploader,
       Admission admission,
       StoreCounters counters) {
     this.main = storage.main();
@@ -50,6 +53,8 @@ final class LeaderLander implements AutoCloseable {
     this.admission = admission;
     this.counters = counters;
     this.preparer = preparer;
+    this.uploader = uploader;
+    this.stager = new TreeStager(storage, uploader);
     this.sequencer = new Sequencer(storage, quorum, this::findOldestCheckedSequence);
   }
 
@@ -91,7 +96,11 @@ final class LeaderLander implements AutoCloseable {
         }
         verdict = null;
       }
-      if (verdict instanceof LandPreparer.Accepted(PreparedLand land)) {
+      PreparedLand land =
+          verdict instanceof LandPreparer.Accepted(PreparedLand accepted)
+              ? stageIfLarge(accepted, key, attempt)
+              : null;
+      if (land != null) {
         QueuedLand queued =
             new QueuedLand(key, fingerprint, collectionCount, land, new CompletableFuture<>());
         attempt.lastSubmission = queued.outcome();
@@ -129,6 +138,23 @@ final class LeaderLander implements AutoCloseable {
     }
     return new LandPreparer.Settled(
         new LandResult.Landed(main.readChangesetId(landed.sequence()), landed.sequence()));
+  }
+
+  /** Returns null if the land must be checked again. */
+  private @Nullable PreparedLand stageIfLarge(PreparedLand land, Digest key, Attempt attempt) {
+    if (!land.isLarge()) {
+      if (!land.requiresCheckedTip()) {
+        uploader.yieldToLands();
+      }
+      return land;
+    }
+    return stager.stageTrees(
+        land,
+        checkedTip -> {
+          attempt.checkedSequence = checkedTip.sequence();
+          Tip tip = quorum.getTip();
+          return main.findKeyRecord(key) == null ? tip : null;
+        });
   }
 
   /** Returns null if the land must be checked again. */

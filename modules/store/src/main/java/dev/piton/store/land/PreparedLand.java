@@ -4,6 +4,7 @@ import dev.piton.api.ImportedCommit;
 import dev.piton.api.Tip;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import java.util.List;
 
 /**
@@ -14,15 +15,29 @@ import java.util.List;
  * @param commits the description and the files of each changeset, oldest first
  * @param objects the objects that the land's own entry must carry
  * @param requiresCheckedTip true for an import, which may only follow {@code checkedTip} itself
+ * @param stagedEdits each commit applied on {@code checkedTip}, once a large land has been staged
  */
 record PreparedLand(
     List<RepositoryPath> paths,
     Tip checkedTip,
     List<ImportedCommit> commits,
     List<StoredObject> objects,
-    boolean requiresCheckedTip) {
+    boolean requiresCheckedTip,
+    List<StagedEdit> stagedEdits) {
   /** The limit of {@code objects}. More are staged in entries of their own. */
   static final int MAX_OBJECT_BYTES = 128 << 10;
+
+  /** So many files take the sequencer about as long as a full batch does. */
+  static final int MAX_SMALL_FILE_COUNT = 256;
+
+  /** An import is never large: nothing lands beside it. */
+  boolean isLarge() {
+    return !requiresCheckedTip && countFiles() > (long) MAX_SMALL_FILE_COUNT * commits.size();
+  }
+
+  PreparedLand withStagedEdits(Tip tip, List<StagedEdit> edits) {
+    return new PreparedLand(paths, tip, commits, objects, requiresCheckedTip, edits);
+  }
 
   long countFiles() {
     long fileCount = 0;

@@ -1,10 +1,12 @@
 package dev.piton.store.land;
 
 import dev.piton.model.RepositoryPath;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * The last touch of each path and directory after a floor sequence, through the speculative tip. It
@@ -16,7 +18,13 @@ final class RecentTouches {
   private static final int MAX_GENERATION_BYTES = 48 << 20;
   private static final int ENTRY_HEAP_BYTES = 128;
 
+  /** The sorted paths of one land. */
+  private record Land(long sequence, List<RepositoryPath> paths) {}
+
+  /** A large land is only listed, since adding its paths to the maps would stall the sequencer. */
   private static final class Generation {
+    private final List<Land> lands = new ArrayList<>();
+    private final List<Land> largeLands = new ArrayList<>();
     private final long floorSequence;
     private final Map<RepositoryPath, Long> filesAndDirectories = new HashMap<>();
     private final Map<RepositoryPath, Long> files = new HashMap<>();
@@ -27,7 +35,16 @@ final class RecentTouches {
       this.floorSequence = floorSequence;
     }
 
-    boolean hasConflict(RepositoryPath path, long afterSequence) {
+    boolean hasConflict(List<RepositoryPath> paths, long afterSequence) {
+      for (Land land : largeLands) {
+        if (land.sequence() > afterSequence && SortedPaths.hasOverlap(land.paths(), paths)) {
+          return true;
+        }
+      }
+      return paths.stream().anyMatch(path -> hasConflict(path, afterSequence));
+    }
+
+    private boolean hasConflict(RepositoryPath path, long afterSequence) {
       if (filesAndDirectories.getOrDefault(path, 0L) > afterSequence) {
         return true;
       }
@@ -55,21 +72,45 @@ final class RecentTouches {
     if (afterSequence < older.floorSequence) {
       return true;
     }
-    for (RepositoryPath path : paths) {
-      if (newer.hasConflict(path, afterSequence)
-          || (afterSequence < newer.floorSequence && older.hasConflict(path, afterSequence))) {
-        return true;
-      }
+    if (paths.size() > PreparedLand.MAX_SMALL_FILE_COUNT) {
+      return streamLandsAfter(afterSequence)
+          .anyMatch(land -> SortedPaths.hasOverlap(land.paths(), paths));
     }
-    return false;
+    return newer.hasConflict(paths, afterSequence)
+        || (afterSequence < newer.floorSequence && older.hasConflict(paths, afterSequence));
   }
 
-  /** At the memory limit, forgets every touch through {@code sequence}. */
-  void addFile(RepositoryPath path, Long sequence) {
+  /** {@code afterSequence} must have passed {@link #mayConflict}. */
+  long countPathsAfter(long afterSequence) {
+    return streamLandsAfter(afterSequence).mapToLong(land -> land.paths().size()).sum();
+  }
+
+  private Stream<Land> streamLandsAfter(long afterSequence) {
+    return Stream.concat(newer.lands.reversed().stream(), older.lands.reversed().stream())
+        .takeWhile(land -> land.sequence() > afterSequence);
+  }
+
+  /**
+   * Adds sorted {@code paths}. At the memory limit, forgets every touch through {@code sequence}.
+   */
+  void addPaths(List<RepositoryPath> paths, Long sequence) {
+    Land land = new Land(sequence, paths);
+    newer.lands.add(land);
+    newer.heapBytes += (long) ENTRY_HEAP_BYTES * paths.size();
+    if (paths.size() > PreparedLand.MAX_SMALL_FILE_COUNT) {
+      newer.largeLands.add(land);
+      // Summing the lengths would take time in proportion to the land.
+      newer.heapBytes += (long) paths.get(paths.size() / 2).toString().length() * paths.size();
+    } else {
+      paths.forEach(path -> addFile(path, sequence));
+    }
     if (newer.heapBytes >= MAX_GENERATION_BYTES) {
       older = new Generation(sequence);
       newer = new Generation(sequence);
     }
+  }
+
+  private void addFile(RepositoryPath path, Long sequence) {
     newer.files.put(path, sequence);
     // The root is its own parent, so the loop ends there at the latest.
     for (RepositoryPath current = path; ; current = current.getParent()) {

@@ -6,11 +6,13 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
-import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import dev.piton.model.TreeSource;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import dev.piton.store.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +43,10 @@ final class Sequencer implements AutoCloseable {
   private static final int MAX_BATCHES_IN_FLIGHT = 3;
   private static final int MIN_BATCH_LIMIT = 8;
 
-  /** The touches of a larger land are not kept; lands checked before it are checked again. */
+  /**
+   * The touches of a larger land that is not staged are not kept; lands checked before it are
+   * checked again.
+   */
   private static final int MAX_TRACKED_FILE_COUNT = 20_000;
 
   private final Storage storage;
@@ -111,6 +116,9 @@ final class Sequencer implements AutoCloseable {
 
   private void sequenceBatch() {
     Batch batch = new Batch(tip.changeset(), new DerivedTrees(storage));
+    TreeSource source =
+        DerivedTrees.overlayTrees(
+            batchesInFlight.stream().map(Batch::getTrees).toList(), storage.objects());
     // A batch that took every land would keep the sequencer, the log and the apply thread from
     // overlapping.
     int landCount =
@@ -123,7 +131,7 @@ final class Sequencer implements AutoCloseable {
       if (mayConflict(queued.land())) {
         scheduleRecheck(queued, batch.isEmpty() ? batchesInFlight.peekLast() : batch);
       } else {
-        appendLand(batch, queued);
+        appendLand(batch, source, queued);
       }
     }
     if (!batch.isEmpty()) {
@@ -154,17 +162,28 @@ final class Sequencer implements AutoCloseable {
     }
   }
 
-  private void appendLand(Batch batch, QueuedLand queued) {
+  private void appendLand(Batch batch, TreeSource source, QueuedLand queued) {
     PreparedLand land = queued.land();
     Function<ObjectId, StoredObject> reader = storage.objects().createReader(land.objects());
     List<StoredObject> changesets = new ArrayList<>(land.commits().size());
+    // A staged edit costs as much as the files that have landed since it was staged.
+    List<StagedEdit> edits =
+        land.isLarge()
+                && touches.countPathsAfter(land.checkedTip().sequence()) * land.commits().size()
+                    < land.countFiles()
+            ? land.stagedEdits()
+            : List.of();
     Tip top = tip;
     try {
       for (ImportedCommit commit : land.commits()) {
         TreeId root =
-            batch
-                .getTrees()
-                .applyChanges(this::readTree, top.root(), commit.files().iterateFiles(reader));
+            edits.isEmpty()
+                ? batch
+                    .getTrees()
+                    .applyChanges(source, top.root(), commit.files().iterateFiles(reader))
+                : batch
+                    .getTrees()
+                    .applyStagedEdit(source, top.root(), edits.get(changesets.size()));
         long sequence = top.sequence() + 1;
         StoredObject changeset =
             new Changeset(top.changeset(), sequence, root, commit.description(), commit.files())
@@ -177,33 +196,24 @@ final class Sequencer implements AutoCloseable {
       queued.outcome().complete(new QueuedLand.Refused(e));
       return;
     }
-    batch.addLand(queued, changesets, top);
+    batch.addLand(queued, changesets, edits, top);
     tip = top;
   }
 
   /** No tip lies inside a land, so all of its files count as touched at its last sequence. */
   private void recordTouches(
       PreparedLand land, Function<ObjectId, StoredObject> reader, Long lastSequence) {
-    if (land.countFiles() > MAX_TRACKED_FILE_COUNT) {
+    if (land.isLarge()) {
+      touches.addPaths(land.paths(), lastSequence);
+    } else if (land.countFiles() > MAX_TRACKED_FILE_COUNT) {
       touches = new RecentTouches(lastSequence);
-      return;
-    }
-    for (ImportedCommit commit : land.commits()) {
-      commit
-          .files()
-          .iterateFiles(reader)
-          .forEachRemaining(file -> touches.addFile(file.path(), lastSequence));
-    }
-  }
-
-  private Tree readTree(TreeId id) {
-    for (Batch batch : batchesInFlight) {
-      Tree tree = batch.getTrees().findTree(id);
-      if (tree != null) {
-        return tree;
+    } else {
+      for (ImportedCommit commit : land.commits()) {
+        List<RepositoryPath> paths = new ArrayList<>();
+        commit.files().iterateFiles(reader).forEachRemaining(file -> paths.add(file.path()));
+        touches.addPaths(paths, lastSequence);
       }
     }
-    return storage.objects().readTree(id);
   }
 
   private void refuseQueuedLands() {

@@ -28,7 +28,8 @@ import java.util.function.Consumer;
 
 /**
  * Replicates objects in bounded entries. All uploads share one small window of bytes in flight, so
- * a land never waits behind more than that in the log. Leader only. Thread-safe.
+ * a land never waits behind more than that in the log. While small lands arrive, the window shrinks
+ * to about one entry of a few milliseconds. Leader only. Thread-safe.
  */
 public final class Uploader {
   private static final int WINDOW_BYTES = 4 << 20;
@@ -37,12 +38,17 @@ public final class Uploader {
   /** Stands for an object's id and its cost to apply, so that tiny objects fill an entry too. */
   private static final int OBJECT_OVERHEAD_BYTES = 256;
 
+  /** Applying so many objects takes about as long as replicating a full entry. */
+  private static final int YIELDING_OBJECT_COUNT = 128;
+
+  private static final Duration YIELD_DURATION = Duration.ofSeconds(1);
   private static final Duration WINDOW_TIMEOUT = Duration.ofSeconds(5);
 
   private final Quorum quorum;
   private final DiskReserve diskReserve;
   private final StoreCounters counters;
   private final Semaphore window = new Semaphore(WINDOW_BYTES, true);
+  private volatile Deadline yieldDeadline = Deadline.after(Duration.ZERO);
 
   public Uploader(Quorum quorum, DiskReserve diskReserve, StoreCounters counters) {
     this.quorum = quorum;
@@ -96,6 +102,11 @@ public final class Uploader {
     }
   }
 
+  /** Makes uploads favor the latency of small lands over their own rate, for a while. */
+  void yieldToLands() {
+    yieldDeadline = Deadline.after(YIELD_DURATION);
+  }
+
   Staging startStaging() {
     diskReserve.checkFreeSpace();
     return new Staging();
@@ -112,7 +123,8 @@ public final class Uploader {
 
     @Override
     public void accept(StoredObject object) {
-      if (sizeBytes >= ENTRY_TARGET_BYTES) {
+      if (sizeBytes >= ENTRY_TARGET_BYTES
+          || (objects.size() >= YIELDING_OBJECT_COUNT && !yieldDeadline.isExpired())) {
         proposeObjects();
       }
       objects.add(object);
@@ -132,12 +144,21 @@ public final class Uploader {
       commitBulk(0);
     }
 
+    /** An entry that is full by size or by count takes the whole window. */
+    private int computeYieldingCharge() {
+      double fullness =
+          Math.max(
+              (double) sizeBytes / ENTRY_TARGET_BYTES,
+              (double) objects.size() / YIELDING_OBJECT_COUNT);
+      return (int) (WINDOW_BYTES * Math.min(1, fullness));
+    }
+
     private void proposeObjects() {
       while (!proposals.isEmpty() && proposals.getFirst().isDone()) {
         Quorum.awaitApplied(proposals.removeFirst(), Duration.ZERO);
       }
       diskReserve.checkFreeSpace();
-      int entryBytes = sizeBytes;
+      int entryBytes = yieldDeadline.isExpired() ? sizeBytes : computeYieldingCharge();
       if (!Deadline.after(WINDOW_TIMEOUT).acquirePermits(window, entryBytes)) {
         throw counters.shedRequest(
             "uploads have filled the log's window for timeout=" + WINDOW_TIMEOUT);

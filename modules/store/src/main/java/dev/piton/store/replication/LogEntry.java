@@ -7,6 +7,8 @@ import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
+import dev.piton.model.TreeId;
+import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import java.util.List;
 
 /** The content of a Raft entry. docs/storage.md specifies the encoding. */
@@ -21,8 +23,13 @@ public sealed interface LogEntry {
    *
    * @param collectionCount that of the state when the preparation began. If it has changed, an
    *     upload that the draft refers to may be gone, and the entry does nothing
+   * @param hasStagedTrees whether its trees are among the uploads and {@code objects} instead
    */
-  record Draft(long collectionCount, StoredObject changeset, List<StoredObject> objects)
+  record Draft(
+      long collectionCount,
+      StoredObject changeset,
+      List<StoredObject> objects,
+      boolean hasStagedTrees)
       implements LogEntry {}
 
   /**
@@ -41,19 +48,33 @@ public sealed interface LogEntry {
    *
    * @param key the digest of the subject and the idempotency key
    * @param objects the blobs and file list pages that no earlier entry stored
+   * @param stagedEdits one for each changeset of a large land; otherwise empty
    */
   record Land(
-      Digest key, Digest fingerprint, List<StoredObject> changesets, List<StoredObject> objects) {
+      Digest key,
+      Digest fingerprint,
+      List<StoredObject> changesets,
+      List<StoredObject> objects,
+      List<StagedEdit> stagedEdits) {
     private void writeTo(Encoder encoder) {
       encoder.writeDigest(key).writeDigest(fingerprint);
       encoder
           .writeList(changesets, StoredObject::writeTo)
-          .writeList(objects, StoredObject::writeTo);
+          .writeList(objects, StoredObject::writeTo)
+          .writeList(
+              stagedEdits,
+              (edit, output) ->
+                  output.writeDigest(edit.base().digest()).writeDigest(edit.root().digest()));
     }
 
     private static Land readFrom(Decoder decoder) {
       return new Land(
-          decoder.readDigest(), decoder.readDigest(), readObjects(decoder), readObjects(decoder));
+          decoder.readDigest(),
+          decoder.readDigest(),
+          readObjects(decoder),
+          readObjects(decoder),
+          decoder.readList(input ->
+              new StagedEdit(new TreeId(input.readDigest()), new TreeId(input.readDigest()))));
     }
   }
 
@@ -67,7 +88,9 @@ public sealed interface LogEntry {
               .writeList(upload.objects(), StoredObject::writeTo);
       case Draft draft -> {
         draft.changeset().writeTo(encoder.writeByte(2).writeVarint(draft.collectionCount()));
-        encoder.writeList(draft.objects(), StoredObject::writeTo);
+        encoder
+            .writeList(draft.objects(), StoredObject::writeTo)
+            .writeBoolean(draft.hasStagedTrees());
       }
       case Advance advance ->
           encoder
@@ -94,7 +117,10 @@ public sealed interface LogEntry {
             case 1 -> new Upload(decoder.readVarint(), readObjects(decoder));
             case 2 ->
                 new Draft(
-                    decoder.readVarint(), StoredObject.readFrom(decoder), readObjects(decoder));
+                    decoder.readVarint(),
+                    StoredObject.readFrom(decoder),
+                    readObjects(decoder),
+                    decoder.readBoolean());
             case 3 ->
                 new Advance(
                     decoder.readChangesetId(),

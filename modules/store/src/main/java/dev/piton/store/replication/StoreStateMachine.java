@@ -9,22 +9,15 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
-import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.store.storage.DerivedTrees;
-import dev.piton.store.storage.MainTable;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,17 +30,11 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class StoreStateMachine implements ReplicatedStateMachine {
-  /** Requests that started at a recent tip still read the trees that these batches replaced. */
-  private static final int EVICTION_DELAY_BATCH_COUNT = 32;
-
-  /** One changeset of a batch. */
-  private record Step(Tip parent, Tip tip, Changeset changeset, List<StoredObject> entryObjects) {}
-
   private final Storage storage;
   private final StoreCounters counters;
   private final Consumer<Throwable> fatalErrorHandler;
   private final AppliedTips tips;
-  private final Deque<Set<TreeId>> replacedTreeIds = new ArrayDeque<>();
+  private final BatchPipeline batches;
 
   /**
    * Keeps a snapshot between two entries. History written ahead of its tip would be wrong in a
@@ -67,6 +54,8 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     this.fatalErrorHandler = fatalErrorHandler;
     this.tips = new AppliedTips(storage.main().readTip());
     this.collectionCount = storage.uploads().readCollectionCount();
+    this.batches = new BatchPipeline(storage, tips, counters);
+    storage.startIndexing();
   }
 
   public AppliedTips getTips() {
@@ -98,13 +87,12 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void applyEntries(List<CommittedEntry> entries) {
-    for (CommittedEntry entry : entries) {
-      applyLock.lock();
-      try {
-        applyEntry(entry);
-      } finally {
-        applyLock.unlock();
-      }
+    applyLock.lock();
+    try {
+      entries.forEach(this::applyEntry);
+      batches.awaitBatches();
+    } finally {
+      applyLock.unlock();
     }
   }
 
@@ -113,6 +101,15 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         committed.attachment() instanceof Proposal own
             ? own
             : new Proposal(LogEntry.decode(committed.data()), null);
+    if (proposal.getEntry() instanceof LogEntry.Advance advance
+        && !isInvalidatedByCollection(advance)) {
+      counters.compareAndSwaps.increment();
+      if (advance.expectedTip().equals(batches.getTip().changeset())) {
+        batches.startBatch(committed.index(), advance, proposal);
+        return;
+      }
+    }
+    batches.awaitBatches();
     WriteBuffer buffer = storage.createBuffer();
     if (isInvalidatedByCollection(proposal.getEntry())) {
       storage.main().setAppliedIndex(buffer, committed.index());
@@ -120,8 +117,6 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       proposal.getOutcome().complete(Quorum.Outcome.REFUSED);
       return;
     }
-    Tip oldTip = tips.getTip();
-    Tip newTip = oldTip;
     switch (proposal.getEntry()) {
       case LogEntry.Upload upload ->
           upload
@@ -137,25 +132,14 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         collect.uploads().forEach(id -> storage.uploads().deleteUpload(buffer, id));
         storage.uploads().setCollectionCount(buffer, collectionCount + 1);
       }
-      case LogEntry.Advance advance -> {
-        counters.compareAndSwaps.increment();
-        if (advance.expectedTip().equals(oldTip.changeset())) {
-          newTip = addBatch(buffer, oldTip, advance, proposal.getTrees());
-        }
-      }
+      case LogEntry.Advance _ -> {} // Its expected tip is stale.
     }
     storage.main().setAppliedIndex(buffer, committed.index());
     buffer.writeRecords();
     if (proposal.getEntry() instanceof LogEntry.Collect) {
       collectionCount = storage.uploads().readCollectionCount();
     }
-    boolean hasMainMoved = newTip.sequence() > oldTip.sequence();
-    if (hasMainMoved) {
-      counters.batches.increment();
-      counters.changesets.add(newTip.sequence() - oldTip.sequence());
-      tips.publishTip(newTip);
-    }
-    if (hasMainMoved || !(proposal.getEntry() instanceof LogEntry.Advance)) {
+    if (!(proposal.getEntry() instanceof LogEntry.Advance)) {
       proposal.getOutcome().complete(Quorum.Outcome.APPLIED);
     }
   }
@@ -173,104 +157,18 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   private void addDraft(
       WriteBuffer buffer, LogEntry.Draft draft, @Nullable DerivedTrees leaderTrees) {
     DerivedTrees trees = leaderTrees != null ? leaderTrees : new DerivedTrees(storage);
-    if (leaderTrees == null) {
+    if (leaderTrees == null && !draft.hasStagedTrees()) {
       Changeset changeset = Changeset.decode(draft.changeset());
       TreeId parentRoot =
           storage.objects().readChangeset(requireNonNull(changeset.parent())).root();
-      deriveTrees(trees, parentRoot, changeset, draft.objects());
+      Iterator<FileChange> files =
+          changeset.files().iterateFiles(storage.objects().createReader(draft.objects()));
+      BatchPipeline.checkRoot(changeset, trees.applyChanges(storage.objects(), parentRoot, files));
       trees.finishEditing();
     }
     trees.awaitWrites();
     draft.objects().forEach(object -> storage.objects().addObject(buffer, object));
     storage.objects().addObject(buffer, draft.changeset());
-  }
-
-  private Tip addBatch(
-      WriteBuffer buffer,
-      Tip oldTip,
-      LogEntry.Advance advance,
-      @Nullable DerivedTrees leaderTrees) {
-    List<Step> steps = decodeSteps(oldTip, advance);
-    CompletableFuture<Void> historyWrite =
-        storage.writeAhead(historyBuffer ->
-            steps.forEach(step ->
-                storage
-                    .history()
-                    .addChangeset(
-                        historyBuffer,
-                        step.tip().sequence(),
-                        iterateFiles(step.changeset(), step.entryObjects()))));
-    DerivedTrees trees = leaderTrees != null ? leaderTrees : new DerivedTrees(storage);
-    if (leaderTrees == null) {
-      steps.forEach(
-          step -> deriveTrees(trees, step.parent().root(), step.changeset(), step.entryObjects()));
-      trees.finishEditing();
-    }
-    Tip tip = steps.getLast().tip();
-    addLands(buffer, oldTip.sequence(), advance.lands());
-    storage.main().setTip(buffer, tip);
-    historyWrite.join();
-    trees.awaitWrites();
-    replacedTreeIds.addLast(trees.getReplacedIds());
-    if (replacedTreeIds.size() > EVICTION_DELAY_BATCH_COUNT) {
-      storage.objects().evictTrees(replacedTreeIds.removeFirst());
-    }
-    return tip;
-  }
-
-  private static List<Step> decodeSteps(Tip oldTip, LogEntry.Advance advance) {
-    List<Step> steps = new ArrayList<>();
-    for (LogEntry.Land land : advance.lands()) {
-      for (StoredObject object : land.changesets()) {
-        Tip parent = steps.isEmpty() ? oldTip : steps.getLast().tip();
-        Changeset changeset = Changeset.decode(object);
-        if (!parent.changeset().equals(changeset.parent())
-            || changeset.getLandedSequence() != parent.sequence() + 1) {
-          throw new IllegalStateException(
-              object.id().describe() + " does not follow tip=" + parent);
-        }
-        steps.add(
-            new Step(
-                parent, Tip.of((ChangesetId) object.id(), changeset), changeset, land.objects()));
-      }
-    }
-    return steps;
-  }
-
-  /**
-   * Each record follows those that it refers to, because a reader may see a prefix of the write.
-   */
-  private void addLands(WriteBuffer buffer, long parentSequence, List<LogEntry.Land> lands) {
-    long sequence = parentSequence;
-    for (LogEntry.Land land : lands) {
-      land.objects().forEach(object -> storage.objects().addObject(buffer, object));
-      for (StoredObject changeset : land.changesets()) {
-        storage.objects().addObject(buffer, changeset);
-        storage.main().addSequence(buffer, ++sequence, (ChangesetId) changeset.id());
-      }
-      storage
-          .main()
-          .addKeyRecord(buffer, land.key(), new MainTable.KeyRecord(land.fingerprint(), sequence));
-    }
-  }
-
-  private void deriveTrees(
-      DerivedTrees trees, TreeId parentRoot, Changeset changeset, List<StoredObject> entryObjects) {
-    TreeId root =
-        trees.applyChanges(storage.objects(), parentRoot, iterateFiles(changeset, entryObjects));
-    if (!root.equals(changeset.root())) {
-      throw new IllegalStateException(
-          "derived root="
-              + root
-              + " differs from the leader's root="
-              + changeset.root()
-              + " at sequence="
-              + changeset.sequence());
-    }
-  }
-
-  private Iterator<FileChange> iterateFiles(Changeset changeset, List<StoredObject> entryObjects) {
-    return changeset.files().iterateFiles(storage.objects().createReader(entryObjects));
   }
 
   @Override

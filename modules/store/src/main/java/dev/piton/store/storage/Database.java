@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,8 +45,12 @@ final class Database implements AutoCloseable {
     T readRecords(RocksIterator iterator) throws RocksDBException;
   }
 
-  /** A null {@code value} deletes the key. */
-  record Put(Column column, byte[] key, byte @Nullable [] value) {}
+  /** A null {@code value} deletes the key. With {@code keepsMaximum}, a greater value stays. */
+  record Put(Column column, byte[] key, byte @Nullable [] value, boolean keepsMaximum) {
+    Put(Column column, byte[] key, byte @Nullable [] value) {
+      this(column, key, value, false);
+    }
+  }
 
   private final DatabaseDirectory directory;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -55,6 +60,8 @@ final class Database implements AutoCloseable {
 
   /** Cleared before the exclusive lock is requested, so that readers cannot starve it. */
   private volatile @Nullable RocksDB openRocks;
+
+  private final AtomicLong openCount = new AtomicLong();
 
   Database(Path dataDirectory, Consumer<Throwable> fatalErrorHandler) throws IOException {
     DatabaseOptions.loadNativeLibrary(dataDirectory);
@@ -87,6 +94,8 @@ final class Database implements AutoCloseable {
         for (Put put : puts) {
           if (put.value() == null) {
             batch.delete(getHandle(put.column()), put.key());
+          } else if (put.keepsMaximum()) {
+            batch.merge(getHandle(put.column()), put.key(), put.value());
           } else {
             batch.put(getHandle(put.column()), put.key(), put.value());
           }
@@ -114,6 +123,11 @@ final class Database implements AutoCloseable {
         return target;
       }
     });
+  }
+
+  /** Returns a number that changes before a snapshot's records become readable. */
+  long getOpenCount() {
+    return openCount.get();
   }
 
   /** Runs {@code operations}, all against the same database. */
@@ -177,6 +191,7 @@ final class Database implements AutoCloseable {
       for (Column column : Column.values()) {
         handles.put(column, opened.removeFirst());
       }
+      openCount.incrementAndGet();
       openRocks = rocks;
     } catch (RocksDBException e) {
       String message = "cannot open the database in directory=" + path + ": " + e.getMessage();

@@ -118,6 +118,9 @@ final class DatabaseOptions implements AutoCloseable {
       table.setFilterPolicy(addResource(new BloomFilter(10))).setPartitionFilters(true);
       options.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
     }
+    if (column == Column.LOOKUPS) {
+      options.setMergeOperatorName("max");
+    }
     if (column == Column.OBJECTS) {
       // Objects are immutable and have random keys, so compaction must move their keys only.
       options

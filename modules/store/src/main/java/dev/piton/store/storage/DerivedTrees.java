@@ -1,8 +1,10 @@
 package dev.piton.store.storage;
 
 import dev.piton.model.FileChange;
+import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
+import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The trees that consecutive changesets create. They are written in the background as they appear,
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class DerivedTrees {
   private static final long MAX_HEAP_BYTES = 32L << 20;
   private static final int WRITE_TREE_COUNT = 64;
+
+  /** A changeset's files, applied ahead of time to {@code base}. Every replica has both roots. */
+  public record StagedEdit(TreeId base, TreeId root) {}
 
   private final Storage storage;
   private final Map<TreeId, Tree> newTrees = new HashMap<>();
@@ -44,14 +48,45 @@ public final class DerivedTrees {
         id -> {
           // The editor reads a tree in order to replace it. A wrong guess only costs a cache miss.
           replacedIds.add(id);
-          Tree tree = findTree(id);
+          Tree tree = newTrees.get(id);
           return tree != null ? tree : source.readTree(id);
         };
     return TreeEditor.applyChanges(overlay, root, files, this::addTree);
   }
 
-  public @Nullable Tree findTree(TreeId id) {
-    return newTrees.get(id);
+  /**
+   * Returns the root after {@code edit}. It applies the difference from the edit's base to {@code
+   * root}, which must not conflict with the edit, so the cost does not depend on the edit's size.
+   */
+  public TreeId applyStagedEdit(TreeSource source, TreeId root, StagedEdit edit) {
+    List<FileChange> gap = listChanges(overlayTrees(List.of(this), source), edit.base(), root);
+    return applyChanges(source, edit.root(), gap.iterator());
+  }
+
+  /** Returns the changes that turn {@code oldRoot} into {@code newRoot}. */
+  public static List<FileChange> listChanges(TreeSource source, TreeId oldRoot, TreeId newRoot) {
+    List<FileChange> changes = new ArrayList<>();
+    TreeDiff.visitDifferences(
+        source,
+        oldRoot,
+        newRoot,
+        PathSelection.ALL,
+        null,
+        difference -> changes.add(new FileChange(difference.path(), difference.newValue(), null)));
+    return changes;
+  }
+
+  /** Returns {@code source} with the trees of {@code layers}, which may not be stored yet. */
+  public static TreeSource overlayTrees(List<DerivedTrees> layers, TreeSource source) {
+    return id -> {
+      for (DerivedTrees layer : layers) {
+        Tree tree = layer.newTrees.get(id);
+        if (tree != null) {
+          return tree;
+        }
+      }
+      return source.readTree(id);
+    };
   }
 
   /** Returns the ids of the trees that the changes made obsolete. */
@@ -73,7 +108,12 @@ public final class DerivedTrees {
 
   /** Returns once every tree is in the database. */
   public void awaitWrites() {
-    writes.forEach(CompletableFuture::join);
+    combineWrites().join();
+  }
+
+  /** Returns a future that completes once every tree is in the database. */
+  public CompletableFuture<Void> combineWrites() {
+    return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
   }
 
   private void addTree(StoredObject object, Tree tree) {

@@ -14,6 +14,7 @@ final class Keys {
   static final byte[] TIP = {'t'};
   static final byte[] COLLECTION_COUNT = {'g'};
   static final byte[] DRAFT_PREFIX = {'d'};
+  static final byte[] BACKLOG_PREFIX = {'b'};
   static final byte[] SEQUENCE_PREFIX = {'s'};
   static final byte[] UPLOAD_PREFIX = {'u'};
   static final byte[] IDEMPOTENCY_PREFIX = {'k'};
@@ -39,7 +40,11 @@ final class Keys {
     return encodeNumber(DRAFT_PREFIX, logIndex);
   }
 
-  /** Returns the number in a key of {@link #encodeSequence} or {@link #encodeDraft}. */
+  static byte[] encodeBacklogItem(long sequence) {
+    return encodeNumber(BACKLOG_PREFIX, sequence);
+  }
+
+  /** Returns the number in the key of a sequence, a draft or a backlog item. */
   static long decodeNumber(byte[] key) {
     return ByteBuffer.wrap(key).getLong(1);
   }

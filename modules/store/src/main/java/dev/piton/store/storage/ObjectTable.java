@@ -127,7 +127,10 @@ public final class ObjectTable implements TreeSource {
   /** Adds an object that nothing may refer to yet, with the time from which it must be kept. */
   public void addUpload(WriteBuffer buffer, StoredObject object, long timeMillis) {
     buffer.addRecord(Column.OBJECTS, object.id().toKey(), object.encoded());
-    UploadTable.addRecords(buffer, object, timeMillis);
+    // A staged tree has no upload record, and so stays like a derived one.
+    if (!(object.id() instanceof TreeId)) {
+      UploadTable.addRecords(buffer, object, timeMillis);
+    }
   }
 
   void cacheTree(TreeId id, Tree tree) {

@@ -1,33 +1,31 @@
 package dev.piton.store.storage;
 
+import static dev.piton.store.storage.HistoryScan.readSequence;
+
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Tip;
-import dev.piton.model.Decoder;
-import dev.piton.model.Encoder;
 import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /**
  * The index (path, sequence) of every touched file and of each directory above it, except the root.
- * The records of a large changeset are written before main moves, so every read is bounded by an
- * applied sequence. Thread-safe.
+ * Records are written before main moves, so every read is bounded by an applied sequence. Those of
+ * the {@link HistoryBacklog} are written afterwards. Thread-safe.
  */
 public final class PathHistory {
   private static final byte[] DIRECTORY_TOUCH = {};
@@ -36,8 +34,10 @@ public final class PathHistory {
   private final Database database;
   private final MainTable main;
   private final ObjectTable objects;
+  private final HistoryBacklog backlog;
 
-  PathHistory(Database database, MainTable main, ObjectTable objects) {
+  PathHistory(Database database, MainTable main, ObjectTable objects, HistoryBacklog backlog) {
+    this.backlog = backlog;
     this.database = database;
     this.main = main;
     this.objects = objects;
@@ -45,11 +45,42 @@ public final class PathHistory {
 
   /** Indexes the {@code files} of a committed changeset, which are in path order. */
   public void addChangeset(WriteBuffer buffer, long sequence, Iterator<FileChange> files) {
-    byte[] encodedSequence = new Encoder(10).writeVarint(sequence).toByteArray();
+    addRecords(
+        buffer, sequence, files, (key, value) -> buffer.addRecord(Column.LOOKUPS, key, value));
+  }
+
+  /** Indexes the backlog, beside later changesets. An interrupt stops it between two of them. */
+  void indexBacklog() {
+    boolean hasIndexed = true;
+    while (hasIndexed) {
+      hasIndexed = database.runWithoutReload(this::indexOldestItem);
+    }
+  }
+
+  private boolean indexOldestItem() {
+    List<HistoryBacklog.Item> items = backlog.runQuery(0, Long.MAX_VALUE, all -> all);
+    if (items.isEmpty() || Thread.currentThread().isInterrupted()) {
+      return false;
+    }
+    long sequence = items.getFirst().sequence();
+    FileList files = objects.readChangeset(main.readChangesetId(sequence)).files();
+    WriteBuffer buffer = new WriteBuffer(database);
+    addRecords(buffer, sequence, files.iterateFiles(objects::readObject), buffer::raiseRecord);
+    buffer.writeRecords();
+    backlog.removeItem(items.getFirst());
+    return true;
+  }
+
+  private static void addRecords(
+      WriteBuffer buffer,
+      long sequence,
+      Iterator<FileChange> files,
+      BiConsumer<byte[], byte[]> lastTouchSink) {
+    byte[] encodedSequence = ByteBuffer.allocate(Long.BYTES).putLong(sequence).array();
     RepositoryPath previous = RepositoryPath.ROOT;
     while (files.hasNext()) {
       RepositoryPath path = files.next().path();
-      buffer.addRecord(Column.LOOKUPS, Keys.encodeFileTouch(path), encodedSequence);
+      lastTouchSink.accept(Keys.encodeFileTouch(path), encodedSequence);
       buffer.addRecord(Column.HISTORY, Keys.encodePathAtSequence(path, sequence), FILE_TOUCH);
       for (RepositoryPath parent = path.getParent();
           !previous.isWithin(parent);
@@ -72,6 +103,23 @@ public final class PathHistory {
     if (afterSequence >= tip.sequence()) {
       return List.of();
     }
+    return backlog.runQuery(
+        afterSequence,
+        tip.sequence(),
+        items -> {
+          List<RepositoryPath> conflicts = findIndexedConflicts(paths, afterSequence, tip);
+          return items.isEmpty()
+              ? conflicts
+              : paths.stream()
+                  .filter(path ->
+                      Collections.binarySearch(conflicts, path) >= 0
+                          || items.stream().anyMatch(item -> item.hasConflict(objects, path)))
+                  .toList();
+        });
+  }
+
+  private List<RepositoryPath> findIndexedConflicts(
+      List<RepositoryPath> paths, long afterSequence, Tip tip) {
     List<RepositoryPath> suspects =
         paths.stream().filter(path -> !isUntouchedFile(path, afterSequence, tip)).toList();
     return suspects.isEmpty()
@@ -87,7 +135,7 @@ public final class PathHistory {
 
   private long readLastFileTouch(RepositoryPath path) {
     byte[] value = database.readValue(Column.LOOKUPS, Keys.encodeFileTouch(path));
-    return value == null ? 0 : new Decoder(value).readVarint();
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
   private List<RepositoryPath> searchConflicts(
@@ -176,75 +224,29 @@ public final class PathHistory {
                     query.isNewestFirst()
                         ? query.throughSequence() - offset
                         : query.afterSequence() + 1 + offset)
-            : database.scanColumn(Column.HISTORY, iterator -> mergeSequences(iterator, query));
+            : backlog.runQuery(
+                query.afterSequence(),
+                query.throughSequence(),
+                items -> findSequences(query, items));
     return sequences
         .mapToObj(sequence -> new HistoryEntry(main.readChangesetId(sequence), sequence))
         .toList();
   }
 
-  /** The next sequence of one path. */
-  private record Cursor(RepositoryPath path, long sequence) {}
-
-  /**
-   * Merges the paths on one iterator, which steps while one path supplies the answer and seeks
-   * otherwise.
-   */
-  private static LongStream mergeSequences(RocksIterator iterator, HistoryQuery query)
-      throws RocksDBException {
-    Comparator<Cursor> oldestFirst = Comparator.comparingLong(Cursor::sequence);
-    Queue<Cursor> cursors =
-        new PriorityQueue<>(query.isNewestFirst() ? oldestFirst.reversed() : oldestFirst);
-    long startSequence =
-        query.isNewestFirst() ? query.throughSequence() : query.afterSequence() + 1;
-    RepositoryPath iteratorPath = RepositoryPath.ROOT;
-    for (RepositoryPath path : new LinkedHashSet<>(query.paths())) {
-      advanceCursor(iterator, query, new Cursor(path, startSequence), false, cursors);
-      iteratorPath = path;
-    }
-    Set<Long> sequences = new LinkedHashSet<>();
-    while (!cursors.isEmpty()) {
-      Cursor cursor = cursors.remove();
-      if (sequences.add(cursor.sequence()) && sequences.size() == query.limit()) {
-        break;
-      }
-      Cursor start =
-          new Cursor(cursor.path(), cursor.sequence() + (query.isNewestFirst() ? -1 : 1));
-      advanceCursor(iterator, query, start, cursor.path().equals(iteratorPath), cursors);
-      iteratorPath = cursor.path();
-    }
-    return sequences.stream().mapToLong(Long::longValue);
-  }
-
-  /** Adds the path's first record from {@code start} on, if the query's range has one. */
-  private static void advanceCursor(
-      RocksIterator iterator,
-      HistoryQuery query,
-      Cursor start,
-      boolean isAtPrevious,
-      Queue<Cursor> cursors)
-      throws RocksDBException {
-    byte[] key = Keys.encodePathAtSequence(start.path(), start.sequence());
-    if (query.isNewestFirst() && isAtPrevious) {
-      iterator.next();
-    } else if (query.isNewestFirst()) {
-      iterator.seek(key);
-    } else if (isAtPrevious) {
-      iterator.prev();
-    } else {
-      iterator.seekForPrev(key);
-    }
-    long sequence = readSequence(iterator, key);
-    if (sequence > query.afterSequence() && sequence <= query.throughSequence()) {
-      cursors.add(new Cursor(start.path(), sequence));
-    }
-  }
-
-  /** Returns the sequence of the current record, or -1 if its path is not that of {@code key}. */
-  private static long readSequence(RocksIterator iterator, byte[] key) throws RocksDBException {
-    if (!iterator.isValid()) {
-      iterator.status(); // A read error must not look like the end of the history.
-      return -1;
-    }
-    return Keys.decodeSequence(iterator.key(), key);
+  private LongStream findSequences(HistoryQuery query, List<HistoryBacklog.Item> items) {
+    LongStream indexed =
+        database.scanColumn(
+            Column.HISTORY, iterator -> HistoryScan.mergeSequences(iterator, query));
+    LongStream unindexed =
+        items.stream()
+            .filter(item -> query.paths().stream().anyMatch(path -> item.hasTouched(objects, path)))
+            .mapToLong(HistoryBacklog.Item::sequence);
+    long sign = query.isNewestFirst() ? -1 : 1;
+    return LongStream.concat(indexed, unindexed)
+        .map(sequence -> sign * sequence)
+        .sorted()
+        .distinct()
+        .limit(query.limit())
+        .map(sequence -> sign * sequence);
   }
 }

@@ -2,6 +2,7 @@ package dev.piton.store.storage;
 
 import dev.piton.api.Tip;
 import dev.piton.model.Changeset;
+import dev.piton.model.PitonException;
 import dev.piton.model.Tree;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,15 +11,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The persistent state of one replica. Thread-safe. */
 public final class Storage implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Storage.class);
   private static final int FORMAT_VERSION = 1;
   private static final int WRITER_THREAD_COUNT = 3;
 
   private final Database database;
   private final ObjectTable objects;
   private final MainTable main;
+  private final HistoryBacklog backlog;
   private final PathHistory history;
   private final BlameTable blame;
   private final UploadTable uploads;
@@ -26,12 +31,16 @@ public final class Storage implements AutoCloseable {
   private final ExecutorService writerThreads =
       Executors.newFixedThreadPool(
           WRITER_THREAD_COUNT, Thread.ofPlatform().name("piton-writer-", 0).daemon().factory());
+  private final ExecutorService indexerThread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("piton-indexer").daemon().factory());
 
   private Storage(Database database) {
     this.database = database;
     this.objects = new ObjectTable(database);
     this.main = new MainTable(database);
-    this.history = new PathHistory(database, main, objects);
+    this.backlog = new HistoryBacklog(database);
+    this.history = new PathHistory(database, main, objects, backlog);
     this.blame = new BlameTable(database);
     this.uploads = new UploadTable(database, objects);
     this.references = new ReferenceIndex(database, main, objects);
@@ -63,6 +72,10 @@ public final class Storage implements AutoCloseable {
 
   public PathHistory history() {
     return history;
+  }
+
+  public HistoryBacklog backlog() {
+    return backlog;
   }
 
   public BlameTable blame() {
@@ -99,6 +112,17 @@ public final class Storage implements AutoCloseable {
         writerThreads);
   }
 
+  /** Indexes the history backlog in the background. After a failure, the next call resumes. */
+  public void startIndexing() {
+    indexerThread.execute(() -> {
+      try {
+        history.indexBacklog();
+      } catch (PitonException e) {
+        LOGGER.warn("indexing the history backlog has paused", e);
+      }
+    });
+  }
+
   public void flushWrites() {
     database.flushWrites();
   }
@@ -110,6 +134,8 @@ public final class Storage implements AutoCloseable {
   public void loadSnapshot(Path directory) throws IOException {
     database.loadCheckpoint(directory);
     checkVersion();
+    backlog.reloadItems();
+    startIndexing();
   }
 
   private void writeGenesis() {
@@ -137,6 +163,8 @@ public final class Storage implements AutoCloseable {
   @Override
   public void close() {
     writerThreads.close();
+    indexerThread.shutdownNow();
+    indexerThread.close();
     database.close();
   }
 }

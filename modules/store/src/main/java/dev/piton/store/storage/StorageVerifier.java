@@ -82,6 +82,7 @@ public final class StorageVerifier {
   }
 
   private Summary verifyAll() {
+    findings.runCheck(() -> "the history backlog", actual.history()::indexBacklog);
     findings.runCheck(() -> "main", this::verifyMain);
     verifyRecords(Column.MAIN, Keys.DRAFT_PREFIX, this::verifyDraft);
     verifyRecords(Column.OBJECTS, NO_BYTES, this::verifyObject);

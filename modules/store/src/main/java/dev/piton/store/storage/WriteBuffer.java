@@ -5,7 +5,10 @@ import java.util.List;
 
 /** Collects records for one atomic write. Not thread-safe. */
 public final class WriteBuffer {
-  private static final int SPILL_BYTES = 4 << 20;
+  /**
+   * Small, because a switch of write buffers makes every writer wait for the writes in progress.
+   */
+  private static final int SPILL_BYTES = 128 << 10;
 
   private final Database database;
   private final List<Database.Put> puts = new ArrayList<>();
@@ -17,6 +20,14 @@ public final class WriteBuffer {
 
   void addRecord(Column column, byte[] key, byte[] value) {
     puts.add(new Database.Put(column, key, value));
+    sizeBytes += key.length + value.length;
+  }
+
+  /**
+   * Adds a record of {@link Column#LOOKUPS} that takes effect unless the key has a greater value.
+   */
+  void raiseRecord(byte[] key, byte[] value) {
+    puts.add(new Database.Put(Column.LOOKUPS, key, value, true));
     sizeBytes += key.length + value.length;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.model.RepositoryPath;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecentTouchesTest {
@@ -12,9 +13,25 @@ class RecentTouchesTest {
   private final RecentTouches touches = new RecentTouches(0);
 
   private void addFiles(int fileCount, long sequence) {
-    for (int index = 0; index < fileCount; index++) {
-      touches.addFile(RepositoryPath.of("d" + sequence + "/f" + index), sequence);
-    }
+    touches.addPaths(createPaths("d" + sequence, fileCount), sequence);
+  }
+
+  private static List<RepositoryPath> createPaths(String directory, int fileCount) {
+    return IntStream.range(0, fileCount)
+        .mapToObj(index -> RepositoryPath.of(directory + "/f" + index))
+        .sorted()
+        .toList();
+  }
+
+  @Test
+  void checksLargeLandAgainstLaterTouchesOnly() {
+    addFiles(1, 1);
+    addFiles(1, 2);
+
+    assertThat(touches.mayConflict(createPaths("d1", 1000), 0)).isTrue();
+    assertThat(touches.mayConflict(createPaths("d1", 1000), 1)).isFalse();
+    assertThat(touches.mayConflict(createPaths("d2/f0", 1000), 1)).isTrue();
+    assertThat(touches.countPathsAfter(1)).isEqualTo(1);
   }
 
   @Test

@@ -7,6 +7,8 @@ import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.StoredObject;
+import dev.piton.model.TreeId;
+import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,8 +38,8 @@ class LogEntryTest {
   @Test
   void encodesDraft() {
     assertEncoding(
-        new LogEntry.Draft(7, CHANGESET, List.of(BLOB)),
-        "0102" + "07" + CHANGESET_HEX + "01" + BLOB_HEX);
+        new LogEntry.Draft(7, CHANGESET, List.of(BLOB), true),
+        "0102" + "07" + CHANGESET_HEX + "01" + BLOB_HEX + "01");
   }
 
   @Test
@@ -46,8 +48,26 @@ class LogEntryTest {
         new LogEntry.Advance(
             new ChangesetId(ONES),
             7,
-            List.of(new LogEntry.Land(TWOS, ONES, List.of(CHANGESET), List.of(BLOB)))),
-        "0103" + ONES + "07" + "01" + TWOS + ONES + "01" + CHANGESET_HEX + "01" + BLOB_HEX);
+            List.of(
+                new LogEntry.Land(
+                    TWOS,
+                    ONES,
+                    List.of(CHANGESET),
+                    List.of(BLOB),
+                    List.of(new StagedEdit(new TreeId(ONES), new TreeId(TWOS)))))),
+        "0103"
+            + ONES
+            + "07"
+            + "01"
+            + TWOS
+            + ONES
+            + "01"
+            + CHANGESET_HEX
+            + "01"
+            + BLOB_HEX
+            + "01"
+            + ONES
+            + TWOS);
   }
 
   @Test

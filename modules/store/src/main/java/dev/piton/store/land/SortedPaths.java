@@ -1,0 +1,39 @@
+package dev.piton.store.land;
+
+import dev.piton.model.RepositoryPath;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Searches sorted lists for paths that overlap: that are equal, or of which one contains the other.
+ */
+final class SortedPaths {
+  private SortedPaths() {}
+
+  /** Takes time in proportion to the shorter list. */
+  static boolean hasOverlap(List<RepositoryPath> left, List<RepositoryPath> right) {
+    return left.size() > right.size()
+        ? hasOverlap(right, left)
+        : left.stream().anyMatch(path -> hasOverlap(right, path));
+  }
+
+  static boolean hasOverlap(List<RepositoryPath> paths, RepositoryPath path) {
+    int index = Collections.binarySearch(paths, path);
+    int nextIndex = -index - 1;
+    if (index >= 0 || (nextIndex < paths.size() && paths.get(nextIndex).isBelow(path))) {
+      return true;
+    }
+    if (nextIndex == 0) {
+      return false;
+    }
+    // A directory's paths are contiguous, so a listed ancestor also contains the previous path.
+    RepositoryPath previous = paths.get(nextIndex - 1);
+    for (RepositoryPath ancestor = path; !ancestor.isRoot(); ) {
+      ancestor = ancestor.getParent();
+      if (previous.isWithin(ancestor) && Collections.binarySearch(paths, ancestor) >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
