@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,12 +186,16 @@ final class FakeCluster implements AutoCloseable {
 
     void applyCommitted(@Nullable Object attachment) {
       try {
-        while (machine != null && machine.getAppliedIndex() < committedEntries.size()) {
-          int appliedIndex = (int) machine.getAppliedIndex();
+        if (machine != null && machine.getAppliedIndex() < committedEntries.size()) {
+          int lastIndex = committedEntries.size();
           machine.applyEntries(
-              List.of(
-                  new CommittedEntry(
-                      appliedIndex + 1, committedEntries.get(appliedIndex), attachment)));
+              IntStream.rangeClosed((int) machine.getAppliedIndex() + 1, lastIndex)
+                  .mapToObj(entryIndex ->
+                      new CommittedEntry(
+                          entryIndex,
+                          committedEntries.get(entryIndex - 1),
+                          entryIndex == lastIndex ? attachment : null))
+                  .toList());
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);

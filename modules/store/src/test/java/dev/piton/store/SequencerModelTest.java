@@ -46,6 +46,7 @@ class SequencerModelTest {
     try (FakeCluster cluster = new FakeCluster(directory, 2)) {
       Random random = new Random(seed);
       InMemoryRepository model = new InMemoryRepository();
+      cluster.delayReplica(1); // It then applies several batches at a time.
       for (int round = 0; round < 30; round++) {
         checkRound(cluster, model, random);
         checkHistory(cluster.getStore(round % 2), model, random);

@@ -35,6 +35,7 @@ final class RaftRequestHandler implements RequestHandler {
   private final RecoveryGate gate;
   private final ReplicaStorage storage;
   private final Lifecycle lifecycle;
+  private final FlowControl flowControl;
 
   /** A vote either precedes a probe's answer, which then shows its term, or obeys its fence. */
   private final Object voteLock = new Object();
@@ -46,6 +47,7 @@ final class RaftRequestHandler implements RequestHandler {
     this.gate = gate;
     this.storage = storage;
     this.lifecycle = lifecycle;
+    this.flowControl = new FlowControl(node);
   }
 
   @Override
@@ -56,7 +58,8 @@ final class RaftRequestHandler implements RequestHandler {
       case PROBE -> CompletableFuture.completedFuture(answerProbe(body));
       case HEARTBEAT, APPEND_ENTRIES -> {
         var request = AppendEntriesRequest.parseFrom(body);
-        yield callNode(done -> node.handleAppendEntriesRequest(request, done));
+        yield flowControl.delayResponse(
+            request, callNode(done -> node.handleAppendEntriesRequest(request, done)));
       }
       case REQUEST_VOTE -> {
         var request = RequestVoteRequest.parseFrom(body);
