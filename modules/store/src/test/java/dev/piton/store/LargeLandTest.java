@@ -33,9 +33,11 @@ class LargeLandTest extends ClusterTestBase {
 
   /** Lands {@code others} after the check of {@code request}, whose uploads wait behind them. */
   private LandResult landAfter(LandRequest request, List<LandRequest> others) {
-    others.forEach(this::startHeldLand);
+    List<CompletableFuture<LandResult>> otherResults =
+        others.stream().map(this::startHeldLand).toList();
     CompletableFuture<LandResult> result = startHeldLand(request);
     cluster.releaseProposals();
+    assertThat(otherResults).allMatch(other -> other.join() instanceof LandResult.Landed);
     return result.join();
   }
 

@@ -39,7 +39,7 @@ public final class Uploader {
   private static final int OBJECT_OVERHEAD_BYTES = 256;
 
   /** Applying so many objects takes about as long as replicating a full entry. */
-  private static final int YIELDING_OBJECT_COUNT = 128;
+  private static final int YIELDING_OBJECT_COUNT = 256;
 
   private static final Duration YIELD_DURATION = Duration.ofSeconds(1);
   private static final Duration WINDOW_TIMEOUT = Duration.ofSeconds(5);
