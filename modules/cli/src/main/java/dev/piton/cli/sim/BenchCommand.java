@@ -56,7 +56,7 @@ final class BenchCommand implements Subcommand {
       paramLabel = "NAME",
       split = ",",
       description =
-          "Among import, checkout, cold, lands, large, hot, aged and floors (default: all).")
+          "Among import, checkout, cold, queries, watch, lands, large, hot, aged and floors (default: all).")
   @Nullable List<Section> sections;
 
   @Option(

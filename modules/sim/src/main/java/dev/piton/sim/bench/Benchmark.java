@@ -2,6 +2,7 @@ package dev.piton.sim.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.client.PitonClient;
 import dev.piton.config.Role;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
@@ -76,6 +77,13 @@ public final class Benchmark {
     if (sections.contains(Section.COLD)) {
       compareColdHosts(jobs);
     }
+    if (sections.contains(Section.QUERIES)) {
+      compareQueries();
+    }
+    if (sections.contains(Section.WATCH)) {
+      startSection("watch");
+      comparisons.addAll(WatchBenchmark.compareWatches(cluster, options));
+    }
     if (sections.contains(Section.FLOORS)) {
       compareFloors();
     }
@@ -118,6 +126,16 @@ public final class Benchmark {
             new CheckoutBenchmark(options.jobDirectory()),
             jobs.subList(0, Math.min(options.sampleCount(), CheckoutBenchmark.JOB_COUNT)));
     comparisons.add(Comparison.of("cold_checkouts", "per server CPU second", piton, List.of(git)));
+  }
+
+  private void compareQueries() throws IOException, InterruptedException {
+    startSection("queries");
+    try (PitonClient host =
+        PitonClient.connect(cluster.getHostUrl(), cluster.openCluster().getToken())) {
+      comparisons.addAll(
+          new QueryBenchmark(options, origin, cluster.createHostCommands(), host)
+              .compareQueries(setup));
+    }
   }
 
   private void compareFloors() throws IOException, InterruptedException {

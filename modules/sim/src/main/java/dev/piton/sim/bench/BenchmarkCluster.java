@@ -8,6 +8,7 @@ import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.run.NodeMonitor;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,9 +60,25 @@ final class BenchmarkCluster implements AutoCloseable {
     return LocalCluster.open(clusterDirectory);
   }
 
+  /** Restarts the cache {@code name} with {@code upstream} as its only upstream. */
+  void replaceUpstream(String name, URI upstream) throws IOException, InterruptedException {
+    LocalCluster cluster = openCluster();
+    cluster.stopNode(name);
+    cluster.updateConfig(name, config -> config.withUpstreams(List.of(upstream)));
+    new Commands(workDirectory, Map.of())
+        .runCommand(
+            workDirectory,
+            List.of(executable.toString(), "cluster", "start", clusterDirectory.toString(), name));
+    openCluster().waitUntilReady(name, IDLE_TIMEOUT);
+  }
+
+  String getHostUrl() throws IOException {
+    return "unix://" + openCluster().getNodes(Role.HOST).getFirst().socket();
+  }
+
   /** Returns commands whose {@code piton} talks to the host's Unix socket. */
   Commands createHostCommands() throws IOException {
-    return createCommands("unix://" + openCluster().getNodes(Role.HOST).getFirst().socket());
+    return createCommands(getHostUrl());
   }
 
   /** Returns the stores' URLs in the form of PITON_URL, with the leader's first. */

@@ -5,6 +5,8 @@ public enum Section {
   IMPORT,
   CHECKOUT,
   COLD,
+  QUERIES,
+  WATCH,
   LANDS,
   LARGE,
   HOT,

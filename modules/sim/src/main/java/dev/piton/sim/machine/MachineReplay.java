@@ -197,7 +197,7 @@ public final class MachineReplay {
               config.name(),
               tier,
               new NodeMonitor(getLoopbackUrl(), options.token())::readCounters,
- Duration.ofSeconds(jobs.isEmpty() ? 1 : HOST_SCRAPE_PERIOD_SECONDS)));
+              Duration.ofSeconds(jobs.isEmpty() ? 1 : HOST_SCRAPE_PERIOD_SECONDS)));
     }
     return sources;
   }

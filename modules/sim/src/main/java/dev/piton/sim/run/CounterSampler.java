@@ -1,20 +1,20 @@
 package dev.piton.sim.run;
 
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
 import dev.piton.sim.history.HistoryRecord.Sample;
 import dev.piton.sim.history.HistoryWriter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Writes every source's counters to the history, once in its period . A source that is down is skipped.
+ * Writes every source's counters to the history, once in its period . A source that is down is
+ * skipped.
  */
 public final class CounterSampler implements AutoCloseable {
-  
 
   /** Reads counters that never decrease while a node runs. */
   public interface CounterReader {
@@ -41,12 +41,13 @@ public final class CounterSampler implements AutoCloseable {
   private static void sampleUntilInterrupted(
       Source source, HistoryWriter history, long startMicros) {
     long periodMicros = TimeUnit.MICROSECONDS.convert(source.period());
-// The sample before the start only loads the classes on both sides.
+    // The sample before the start only loads the classes on both sides.
     for (long dueMicros = 0;
         ;
         dueMicros =
             startMicros
-                + Math.max(0, Math.ceilDiv(RunClock.readMicros() - startMicros, periodMicros)) * periodMicros) {
+                + Math.max(0, Math.ceilDiv(RunClock.readMicros() - startMicros, periodMicros))
+                    * periodMicros) {
       try {
         RunClock.sleepUntil(dueMicros);
         Map<String, Double> counters = source.reader().readCounters();
