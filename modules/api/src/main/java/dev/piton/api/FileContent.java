@@ -97,7 +97,7 @@ public final class FileContent {
     return found.getFirst();
   }
 
-  public static PitonException createNotFileError(RepositoryPath path, FileMode mode) {
+  private static PitonException createNotFileError(RepositoryPath path, FileMode mode) {
     return PitonException.invalidRequest(
         "path="
             + PitonException.quoteValue(path.toString())

@@ -86,10 +86,7 @@ final class ChangesetQueries {
             : Snapshot.readSnapshot(repository, cursor.changeset());
     Snapshot start =
         cursor == null ? snapshot : Snapshot.readSnapshot(repository, cursor.position());
-    DraftStack stack =
-        start.sequence() != null
-            ? new DraftStack(List.of(), start.sequence())
-            : DraftStack.readStack(repository, start.changeset());
+    DraftStack stack = DraftStack.readStack(repository, start.changeset());
     // One changeset past the page tells whether there is a next page, and where it starts.
     int count = Math.min(page.limit() + 1, HistoryQuery.MAX_LIMIT);
     List<Header> headers =
@@ -99,7 +96,7 @@ final class ChangesetQueries {
             .collect(Collectors.toCollection(ArrayList::new));
     if (headers.size() < count) {
       HistoryQuery query =
-          new HistoryQuery(paths, 0, stack.baseSequence(), true, count - headers.size());
+          new HistoryQuery(paths, 0, stack.getBaseSequence(), true, count - headers.size());
       headers.addAll(LogEntries.readHeaders(repository, repository.readHistory(query)));
     }
     List<LogEntry> entries =

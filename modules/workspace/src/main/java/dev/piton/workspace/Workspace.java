@@ -8,7 +8,7 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;
-import dev.piton.workspace.scan.RenameDetector;
+import dev.piton.workspace.scan.LocalRenames;
 import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.scan.WorkspaceStatus;
@@ -132,7 +132,7 @@ public final class Workspace implements AutoCloseable {
     try (LocalFiles files = openLocalFiles()) {
       return new WorkspaceStatus(
           scan,
-          RenameDetector.detectRenames(scan.changes(), files, repository),
+          LocalRenames.detectRenames(scan.changes(), files, repository),
           scan.changes().stream()
               .map(LocalChange::path)
               .filter(unresolvedPaths::contains)

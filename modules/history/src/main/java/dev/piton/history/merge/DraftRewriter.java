@@ -51,10 +51,10 @@ public final class DraftRewriter {
       throw PitonException.invalidRequest("draft=" + draft + " is a landed changeset, not a draft");
     }
     DraftStack ontoStack = DraftStack.readStack(repository, onto.changeset());
-    Set<ChangesetId> containedDrafts = findLandedDrafts(stack, ontoStack.baseSequence());
+    Set<ChangesetId> containedDrafts = findLandedDrafts(stack, ontoStack.getBaseSequence());
     ontoStack.drafts().forEach(header -> containedDrafts.add(header.id()));
     RenameFinder renameFinder =
-        new RenameFinder(repository, stack.baseSequence(), ontoStack.baseSequence());
+        new RenameFinder(repository, stack.getBaseSequence(), ontoStack.getBaseSequence());
     ChangesetId top = onto.changeset();
     for (Header header : stack.drafts()) {
       if (!containedDrafts.contains(header.id())) {
@@ -94,8 +94,8 @@ public final class DraftRewriter {
     RenameFinder renameFinder =
         new RenameFinder(
             repository,
-            DraftStack.readStack(repository, id).baseSequence(),
-            DraftStack.readStack(repository, onto.changeset()).baseSequence());
+            DraftStack.readStack(repository, id).getBaseSequence(),
+            DraftStack.readStack(repository, onto.changeset()).getBaseSequence());
     List<FileEdit> edits =
         mergeDelta(caller, delta, onto.root(), renameFinder, "the revert of changeset=" + id);
     if (edits.isEmpty()) {
@@ -123,7 +123,7 @@ public final class DraftRewriter {
    */
   private Set<ChangesetId> findLandedDrafts(DraftStack stack, long ontoSequence) {
     Set<ChangesetId> landedDrafts = new HashSet<>();
-    long sequence = stack.baseSequence();
+    long sequence = stack.getBaseSequence();
     for (Header draft : stack.drafts()) {
       RepositoryPath path =
           draft.changeset().files().iterateFiles(repository::readObject).next().path();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Repository;
 import dev.piton.history.read.BlobPrefetcher;
 import dev.piton.history.read.Interruptions;
+import dev.piton.history.text.ContentFingerprint;
 import dev.piton.model.BlobId;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
@@ -149,15 +150,16 @@ final class RenameDetector {
         new BlobPrefetcher(
             repository,
             Stream.concat(comparedSources.values().stream(), comparedTargets.values().stream()));
-    Map<RepositoryPath, Fingerprint> fingerprints = new LinkedHashMap<>();
-    comparedSources.forEach(
-        (path, file) -> fingerprints.put(path, new Fingerprint(blobs.readBytes(file.blob()))));
+    Map<RepositoryPath, ContentFingerprint> fingerprints = new LinkedHashMap<>();
+    comparedSources.forEach((path, file) ->
+        fingerprints.put(path, new ContentFingerprint(blobs.readBytes(file.blob()))));
     List<Candidate> candidates = new ArrayList<>();
     long segmentCount = 0;
     for (Map.Entry<RepositoryPath, TreeValue.File> target : comparedTargets.entrySet()) {
       Interruptions.yieldOrCancel("rename detection");
-      Fingerprint fingerprint = new Fingerprint(blobs.readBytes(target.getValue().blob()));
-      for (Map.Entry<RepositoryPath, Fingerprint> source : fingerprints.entrySet()) {
+      ContentFingerprint fingerprint =
+          new ContentFingerprint(blobs.readBytes(target.getValue().blob()));
+      for (Map.Entry<RepositoryPath, ContentFingerprint> source : fingerprints.entrySet()) {
         if (fingerprint.hasComparableSize(source.getValue())) {
           segmentCount += fingerprint.getSegmentCount() + source.getValue().getSegmentCount();
           double similarity = fingerprint.measureSimilarity(source.getValue());

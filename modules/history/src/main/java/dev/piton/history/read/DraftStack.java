@@ -4,25 +4,45 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
 import dev.piton.history.read.LogEntries.Header;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * A changeset's ancestry back to main.
  *
+ * @param base the nearest landed ancestor, or the changeset itself if it is landed
  * @param drafts oldest first; none if the changeset is landed
- * @param baseSequence the sequence of the nearest landed ancestor, or of the changeset itself
  */
-public record DraftStack(List<Header> drafts, long baseSequence) {
+public record DraftStack(Header base, List<Header> drafts) {
   /** Costs a round trip per draft. */
   public static DraftStack readStack(Repository repository, ChangesetId top) {
+    return readStack(repository::readChangeset, top);
+  }
+
+  public static DraftStack readStack(Function<ChangesetId, Changeset> reader, ChangesetId top) {
     List<Header> drafts = new ArrayList<>();
-    Header header = new Header(top, repository.readChangeset(top));
+    Header header = new Header(top, reader.apply(top));
     while (header.changeset().isDraft()) {
       drafts.add(header);
-      header = Header.decode(repository.readObject(requireNonNull(header.changeset().parent())));
+      ChangesetId parent = requireNonNull(header.changeset().parent());
+      header = new Header(parent, reader.apply(parent));
     }
-    return new DraftStack(List.copyOf(drafts.reversed()), header.changeset().getLandedSequence());
+    return new DraftStack(header, List.copyOf(drafts.reversed()));
+  }
+
+  public long getBaseSequence() {
+    return base.changeset().getLandedSequence();
+  }
+
+  public Changeset getTop() {
+    return (drafts.isEmpty() ? base : drafts.getLast()).changeset();
+  }
+
+  /** Returns the sum of the drafts' file counts. */
+  public long countFiles() {
+    return drafts.stream().mapToLong(draft -> draft.changeset().files().getFileCount()).sum();
   }
 }

@@ -3,7 +3,6 @@ package dev.piton.server.endpoint;
 import static dev.piton.server.admission.RequestClass.BULK;
 import static dev.piton.server.admission.RequestClass.READ;
 
-import dev.piton.api.FileContent;
 import dev.piton.api.ReadHint;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -13,7 +12,6 @@ import dev.piton.client.wire.Headers;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.FileMode;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
@@ -74,9 +72,6 @@ public final class ReadEndpoints {
   private void serveFile(Exchange exchange) throws IOException {
     RepositoryPath path = exchange.getQuery().getPath();
     PathSelection selection = PathSelection.of(List.of(path));
-    if (path.isRoot()) {
-      throw FileContent.createNotFileError(path, FileMode.DIRECTORY);
-    }
     Want.Depth depth =
         ContentAnswer.needsAllContent(exchange) ? Want.Depth.CONTENT : Want.Depth.PATH;
     ChangesetId changeset = resolveRevision(exchange, selection, depth);

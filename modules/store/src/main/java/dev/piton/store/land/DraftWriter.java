@@ -2,6 +2,7 @@ package dev.piton.store.land;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.history.read.DraftStack;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -23,6 +24,9 @@ import java.util.Map;
 
 /** Creates drafts. Leader only. Thread-safe. */
 public final class DraftWriter {
+  /** So many changeset headers of the largest size fit in one log entry. */
+  private static final int MAX_DRAFT_COUNT = 500;
+
   private final Storage storage;
   private final Quorum quorum;
   private final Uploader uploader;
@@ -47,13 +51,13 @@ public final class DraftWriter {
 
   private ChangesetId writeDraft(Caller caller, Change change) {
     long collectionCount = quorum.getCollectionCount();
-    DraftStack stack = DraftStack.readStack(storage.objects(), change.base());
-    Limits.checkLimit("stack draft count", stack.drafts().size() + 1L, DraftStack.MAX_DRAFT_COUNT);
+    DraftStack stack = DraftStack.readStack(storage.objects()::readChangeset, change.base());
+    Limits.checkLimit("stack draft count", stack.drafts().size() + 1L, MAX_DRAFT_COUNT);
     Limits.checkLimit(
         "stack files count",
         stack.countFiles() + change.files().size(),
         Limits.MAX_CHANGE_FILE_COUNT);
-    TreeId baseRoot = stack.drafts().getOrDefault(change.base(), stack.base()).root();
+    TreeId baseRoot = stack.getTop().root();
     Uploader.Staging staging = uploader.startStaging();
     List<FileChange> files =
         new ChangeResolver(storage.objects()).resolveFiles(change, baseRoot, baseRoot, staging);

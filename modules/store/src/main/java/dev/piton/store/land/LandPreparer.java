@@ -7,6 +7,7 @@ import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
+import dev.piton.history.read.DraftStack;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -67,7 +68,8 @@ final class LandPreparer {
       return switch (request) {
         case LandRequest.OfChange land ->
             land.change().files().size() + (long) land.change().requireUnchanged().size();
-        case LandRequest.OfDraft land -> DraftStack.readStack(objects, land.draft()).countFiles();
+        case LandRequest.OfDraft land ->
+            DraftStack.readStack(objects::readChangeset, land.draft()).countFiles();
         case LandRequest.OfImport land ->
             land.commits().stream().mapToLong(commit -> commit.files().getFileCount()).sum();
       };
@@ -131,13 +133,12 @@ final class LandPreparer {
   }
 
   private Verdict prepareStack(Caller caller, ChangesetId topId, Tip tip) {
-    DraftStack stack = DraftStack.readStack(objects, topId);
+    DraftStack stack = DraftStack.readStack(objects::readChangeset, topId);
     if (stack.drafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + topId + " is not a draft: it is on main");
     }
-    List<RepositoryPath> paths = stack.collectPaths(objects, caller);
-    List<RepositoryPath> conflicts =
-        history.findConflicts(paths, stack.base().getLandedSequence(), tip);
+    List<RepositoryPath> paths = StackPaths.collectPaths(stack, objects, caller);
+    List<RepositoryPath> conflicts = history.findConflicts(paths, stack.getBaseSequence(), tip);
     if (!conflicts.isEmpty()) {
       return new Settled(new LandResult.Conflict(conflicts));
     }
@@ -147,7 +148,8 @@ final class LandPreparer {
     OffsetDateTime time = OffsetDateTime.now(ZoneOffset.UTC);
     stack
         .drafts()
-        .forEach((id, draft) -> {
+        .forEach(header -> {
+          Changeset draft = header.changeset();
           Description source = draft.description();
           commits.add(
               new ImportedCommit(
@@ -157,10 +159,10 @@ final class LandPreparer {
                       time,
                       source.message(),
                       null,
-                      id,
+                      header.id(),
                       Text.empty(),
                       source.extensions()),
-                  rewriteCopySources(draft.files(), stack.baseId(), lowerPaths, staging)));
+                  rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
           draft
               .files()
               .iterateFiles(objects::readObject)

@@ -1,9 +1,9 @@
-package dev.piton.history.merge;
+package dev.piton.history.text;
 
 import java.util.stream.LongStream;
 
 /** The multiset of a file's lines, by hash and length, from which similarity is estimated. */
-final class Fingerprint {
+public final class ContentFingerprint {
   private static final int MAX_SEGMENT_BYTES = 64;
 
   /** Sorted; each holds a segment's hash above its length in the low byte. */
@@ -11,7 +11,7 @@ final class Fingerprint {
 
   private final int sizeBytes;
 
-  Fingerprint(byte[] content) {
+  public ContentFingerprint(byte[] content) {
     LongStream.Builder builder = LongStream.builder();
     long hash = 0;
     int lengthBytes = 0;
@@ -30,17 +30,17 @@ final class Fingerprint {
     sizeBytes = content.length;
   }
 
-  int getSegmentCount() {
+  public int getSegmentCount() {
     return segments.length;
   }
 
   /** Returns false if the sizes alone rule out a similarity of one half. */
-  boolean hasComparableSize(Fingerprint other) {
+  public boolean hasComparableSize(ContentFingerprint other) {
     return 2L * Math.min(sizeBytes, other.sizeBytes) >= Math.max(sizeBytes, other.sizeBytes);
   }
 
   /** Returns the fraction of the larger file's bytes that both have. */
-  double measureSimilarity(Fingerprint other) {
+  public double measureSimilarity(ContentFingerprint other) {
     long commonBytes = 0;
     int index = 0;
     int otherIndex = 0;

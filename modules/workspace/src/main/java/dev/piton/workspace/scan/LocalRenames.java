@@ -3,6 +3,7 @@ package dev.piton.workspace.scan;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.history.text.ContentFingerprint;
 import dev.piton.model.BlobId;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
@@ -21,12 +22,11 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /**
- * Pairs new files with deleted ones that have the same content, or at least half of the same lines.
+ * Pairs new files with deleted ones that have the same content, or at least half of the same bytes.
  */
-public final class RenameDetector {
+public final class LocalRenames {
   /** Comparing lines takes one fetch, and time proportional to the number of pairs. */
   private static final int MAX_COMPARED_FILE_COUNT = 200;
 
@@ -39,14 +39,14 @@ public final class RenameDetector {
   private final Set<LocalChange> added = new LinkedHashSet<>();
   private final Map<RepositoryPath, LocalChange> sources = new HashMap<>();
 
-  private RenameDetector(LocalFiles files) {
+  private LocalRenames(LocalFiles files) {
     this.files = files;
   }
 
   /** Returns the deletion from which each renamed file derives, by its new path. */
   public static Map<RepositoryPath, LocalChange> detectRenames(
       List<LocalChange> changes, LocalFiles files, Supplier<Repository> repository) {
-    RenameDetector detector = new RenameDetector(files);
+    LocalRenames detector = new LocalRenames(files);
     for (LocalChange change : changes) {
       // Empty files are all alike, and say nothing about their origin.
       if (change.base() == null && change.sizeBytes() > 0) {
@@ -98,15 +98,14 @@ public final class RenameDetector {
             .get()
             .readObjects(deleted.stream().map(change -> getBase(change).blob()).toList())
             .iterator();
-    Map<LocalChange, long[]> deletedLines = new LinkedHashMap<>();
-    deleted.forEach(change -> deletedLines.put(change, hashLines(blobs.next().decode())));
+    Map<LocalChange, ContentFingerprint> fingerprints = new LinkedHashMap<>();
+    deleted.forEach(
+        change -> fingerprints.put(change, new ContentFingerprint(blobs.next().decode())));
     List<Pair> pairs = new ArrayList<>();
     for (LocalChange destination : added) {
-      long[] lines = hashLines(files.readContent(destination));
-      deletedLines.forEach((source, sourceLines) -> {
-        double similarity =
-            countCommonBytes(sourceLines, lines)
-                / (double) Math.max(destination.sizeBytes(), getBase(source).sizeBytes());
+      ContentFingerprint fingerprint = new ContentFingerprint(files.readContent(destination));
+      fingerprints.forEach((source, sourceFingerprint) -> {
+        double similarity = sourceFingerprint.measureSimilarity(fingerprint);
         if (similarity >= 0.5) {
           pairs.add(new Pair(source, destination, similarity));
         }
@@ -124,36 +123,5 @@ public final class RenameDetector {
     sources.put(destination.path(), source);
     deleted.remove(source);
     added.remove(destination);
-  }
-
-  /**
-   * Returns one value per line, sorted: its hash in the high half and its length in the low half.
-   */
-  private static long[] hashLines(byte[] content) {
-    LongStream.Builder lines = LongStream.builder();
-    int start = 0;
-    int hash = 0;
-    for (int index = 0; index < content.length; index++) {
-      hash = 31 * hash + content[index];
-      if (content[index] == '\n' || index == content.length - 1) {
-        lines.add((long) hash << Integer.SIZE | (index + 1 - start));
-        start = index + 1;
-        hash = 0;
-      }
-    }
-    return lines.build().sorted().toArray();
-  }
-
-  private static long countCommonBytes(long[] left, long[] right) {
-    long byteCount = 0;
-    int leftIndex = 0;
-    int rightIndex = 0;
-    while (leftIndex < left.length && rightIndex < right.length) {
-      int order = Long.compare(left[leftIndex], right[rightIndex]);
-      byteCount += order == 0 ? (int) left[leftIndex] : 0;
-      leftIndex += order <= 0 ? 1 : 0;
-      rightIndex += order >= 0 ? 1 : 0;
-    }
-    return byteCount;
   }
 }
