@@ -21,7 +21,6 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
-import dev.piton.model.TreeId;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -83,7 +82,7 @@ final class TreeQueries {
             : resolveOldSide(from, to, newSnapshot);
     RepositoryPath after = cursor == null ? RepositoryPath.ROOT : cursor.position().after;
     List<Difference> differences =
-        TreeScanner.compareRoots(repository, oldSnapshot.root(), newSnapshot.root(), paths, after)
+        TreeScanner.compareRevisions(repository, oldSnapshot, newSnapshot, paths, after)
             .readDifferences(page.limit() + 1);
     List<DiffPage.File> files =
         differences.stream().limit(page.limit()).map(TreeQueries::toDiffFile).toList();
@@ -100,11 +99,11 @@ final class TreeQueries {
   void writePatch(Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
       throws IOException {
     Snapshot newSnapshot = resolveSnapshot(to, null, paths);
-    TreeId oldRoot = resolveOldSide(from, to, newSnapshot).root();
+    Snapshot oldSnapshot = resolveOldSide(from, to, newSnapshot);
     PatchWriter.writePatch(
         repository,
-        TreeScanner.compareRoots(
-            repository, oldRoot, newSnapshot.root(), paths, RepositoryPath.ROOT),
+        TreeScanner.compareRevisions(
+            repository, oldSnapshot, newSnapshot, paths, RepositoryPath.ROOT),
         output);
   }
 

@@ -7,6 +7,7 @@ import dev.piton.api.Want;
 import dev.piton.api.query.PageRequest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
@@ -15,6 +16,7 @@ import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.model.Utf8;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,13 +29,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Yields what {@link TreeDiff} does, but reads trees a level at a time, and a subtree that only one
  * side has in a single walk. Round trips therefore follow the depth and not the number of trees.
- * Subtree totals keep the read-ahead close to what the caller asked for. Not thread-safe.
+ * Subtree totals keep the read-ahead close to what the caller asked for. Between two revisions,
+ * slow fetches make it skip levels with {@link ChangedPathHints}. Not thread-safe.
  */
 public final class TreeScanner {
   /** A batch size for callers that consume every difference. */
   public static final int BATCH_COUNT = 2048;
 
   private static final int MAX_WANT_COUNT = 1024;
+
+  /** Hints cost a few round trips, so they wait until fetches have taken this long in total. */
+  private static final Duration MIN_FETCH_TIME_PER_HINT = Duration.ofMillis(30);
 
   /** An element of the frontier. */
   sealed interface Item permits TreeSpan, Found {}
@@ -47,6 +53,14 @@ public final class TreeScanner {
   /** The rest of the answer, in path order. */
   private final Deque<Item> frontier = new ArrayDeque<>();
 
+  private final List<TreeId> roots;
+  private @Nullable ChangedPathHints hints;
+  private long fetchNanosSinceHint;
+  private int fetchCountSinceHint;
+
+  /** Doubles with each hint, which bounds the cost of hints that predict nothing. */
+  private int minFetchCountPerHint = 2;
+
   private TreeScanner(
       Repository repository,
       TreeId oldRoot,
@@ -57,8 +71,9 @@ public final class TreeScanner {
     this.repository = repository;
     this.after = after;
     this.isRecursive = isRecursive;
+    roots = List.of(oldRoot, newRoot);
     if (!oldRoot.equals(newRoot)) {
-      TreeSpan roots =
+      TreeSpan span =
           TreeSpan.ofDirectories(
               RepositoryPath.ROOT,
               PathSelection.of(paths),
@@ -67,9 +82,8 @@ public final class TreeScanner {
       PathSelection knownPaths =
           PathSelection.of(Stream.concat(paths.stream(), Stream.of(after)).toList());
       expandItems(
-          new ArrayDeque<>(List.of(roots)),
-          roots
-              .getTreeIds()
+          new ArrayDeque<>(List.of(span)),
+          span.getTreeIds()
               .<Want>map(root -> new Want.Walk(root, knownPaths, Want.Depth.PATH))
               .toList());
     }
@@ -83,6 +97,18 @@ public final class TreeScanner {
       List<RepositoryPath> paths,
       RepositoryPath after) {
     return new TreeScanner(repository, oldRoot, newRoot, paths, after, true);
+  }
+
+  /** As {@link #compareRoots}; on a cold cache, its round trips do not grow with the depth. */
+  public static TreeScanner compareRevisions(
+      Repository repository,
+      Snapshot from,
+      Snapshot to,
+      List<RepositoryPath> paths,
+      RepositoryPath after) {
+    TreeScanner scanner = compareRoots(repository, from.root(), to.root(), paths, after);
+    scanner.hints = new ChangedPathHints(repository, from.changeset(), to.changeset());
+    return scanner;
   }
 
   /** Scans files as additions; without {@code isRecursive}, a selected directory's own entries. */
@@ -119,7 +145,39 @@ public final class TreeScanner {
       items.add(item);
       remainingCount -= item instanceof TreeSpan span ? addWants(span, remainingCount, wants) : 1;
     }
+    if (fetchCountSinceHint >= minFetchCountPerHint
+        && fetchNanosSinceHint >= MIN_FETCH_TIME_PER_HINT.toNanos()) {
+      addHintWants(items, wants);
+    }
     expandItems(items, wants);
+  }
+
+  private void addHintWants(Deque<Item> items, List<Want> wants) {
+    List<RepositoryPath> directories =
+        items.stream()
+            .flatMap(item ->
+                item instanceof TreeSpan span && !span.isOneSided()
+                    ? Stream.of(span.directory())
+                    : Stream.empty())
+            .distinct()
+            .sorted()
+            .toList();
+    if (hints == null || directories.isEmpty()) {
+      return;
+    }
+    fetchNanosSinceHint = 0;
+    fetchCountSinceHint = 0;
+    minFetchCountPerHint *= 2;
+    try {
+      PathSelection paths = PathSelection.of(hints.findPaths(directories, after));
+      roots.forEach(root -> wants.add(new Want.Walk(root, paths, Want.Depth.PATH)));
+    } catch (PitonException e) {
+      if (!e.getCode().isTransient()) {
+        throw e;
+      }
+      // A cache may hold the trees although the history index is unreachable.
+      hints = null;
+    }
   }
 
   /** Returns the number of differences to expect from {@code span}. */
@@ -151,7 +209,10 @@ public final class TreeScanner {
   private void expandItems(Deque<Item> items, List<Want> wants) {
     Interruptions.yieldOrCancel("a tree scan");
     Map<ObjectId, StoredObject> objects = new HashMap<>();
+    long startNanos = System.nanoTime();
     repository.fetch(wants, object -> objects.put(object.id(), object));
+    fetchNanosSinceHint += System.nanoTime() - startNanos;
+    fetchCountSinceHint++;
     List<Item> expanded = new ArrayList<>();
     while (!items.isEmpty()) {
       Item item = items.removeFirst();

@@ -8,11 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
@@ -26,11 +30,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TreeScannerTest {
   @Property(tries = 60, seed = "7")
@@ -81,6 +88,70 @@ class TreeScannerTest {
         .extracting(Difference::path)
         .isEqualTo(toPaths("d/a"));
     assertThat(objectCount).hasValueLessThan(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowFetchesDoNotGrowWithDepth(boolean isDraft) {
+    SlowRepository repository = new SlowRepository();
+    String directory = "d/".repeat(2040);
+    List<FileEdit> files =
+        IntStream.range(0, 100).mapToObj(index -> writeText(directory + index, "old")).toList();
+    Tip before = repository.landFiles(files);
+    repository.landFiles(writeText(directory + "7", "new"));
+    List<FileEdit> edits = List.of(writeText(directory + "e/f", "new"), writeText("d/z", ""));
+    ChangesetId after =
+        isDraft
+            ? repository.createDraft(
+                ADMIN, Change.of(repository.readMain().changeset(), AUTHOR, "", edits))
+            : repository.landFiles(edits).changeset();
+
+    assertThat(repository.listDifferences(before.changeset(), after))
+        .isEqualTo(toPaths(directory + "7", directory + "e/f", "d/z"));
+    assertThat(repository.slowFetchCount).hasValueLessThan(15);
+  }
+
+  @Test
+  void slowScanNeedsNoHistoryIndex() {
+    SlowRepository repository =
+        new SlowRepository() {
+          @Override
+          public synchronized List<HistoryEntry> readHistory(HistoryQuery query) {
+            throw PitonException.unavailable("the stores are unreachable");
+          }
+        };
+    Tip before = repository.landFiles(writeText("a/b/c/d/e/f", "old"));
+    Tip after = repository.landFiles(writeText("a/b/c/d/e/f", "new"));
+
+    assertThat(repository.listDifferences(before.changeset(), after.changeset()))
+        .isEqualTo(toPaths("a/b/c/d/e/f"));
+  }
+
+  /** During a scan, each fetch takes 20 ms, as on a cold cache. */
+  private static class SlowRepository extends InMemoryRepository {
+    final AtomicLong slowFetchCount = new AtomicLong();
+    private boolean isScanning;
+
+    @Override
+    public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+      if (isScanning) {
+        slowFetchCount.incrementAndGet();
+        LockSupport.parkNanos(20_000_000);
+      }
+      super.fetch(wants, sink);
+    }
+
+    List<RepositoryPath> listDifferences(ChangesetId from, ChangesetId to) {
+      Snapshot oldSnapshot = Snapshot.readSnapshot(this, from);
+      Snapshot newSnapshot = Snapshot.readSnapshot(this, to);
+      isScanning = true;
+      return TreeScanner.compareRevisions(
+              this, oldSnapshot, newSnapshot, toPaths(""), RepositoryPath.ROOT)
+          .readDifferences(100)
+          .stream()
+          .map(Difference::path)
+          .toList();
+    }
   }
 
   /** A name may be a file in one tree and a directory in the other. */
