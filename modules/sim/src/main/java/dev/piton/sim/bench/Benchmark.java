@@ -119,13 +119,19 @@ public final class Benchmark {
   private void compareColdHosts(List<CheckoutJob> jobs) throws IOException, InterruptedException {
     startSection("cold_checkouts");
     setup.put("cold_jobs", describeJobs(jobs));
-    Figure piton = ColdHostBenchmark.measurePiton(cluster.openCluster(), jobs, options.duration());
+    List<Figure> piton =
+        ColdHostBenchmark.measurePiton(cluster.openCluster(), jobs, options.duration());
     Figure git =
         ColdHostBenchmark.measureSparseClones(
             origin,
             new CheckoutBenchmark(options.jobDirectory()),
             jobs.subList(0, Math.min(options.sampleCount(), CheckoutBenchmark.JOB_COUNT)));
-    comparisons.add(Comparison.of("cold_checkouts", "per server CPU second", piton, List.of(git)));
+    comparisons.add(
+        Comparison.of(
+            "cold_checkouts",
+            "per server CPU second",
+            piton.getFirst(),
+            List.of(piton.getLast(), git)));
   }
 
   private void compareQueries() throws IOException, InterruptedException {

@@ -35,6 +35,7 @@ final class ColdHostBenchmark {
   private static final int HOST_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 32);
   private static final long HOST_CACHE_BYTES = 32 << 20;
+  private static final Duration START_DURATION = Duration.ofSeconds(3);
   private static final Duration UPSTREAM_TIMEOUT = Duration.ofSeconds(30);
 
   /** Appends the CPU time of Git's server side, without the shell's, to a file beside itself. */
@@ -48,8 +49,11 @@ final class ColdHostBenchmark {
 
   private ColdHostBenchmark() {}
 
-  /** Runs hosts in this process, each with its own TLS connection and a new cache for every job. */
-  static Figure measurePiton(LocalCluster cluster, List<CheckoutJob> jobs, Duration duration)
+  /**
+   * Runs hosts in this process, each with its own TLS connection and a new cache for every job.
+   * Returns the steady state, and then the first seconds, in which the node compiles its code.
+   */
+  static List<Figure> measurePiton(LocalCluster cluster, List<CheckoutJob> jobs, Duration duration)
       throws IOException, InterruptedException {
     List<LocalNode> regionCaches = cluster.getNodes(Role.REGION);
     LocalNode region = regionCaches.getFirst();
@@ -76,18 +80,25 @@ final class ColdHostBenchmark {
               }
               return true;
             };
+        Figure start = measurePhase("piton_first_seconds", regionCaches, START_DURATION, step);
         ClosedLoop.runWorkers(HOST_COUNT, duration, step);
-        double startCpuSeconds = BenchmarkCluster.readCpuSeconds(regionCaches);
-        ClosedLoop loop = ClosedLoop.runWorkers(HOST_COUNT, duration, step);
-        double cpuSeconds = BenchmarkCluster.readCpuSeconds(regionCaches) - startCpuSeconds;
-        Map<String, Double> details = loop.latencies().getDetails();
-        details.put("checkouts_per_second", loop.getRatePerSecond());
-        details.put("server_cores", cpuSeconds / loop.seconds());
-        return Figure.of("piton", loop.latencies().getCount() / cpuSeconds, details);
+        return List.of(measurePhase("piton", regionCaches, duration, step), start);
       } finally {
         clients.forEach(PitonClient::close);
       }
     }
+  }
+
+  private static Figure measurePhase(
+      String method, List<LocalNode> nodes, Duration duration, ClosedLoop.Step step)
+      throws IOException, InterruptedException {
+    double startCpuSeconds = BenchmarkCluster.readCpuSeconds(nodes);
+    ClosedLoop loop = ClosedLoop.runWorkers(HOST_COUNT, duration, step);
+    double cpuSeconds = BenchmarkCluster.readCpuSeconds(nodes) - startCpuSeconds;
+    Map<String, Double> details = loop.latencies().getDetails();
+    details.put("checkouts_per_second", loop.getRatePerSecond());
+    details.put("server_cores", cpuSeconds / loop.seconds());
+    return Figure.of(method, loop.latencies().getCount() / cpuSeconds, details);
   }
 
   /** Runs a blobless sparse clone for each job, and adds up the CPU time of git upload-pack. */

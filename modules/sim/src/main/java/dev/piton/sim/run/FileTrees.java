@@ -1,8 +1,8 @@
 package dev.piton.sim.run;
 
-import java.nio.file.DirectoryStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
