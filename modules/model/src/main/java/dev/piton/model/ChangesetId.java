@@ -1,5 +1,7 @@
 package dev.piton.model;
 
+import org.jspecify.annotations.Nullable;
+
 /** The id of a {@link Changeset}. */
 public record ChangesetId(Digest digest) implements ObjectId {
   /** Parses 64 lowercase hex digits; throws INVALID_REQUEST otherwise. */
@@ -10,6 +12,16 @@ public record ChangesetId(Digest digest) implements ObjectId {
   @Override
   public ObjectKind kind() {
     return ObjectKind.CHANGESET;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ChangesetId id && digest.equals(id.digest);
+  }
+
+  @Override
+  public int hashCode() {
+    return digest.hashCode();
   }
 
   @Override

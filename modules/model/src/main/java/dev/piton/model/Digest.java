@@ -1,14 +1,19 @@
 package dev.piton.model;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 value, as four big-endian words. */
 public record Digest(long word0, long word1, long word2, long word3) {
   public static final int SIZE_BYTES = 32;
   private static final MessageDigest PROTOTYPE = createPrototype();
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   public static Digest compute(byte[] content) {
     return fromBytes(createHasher().digest(content), 0);
@@ -32,8 +37,11 @@ public record Digest(long word0, long word1, long word2, long word3) {
   }
 
   public static Digest fromBytes(byte[] bytes, int offset) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, SIZE_BYTES);
-    return new Digest(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
+    return new Digest(
+        (long) WORDS.get(bytes, offset),
+        (long) WORDS.get(bytes, offset + 8),
+        (long) WORDS.get(bytes, offset + 16),
+        (long) WORDS.get(bytes, offset + 24));
   }
 
   /** Parses 64 lowercase hex digits; throws INVALID_REQUEST otherwise. */
@@ -56,17 +64,34 @@ public record Digest(long word0, long word1, long word2, long word3) {
   }
 
   public void writeTo(byte[] bytes, int offset) {
-    ByteBuffer.wrap(bytes, offset, SIZE_BYTES)
-        .putLong(word0)
-        .putLong(word1)
-        .putLong(word2)
-        .putLong(word3);
+    WORDS.set(bytes, offset, word0);
+    WORDS.set(bytes, offset + 8, word1);
+    WORDS.set(bytes, offset + 16, word2);
+    WORDS.set(bytes, offset + 24, word3);
   }
 
   public byte[] toBytes() {
     byte[] bytes = new byte[SIZE_BYTES];
     writeTo(bytes, 0);
     return bytes;
+  }
+
+  /**
+   * Written out here and in the ids, because a record's generated methods run through method
+   * handles, which are slow until the optimizing compiler has inlined them.
+   */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Digest digest
+        && word0 == digest.word0
+        && word1 == digest.word1
+        && word2 == digest.word2
+        && word3 == digest.word3;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(word0 ^ word1 ^ word2 ^ word3);
   }
 
   @Override

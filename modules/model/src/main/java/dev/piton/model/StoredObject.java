@@ -73,6 +73,6 @@ public record StoredObject(ObjectId id, byte[] encoded) {
   }
 
   private static int readSize(byte[] encoded) {
-    return ByteBuffer.wrap(encoded).getInt() & 0xffffff;
+    return (encoded[1] & 0xff) << 16 | (encoded[2] & 0xff) << 8 | (encoded[3] & 0xff);
   }
 }
