@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 
 /**
  * A buffered response body. Nothing is sent until the buffer overflows, ages or is flushed, so an
@@ -15,7 +14,8 @@ import java.util.Arrays;
  * thread-safe.
  */
 final class ResponseBody extends OutputStream {
-  private static final int MAX_BUFFER_BYTES = ClientChannel.PROGRESS_BYTES;
+  private static final int MAX_BUFFER_BYTES = ResponseBuffers.BUFFER_BYTES;
+  private static final int MAX_UNPOOLED_BYTES = 4 << 10;
   private static final int WRITES_PER_YIELD = 32;
 
   /** Every runnable large answer adds one time slice to each wait of a small request. */
@@ -62,9 +62,7 @@ final class ResponseBody extends OutputStream {
       }
       int count = Math.min(end - index, MAX_BUFFER_BYTES - bufferedBytes);
       if (bufferedBytes + count > buffer.length) {
-        buffer =
-            Arrays.copyOf(
-                buffer, Math.clamp(4L * buffer.length, bufferedBytes + count, MAX_BUFFER_BYTES));
+        growBuffer(bufferedBytes + count);
       }
       System.arraycopy(bytes, index, buffer, bufferedBytes, count);
       bufferedBytes += count;
@@ -76,16 +74,32 @@ final class ResponseBody extends OutputStream {
   @Override
   public void flush() throws IOException {
     sendBuffer(false);
-    buffer = NO_BYTES;
+    releaseBuffer();
   }
 
   /** Ends the body. Closing does not, because a failed writer may close its stream too. */
   void finishBody() throws IOException {
     sendBuffer(true);
+    releaseBuffer();
   }
 
   long getSentBytes() {
     return sentBytes;
+  }
+
+  private void growBuffer(int minBytes) {
+    byte[] larger =
+        minBytes > MAX_UNPOOLED_BYTES
+            ? ResponseBuffers.acquireBuffer()
+            : new byte[Math.max(minBytes, Math.min(4 * buffer.length, MAX_UNPOOLED_BYTES))];
+    System.arraycopy(buffer, 0, larger, 0, bufferedBytes);
+    buffer = larger;
+  }
+
+  /** Only after a successful write: Jetty may still read the buffer of one that was abandoned. */
+  private void releaseBuffer() {
+    ResponseBuffers.releaseBuffer(buffer);
+    buffer = NO_BYTES;
   }
 
   private void sendBuffer(boolean isLast) throws IOException {
