@@ -2,6 +2,7 @@ package dev.piton.client;
 
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.HttpClientTransport;
 import org.eclipse.jetty.client.transport.HttpClientTransportOverHTTP;
@@ -9,7 +10,11 @@ import org.eclipse.jetty.http.HttpCookieStore;
 import org.eclipse.jetty.http2.client.HTTP2Client;
 import org.eclipse.jetty.http2.client.transport.HttpClientTransportOverHTTP2;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
+import org.eclipse.jetty.io.ClientConnectionFactory;
 import org.eclipse.jetty.io.ClientConnector;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.ssl.SslClientConnectionFactory;
+import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.Invocable;
@@ -32,6 +37,21 @@ public final class HttpTransport implements AutoCloseable {
   private static final int SESSION_WINDOW_BYTES = 64 << 20;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final class BatchingConnector extends ClientConnector {
+    @Override
+    public ClientConnectionFactory newSslClientConnectionFactory(
+        SslContextFactory.@Nullable Client requestedTls, ClientConnectionFactory next) {
+      SslContextFactory.Client tls = requestedTls != null ? requestedTls : getSslContextFactory();
+      return new SslClientConnectionFactory(tls, getByteBufferPool(), getExecutor(), next) {
+        @Override
+        protected SslConnection newSslConnection(EndPoint endPoint, SSLEngine engine) {
+          return new BatchingSslConnection(
+              getByteBufferPool(), getExecutor(), tls, endPoint, engine);
+        }
+      };
+    }
+  }
 
   private final @Nullable SSLContext sslContext;
   private @Nullable HttpClient plainClient;
@@ -76,7 +96,7 @@ public final class HttpTransport implements AutoCloseable {
     threads.setName("piton-client");
     threads.setDaemon(true);
     threads.setReservedThreads(0);
-    ClientConnector connector = new ClientConnector();
+    ClientConnector connector = new BatchingConnector();
     connector.setExecutor(threads);
     connector.setScheduler(new ScheduledExecutorScheduler("piton-client-timer", true));
     connector.setSelectors(selectorCount);

@@ -1,5 +1,6 @@
 package dev.piton.server.http;
 
+import dev.piton.client.BatchingSslConnection;
 import dev.piton.config.HostPort;
 import dev.piton.config.NodeConfig;
 import java.io.IOException;
@@ -14,10 +15,16 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
 import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
+import org.eclipse.jetty.io.ArrayByteBufferPool;
+import org.eclipse.jetty.io.ByteBufferPool;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.RateControl;
+import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
@@ -54,6 +61,8 @@ public final class HttpServer implements AutoCloseable {
     threads.setName("http");
     threads.setDaemon(true);
     threads.setStopTimeout(500);
+    // With no reserved thread to pass its selector to, a thread parses what it has selected.
+    threads.setReservedThreads(0);
     server = new Server(threads);
     server.setHandler(handler);
     server.setErrorHandler(ErrorResponses::handleProtocolError);
@@ -132,10 +141,24 @@ public final class HttpServer implements AutoCloseable {
     tls.setIncludeProtocols("TLSv1.3");
     tls.setWantClientAuth(true);
     return new ConnectionFactory[] {
-      new SslConnectionFactory(tls, alpn.getProtocol()),
+      createSslFactory(tls, alpn.getProtocol()),
       alpn,
       http2,
       new HttpConnectionFactory(configuration)
+    };
+  }
+
+  private static SslConnectionFactory createSslFactory(
+      SslContextFactory.Server tls, String nextProtocol) {
+    ByteBufferPool buffers =
+        new ArrayByteBufferPool.Quadratic(
+            0, BatchingSslConnection.MAX_BUFFER_BYTES, Integer.MAX_VALUE);
+    return new SslConnectionFactory(tls, nextProtocol) {
+      @Override
+      protected SslConnection newSslConnection(
+          Connector connector, EndPoint endPoint, SSLEngine engine) {
+        return new BatchingSslConnection(buffers, connector.getExecutor(), tls, endPoint, engine);
+      }
     };
   }
 
