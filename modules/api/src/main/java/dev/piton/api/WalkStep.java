@@ -66,27 +66,34 @@ public sealed interface WalkStep {
     }
 
     /** Returns the steps that follow from {@code tree}, in order. */
-    public List<WalkStep> expand(Tree tree) {
+    private List<WalkStep> expand(Tree tree, boolean includesEntries) {
       boolean includesAll = paths.isSelected() && depth != Want.Depth.PATH;
-      List<WalkStep> steps = new ArrayList<>(includesAll ? 2 * tree.members().size() : 2);
-      for (Tree.Member member : tree.members()) {
-        if (includesAll || paths.hasChildIn(member)) {
-          switch (member) {
-            case Tree.Shard shard -> steps.add(descend(shard.value(), path, paths));
-            case Tree.Entry entry -> expandEntry(entry, includesAll, steps);
-          }
+      List<Tree.Member> members = tree.members();
+      List<WalkStep> steps =
+          new ArrayList<>((includesAll ? members.size() : 1) * (includesEntries ? 2 : 1));
+      for (int index = 0; index < members.size(); index++) {
+        Tree.Member member = members.get(index);
+        if (!includesAll && !paths.hasChildIn(member)) {
+          continue;
+        }
+        if (member instanceof Tree.Entry entry) {
+          expandEntry(entry, includesAll, includesEntries, steps);
+        } else {
+          steps.add(descend(((Tree.Shard) member).value(), path, paths));
         }
       }
       return steps;
     }
 
-    private void expandEntry(Tree.Entry entry, boolean includesAll, List<WalkStep> steps) {
+    private void expandEntry(
+        Tree.Entry entry, boolean includesAll, boolean includesEntries, List<WalkStep> steps) {
       PathSelection child =
           depth.isRecursive()
               ? paths.getRecursiveChild(entry.name())
               : paths.getChild(entry.name());
       boolean isSelected = child != null && child.isSelected();
-      if (includesAll || isSelected || entry.value() instanceof TreeValue.Directory) {
+      if (includesEntries
+          && (includesAll || isSelected || entry.value() instanceof TreeValue.Directory)) {
         steps.add(new Entry(path, entry));
       }
       if (entry.value() instanceof TreeValue.Directory directory
@@ -123,18 +130,25 @@ public sealed interface WalkStep {
 
   /**
    * Returns the steps that follow from the step's {@code object}. {@code treeParser} may cache its
-   * results.
+   * results. A walk that reports nothing needs no {@link Entry} steps, which are half of all.
    */
   static List<WalkStep> expand(
-      Read step, StoredObject object, Function<StoredObject, Tree> treeParser) {
-    return switch (step) {
-      case Leaf _ -> List.of();
-      case Header header -> List.of(header.expand(Changeset.decode(object)));
-      case Directory directory -> directory.expand(treeParser.apply(object));
-      case Chunks _ ->
-          Manifest.decode(object).chunks().stream()
-              .<WalkStep>map(chunk -> new Leaf(chunk, Manifest.CHUNK_BYTES))
-              .toList();
-    };
+      Read step,
+      StoredObject object,
+      Function<StoredObject, Tree> treeParser,
+      boolean includesEntries) {
+    // A pattern switch runs through a method handle, which is slow in code that is not optimized.
+    if (step instanceof Leaf) {
+      return List.of();
+    }
+    if (step instanceof Directory directory) {
+      return directory.expand(treeParser.apply(object), includesEntries);
+    }
+    if (step instanceof Header header) {
+      return List.of(header.expand(Changeset.decode(object)));
+    }
+    return Manifest.decode(object).chunks().stream()
+        .<WalkStep>map(chunk -> new Leaf(chunk, Manifest.CHUNK_BYTES))
+        .toList();
   }
 }

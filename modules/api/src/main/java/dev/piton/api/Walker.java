@@ -73,13 +73,24 @@ public final class Walker implements Consumer<StoredObject> {
 
   /** Returns the id of the next object of the answer, or null at its end. */
   public @Nullable ObjectId getNextId() {
+    WalkStep.Read step = getNextStep();
+    return step == null ? null : step.id();
+  }
+
+  /** Returns the step of the next object of the answer, or null at its end. */
+  public WalkStep.@Nullable Read getNextStep() {
     while (steps.peekFirst() instanceof WalkStep.Entry entry) {
       steps.removeFirst();
       if (visitor != null) {
         visitor.visitEntry(entry.getPath(), entry.entry().value());
       }
     }
-    return steps.peekFirst() instanceof WalkStep.Read read ? read.id() : null;
+    return (WalkStep.Read) steps.peekFirst();
+  }
+
+  /** Drops the result of {@link #getNextStep} and all that follows from it. */
+  public void skipStep() {
+    steps.removeFirst();
   }
 
   /** Returns the steps that remain, unexpanded and in order, so that a cache can look ahead. */
@@ -99,8 +110,9 @@ public final class Walker implements Consumer<StoredObject> {
     if (step instanceof WalkStep.Directory directory) {
       reportSize(directory, object);
     }
-    for (WalkStep child : WalkStep.expand(step, object, treeParser).reversed()) {
-      steps.addFirst(child);
+    List<WalkStep> children = WalkStep.expand(step, object, treeParser, visitor != null);
+    for (int index = children.size() - 1; index >= 0; index--) {
+      steps.addFirst(children.get(index));
     }
     if (visitor != null && step instanceof WalkStep.Leaf) {
       visitor.visitContent(object);

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The size of a cache.
  *
- * @param memoryBytes the heap for objects; blames, history and transfers use up to half as much
- *     again
+ * @param memoryBytes the heap for objects; blames, history and transfers use up to two thirds as
+ *     much again
  * @param diskDirectory null for a cache in memory only
  */
 public record CacheOptions(

@@ -2,10 +2,12 @@ package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.WalkStep;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,13 @@ record CachedObject(StoredObject object, @Nullable Tree tree) {
 
   Tree getTree() {
     return requireNonNull(tree, "the object is not a tree");
+  }
+
+  /** Returns the read steps that follow from {@code step}, which names this object. */
+  List<WalkStep> expandStep(WalkStep.Read step) {
+    return step instanceof WalkStep.Leaf
+        ? List.of()
+        : WalkStep.expand(step, object, _ -> getTree(), false);
   }
 
   int estimateHeapBytes() {

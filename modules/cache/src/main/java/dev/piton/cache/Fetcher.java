@@ -2,12 +2,16 @@ package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.WalkStep;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -21,12 +25,17 @@ import org.jspecify.annotations.Nullable;
 final class Fetcher {
   private static final long INITIAL_UNKNOWN_SIZE_BYTES = 4 << 10;
   private static final long MIN_TRANSFER_BYTES = 32 << 20;
+
+  /** Each ancestor of a missing object would otherwise walk up to it again. */
+  private static final int MAX_SUBTREE_FAILURE_COUNT = 4;
+
   private static final PathSelection NO_PATHS = PathSelection.of(List.of());
 
   private final ObjectCache objects;
   private final ObjectLoader loader;
   private final TipTracker tips;
   private final @Nullable ColdPathPredictor predictor;
+  private final @Nullable SubtreeCache subtrees;
   private final AtomicLong freeTransferBytes;
 
   Fetcher(CacheOptions options, ObjectCache objects, ObjectLoader loader, TipTracker tips) {
@@ -35,6 +44,9 @@ final class Fetcher {
     this.tips = tips;
     // The other tiers hold the whole tip, so nothing is cold there.
     this.predictor = options.tier() == Tier.HOST ? new ColdPathPredictor(objects) : null;
+    // A host rarely serves one subtree twice within an answer's lifetime.
+    this.subtrees =
+        options.tier() == Tier.HOST ? null : new SubtreeCache(objects, options.memoryBytes() / 8);
     this.freeTransferBytes =
         new AtomicLong(Math.max(MIN_TRANSFER_BYTES, options.memoryBytes() / 4));
   }
@@ -66,6 +78,7 @@ final class Fetcher {
     private final Walker walker;
     private @Nullable PathSelection coldPaths;
     private @Nullable CachedObject current;
+    private int subtreeFailureCount;
     private long unknownSizeBytes = INITIAL_UNKNOWN_SIZE_BYTES;
 
     Fetch(List<Want> wants) {
@@ -90,8 +103,11 @@ final class Fetcher {
     /** Streams until the answer ends or {@code source} lacks the next object. */
     private void streamObjects(
         Function<ObjectId, @Nullable CachedObject> source, Consumer<StoredObject> sink) {
-      for (ObjectId id = walker.getNextId(); id != null; id = walker.getNextId()) {
-        CachedObject cached = source.apply(id);
+      for (WalkStep.Read step = walker.getNextStep(); step != null; step = walker.getNextStep()) {
+        if (step instanceof WalkStep.Directory directory && tryStreamSubtree(directory, sink)) {
+          continue;
+        }
+        CachedObject cached = source.apply(step.id());
         if (cached == null) {
           return;
         }
@@ -99,6 +115,22 @@ final class Fetcher {
         walker.accept(cached.object());
         sink.accept(cached.object());
       }
+    }
+
+    private boolean tryStreamSubtree(WalkStep.Directory step, Consumer<StoredObject> sink) {
+      if (subtrees == null
+          || subtreeFailureCount >= MAX_SUBTREE_FAILURE_COUNT
+          || !SubtreeCache.isCacheable(step)) {
+        return false;
+      }
+      List<StoredObject> answer = subtrees.findAnswer(step);
+      if (answer == null) {
+        subtreeFailureCount++;
+        return false;
+      }
+      walker.skipStep();
+      answer.forEach(sink);
+      return true;
     }
 
     /** Returns the walk's next object, which the window then holds. */
@@ -110,14 +142,13 @@ final class Fetcher {
       if (coldPaths == null) {
         coldPaths = predictor == null ? NO_PATHS : predictor.predictColdPaths(wants);
       }
+      Deque<Iterator<WalkStep>> stack = new ArrayDeque<>(List.of(walker.iteratePendingSteps()));
       List<ObjectLoader.Miss> misses;
       do {
-        misses =
-            new MissScanner(objects, window, coldPaths, unknownSizeBytes)
-                .scanSteps(walker.iteratePendingSteps());
+        misses = new MissScanner(objects, window, coldPaths, unknownSizeBytes).scanSteps(stack);
         loader.loadMisses(misses, window);
         unknownSizeBytes = window.getMeanObjectBytes(unknownSizeBytes);
-      } while (!misses.isEmpty());
+      } while (!misses.isEmpty() && !(window.isFull() && window.findObject(nextId) != null));
       return requireNonNull(window.findObject(nextId));
     }
   }

@@ -1,7 +1,5 @@
 package dev.piton.cache;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.WalkStep;
 import dev.piton.api.Want;
 import dev.piton.api.Want.Depth;
@@ -9,8 +7,6 @@ import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.Tree;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
@@ -33,6 +29,7 @@ final class MissScanner {
   private final PathSelection coldPaths;
   private final long unknownSizeBytes;
   private final Map<ObjectId, ObjectLoader.Miss> misses = new LinkedHashMap<>();
+  private final List<WalkStep> missedSteps = new ArrayList<>();
   private long missingBytes;
 
   /**
@@ -47,26 +44,41 @@ final class MissScanner {
     this.unknownSizeBytes = unknownSizeBytes;
   }
 
-  List<ObjectLoader.Miss> scanSteps(Iterator<WalkStep> steps) {
-    Deque<Iterator<WalkStep>> stack = new ArrayDeque<>(List.of(steps));
-    while (!stack.isEmpty() && getFreeBytes() > 0) {
-      if (!stack.getFirst().hasNext()) {
+  /**
+   * Scans at least one step of {@code stack}, depth first. It leaves there what the next pass has
+   * to scan: the steps that missed, and then those that were not reached.
+   */
+  List<ObjectLoader.Miss> scanSteps(Deque<Iterator<WalkStep>> stack) {
+    for (boolean isFirst = true; !stack.isEmpty() && (isFirst || getFreeBytes() > 0); ) {
+      Iterator<WalkStep> siblings = stack.getFirst();
+      if (!siblings.hasNext()) {
         stack.removeFirst();
-      } else if (stack.getFirst().next() instanceof WalkStep.Read step
-          && !misses.containsKey(step.id())) {
-        CachedObject cached = window.findObject(step.id());
-        cached = cached != null ? cached : objects.findObject(step.id());
-        if (cached == null) {
-          misses.put(step.id(), new ObjectLoader.Miss(step.id(), planWants(step)));
-        } else {
-          window.addIfPresent(cached);
-          Tree tree = cached.tree();
-          stack.addFirst(
-              WalkStep.expand(step, cached.object(), _ -> requireNonNull(tree)).iterator());
+      } else if (siblings.next() instanceof WalkStep.Read step) {
+        isFirst = false;
+        List<WalkStep> children = scanStep(step);
+        if (!children.isEmpty()) {
+          stack.addFirst(children.iterator());
         }
       }
     }
+    stack.addFirst(missedSteps.iterator());
     return List.copyOf(misses.values());
+  }
+
+  /** Returns the steps that follow from {@code step}, or none if its object is missing. */
+  private List<WalkStep> scanStep(WalkStep.Read step) {
+    CachedObject cached = window.findObject(step.id());
+    if (cached == null && !misses.containsKey(step.id())) {
+      cached = objects.findObject(step.id());
+      if (!window.addIfPresent(cached)) {
+        misses.put(step.id(), new ObjectLoader.Miss(step.id(), planWants(step)));
+      }
+    }
+    if (cached == null) {
+      missedSteps.add(step);
+      return List.of();
+    }
+    return cached.expandStep(step);
   }
 
   private List<Want> planWants(WalkStep.Read step) {

@@ -49,6 +49,9 @@ final class ObjectLoader {
    * it has room. A miss whose load another request cancelled is left for the next call.
    */
   void loadMisses(List<Miss> misses, Window window) {
+    if (misses.isEmpty()) {
+      return;
+    }
     Deadline deadline = SharedLoads.beginLoad();
     Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned = new HashMap<>();
     Map<ObjectId, CompletableFuture<@Nullable CachedObject>> joined = new HashMap<>();
@@ -106,7 +109,10 @@ final class ObjectLoader {
       List<Miss> misses,
       Window window,
       Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
-    List<Want> wants = misses.stream().flatMap(miss -> miss.wants().stream()).toList();
+    List<Want> wants = new ArrayList<>(misses.size());
+    for (Miss miss : misses) {
+      wants.addAll(miss.wants());
+    }
     List<CachedObject> received = new ArrayList<>();
     try {
       upstream

@@ -78,6 +78,22 @@ class FetchTest {
   }
 
   @Test
+  void regionAnswersRepeatedWalksAsTheOriginDoesWhileSubtreesChange() {
+    origin.landFiles(createFiles("a", 400));
+    try (CacheRepository region = openCache(origin, Tier.REGION)) {
+      for (int round = 0; round < 10; round++) {
+        Tip tip = origin.landFiles(FileEdit.writeText("a/x0/y" + round % 5 + "/new", "v" + round));
+        for (Want.Depth depth : Want.Depth.values()) {
+          for (String path : List.of("a", "a/x0", "a/x0/y0/z0/f0", "a/x0")) {
+            Want walk = new Want.Walk(tip.changeset(), createWalk(tip, path).paths(), depth);
+            assertThat(fetchIds(region, walk)).isEqualTo(fetchIds(origin, walk));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void coldCheckoutTakesOneRequestAtAnyDepthAndAWarmOneNone() {
     Want walk = createWalk(origin.landFiles(createFiles(DEEP_DIRECTORY, 300)), DEEP_DIRECTORY);
     CacheRepository host = openCache(origin, Tier.HOST);

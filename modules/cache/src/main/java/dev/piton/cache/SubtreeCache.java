@@ -1,0 +1,94 @@
+package dev.piton.cache;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.WalkStep;
+import dev.piton.api.Want;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answers to walks of whole small subtrees, so that a checkout costs one lookup per subtree
+ * instead of one per object. An answer depends only on the tree's id, and refers to the objects of
+ * the {@link ObjectCache} without copying them. Thread-safe.
+ */
+final class SubtreeCache {
+  private static final int MIN_FILE_COUNT = 4;
+
+  /** A land invalidates the whole answer above each file that it changes. */
+  private static final int MAX_FILE_COUNT = 128;
+
+  private static final int MAX_CONTENT_BYTES = 1 << 20;
+  private static final int MAX_OBJECT_COUNT = 4 * MAX_FILE_COUNT;
+  private static final int OBJECT_OVERHEAD_BYTES = 100;
+
+  /** A hit is not a use of the objects; rebuilding the answer is, and keeps them in memory. */
+  private static final Duration LIFETIME = Duration.ofSeconds(10);
+
+  private final ObjectCache objects;
+  private final Cache<TreeId, List<StoredObject>> answers;
+
+  /** An answer keeps evicted objects reachable, so their bytes count toward {@code maxBytes}. */
+  SubtreeCache(ObjectCache objects, long maxBytes) {
+    this.objects = objects;
+    answers =
+        Caffeine.newBuilder()
+            .maximumWeight(maxBytes)
+            .<TreeId, List<StoredObject>>weigher((_, answer) -> estimateHeapBytes(answer))
+            .expireAfterWrite(LIFETIME)
+            .executor(Runnable::run)
+            .build();
+  }
+
+  static boolean isCacheable(WalkStep.Directory step) {
+    return step.fileCount() <= MAX_FILE_COUNT
+        && step.fileCount() >= MIN_FILE_COUNT
+        && step.sizeBytes() <= MAX_CONTENT_BYTES
+        && step.depth() == Want.Depth.CONTENT
+        && step.paths().isSelected();
+  }
+
+  /**
+   * Returns the objects of a cacheable {@code step} and of all that follows from it, or null if one
+   * is not local or they are too many.
+   */
+  @Nullable List<StoredObject> findAnswer(WalkStep.Directory step) {
+    List<StoredObject> answer = answers.getIfPresent(step.id());
+    if (answer != null) {
+      objects.memoryHitCount.add(answer.size());
+      return answer;
+    }
+    answer = new ArrayList<>(2 * (int) step.fileCount());
+    if (!collectObjects(step, answer)) {
+      return null;
+    }
+    answers.put(step.id(), answer);
+    return answer;
+  }
+
+  private boolean collectObjects(WalkStep.Read step, List<StoredObject> answer) {
+    CachedObject cached = answer.size() < MAX_OBJECT_COUNT ? objects.findObject(step.id()) : null;
+    if (cached == null) {
+      return false;
+    }
+    answer.add(cached.object());
+    for (WalkStep child : cached.expandStep(step)) {
+      if (child instanceof WalkStep.Read read && !collectObjects(read, answer)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int estimateHeapBytes(List<StoredObject> answer) {
+    int sizeBytes = 0;
+    for (StoredObject object : answer) {
+      sizeBytes += OBJECT_OVERHEAD_BYTES + object.encoded().length;
+    }
+    return sizeBytes;
+  }
+}
