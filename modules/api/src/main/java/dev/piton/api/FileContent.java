@@ -29,13 +29,13 @@ public final class FileContent {
    * is not a file.
    */
   public static void visitFile(
-      Repository repository,
+      ObjectSource source,
       ChangesetId changeset,
       RepositoryPath path,
       Consumer<TreeValue.File> fileVisitor,
       Consumer<byte[]> chunkVisitor) {
     visitFile(
-        repository,
+        source,
         changeset,
         path,
         Want.Depth.CONTENT,
@@ -54,7 +54,7 @@ public final class FileContent {
 
   /** Returns the file's entry. With a {@code depth} of PATH, no content is read. */
   public static TreeValue.File visitFile(
-      Repository repository,
+      ObjectSource source,
       ChangesetId changeset,
       RepositoryPath path,
       Want.Depth depth,
@@ -64,7 +64,7 @@ public final class FileContent {
     }
     List<TreeValue.File> found = new ArrayList<>(1);
     Walker.visitWalk(
-        repository,
+        source,
         new Want.Walk(changeset, PathSelection.of(List.of(path)), depth),
         new Walker.Visitor() {
           @Override

@@ -2,22 +2,16 @@ package dev.piton.api;
 
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
-import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
-import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
-import dev.piton.model.Tree;
-import dev.piton.model.TreeId;
-import dev.piton.model.TreeSource;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The primitives of a repository. A store, a cache over an upstream repository and the HTTP client
@@ -28,7 +22,7 @@ import java.util.function.Consumer;
  * within 10 seconds. NOT_FOUND is thrown only when absence is certain, which at a store means after
  * a read index.
  */
-public interface Repository extends TreeSource {
+public interface Repository extends ObjectSource {
   /**
    * Returns main's tip, linearizably: it includes every land that was acknowledged before this call
    * began.
@@ -46,6 +40,19 @@ public interface Repository extends TreeSource {
   }
 
   /**
+   * As {@link #readMain()}. A cache adds the objects of {@code requests} that it holds, up to a
+   * small size.
+   */
+  default TipBundle readMainBundle(List<TipBundle.Request> requests) {
+    return new TipBundle(readMain(), List.of());
+  }
+
+  /** Returns a tip that this instance saw lately, or null. It never waits, and may be stale. */
+  default @Nullable Tip findKnownTip() {
+    return null;
+  }
+
+  /**
    * Returns a recent tip without waiting for the stores. It may be stale, so it is only a hint for
    * prefetching.
    */
@@ -59,14 +66,6 @@ public interface Repository extends TreeSource {
 
   /** Returns the id of the changeset at {@code sequence} on main. */
   ChangesetId resolveSequence(long sequence);
-
-  /**
-   * Passes the wanted objects to {@code sink} on the calling thread, in exactly the order of {@link
-   * WalkStep}, repeats included. Memory stays bounded whatever the size of the answer. A path that
-   * a walk does not find is skipped; an absent object is NOT_FOUND. A failure may follow any prefix
-   * of the answer.
-   */
-  void fetch(List<Want> wants, Consumer<StoredObject> sink);
 
   /** Returns the size and the manifest of a blob of which only the id is known. */
   BlobRef findBlob(BlobId id);
@@ -108,30 +107,4 @@ public interface Repository extends TreeSource {
 
   /** Creates a durable changeset off main, whose parent is the change's base. */
   ChangesetId createDraft(Caller caller, Change change);
-
-  /**
-   * Returns the objects in the order of {@code ids}, in one round trip. The caller bounds their
-   * total size.
-   */
-  default List<StoredObject> readObjects(Collection<? extends ObjectId> ids) {
-    List<StoredObject> objects = new ArrayList<>(ids.size());
-    if (!ids.isEmpty()) {
-      fetch(ids.stream().<Want>map(Want.Single::new).toList(), objects::add);
-    }
-    return objects;
-  }
-
-  default StoredObject readObject(ObjectId id) {
-    return readObjects(List.of(id)).getFirst();
-  }
-
-  default Changeset readChangeset(ChangesetId id) {
-    return Changeset.decode(readObject(id));
-  }
-
-  /** Costs a round trip on a remote repository; see {@link PrefetchedTrees}. */
-  @Override
-  default Tree readTree(TreeId id) {
-    return Tree.decode(readObject(id));
-  }
 }

@@ -51,9 +51,9 @@ public final class Walker implements Consumer<StoredObject> {
   }
 
   /** Fetches {@code want} in one request, and reports its entries and contents. */
-  public static void visitWalk(Repository repository, Want.Walk want, Visitor visitor) {
+  public static void visitWalk(ObjectSource source, Want.Walk want, Visitor visitor) {
     Walker walker = new Walker(List.of(want), visitor, Tree::decode);
-    repository.fetch(List.of(want), walker);
+    source.fetch(List.of(want), walker);
     Decoder.check(walker.getNextId() == null, "the answer to a fetch ended early");
   }
 

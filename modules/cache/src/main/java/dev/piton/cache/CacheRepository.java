@@ -12,11 +12,13 @@ import dev.piton.api.LandResult;
 import dev.piton.api.ReadHint;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectId;
+import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
@@ -75,7 +77,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
     objects = new ObjectCache(options, verifier);
     loader = new ObjectLoader(upstream, objects);
     fetcher = new Fetcher(options, objects, loader, tips);
-    mainReader = new MainReader(upstream, tips);
+    mainReader = new MainReader(upstream, tips, objects);
     poller = new TipPoller(upstream, tips);
     changesetsBySequence = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
     blobRefs = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
@@ -131,17 +133,49 @@ public final class CacheRepository implements Repository, AutoCloseable {
 
   @Override
   public Tip readMain() {
-    return mainReader.awaitRead(mainReader.startRead());
+    return mainReader.awaitRead(mainReader.startRead(List.of()));
   }
 
   @Override
   public Tip readMain(ReadHint hint) {
-    Future<Tip> read = mainReader.startRead();
+    Tip known = findKnownTip();
+    // The prefetch loads the paths at the known tip, and the bundle what has changed since.
+    Future<Tip> read =
+        mainReader.startRead(
+            feed == null
+                    && known != null
+                    && hint instanceof ReadHint.Files files
+                    && files.depth() == Want.Depth.CONTENT
+                ? List.of(new TipBundle.Request(known.changeset(), files.paths().toPaths()))
+                : List.of());
+    startPrefetch(hint);
+    return mainReader.awaitRead(read);
+  }
+
+  /** A host passes the requests upstream. The other tiers get the new objects from the feed. */
+  @Override
+  public TipBundle readMainBundle(List<TipBundle.Request> requests) {
+    Future<Tip> read = mainReader.startRead(feed == null ? requests : List.of());
+    for (TipBundle.Request request : requests) {
+      if (feed != null && request.base() == null) {
+        startPrefetch(new ReadHint.Files(PathSelection.of(request.paths()), Want.Depth.CONTENT));
+      }
+    }
+    Tip tip = mainReader.awaitRead(read);
+    tips.awaitFeed(tip.sequence());
+    return BundleCollector.collectBundle(objects, tip, requests);
+  }
+
+  @Override
+  public @Nullable Tip findKnownTip() {
+    return tips.findRecentTip();
+  }
+
+  private void startPrefetch(ReadHint hint) {
     if (mainReader.getMeanLatencyNanos() >= MIN_PREFETCH_LATENCY_NANOS
         && prefetchPermits.tryAcquire()) {
       Thread.startVirtualThread(() -> prefetch(hint));
     }
-    return mainReader.awaitRead(read);
   }
 
   private void prefetch(ReadHint hint) {

@@ -3,14 +3,19 @@ package dev.piton.cache;
 import dev.piton.api.MainUnavailableException;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -43,6 +48,7 @@ final class MainReader {
 
   private final Upstream upstream;
   private final TipTracker tips;
+  private final ObjectCache objects;
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition requestEnded = lock.newCondition();
@@ -57,16 +63,28 @@ final class MainReader {
   private final AtomicLong meanLatencyNanos = new AtomicLong();
   private volatile ChangesetId upstreamLastKnown = Tip.GENESIS.changeset();
 
-  MainReader(Upstream upstream, TipTracker tips) {
+  /** The bundle requests of the waiting batch. */
+  private final Set<TipBundle.Request> waitingRequests = new LinkedHashSet<>();
+
+  MainReader(Upstream upstream, TipTracker tips, ObjectCache objects) {
+    this.objects = objects;
 
     this.upstream = upstream;
     this.tips = tips;
   }
 
-  /** Joins the batch whose request has not started yet. */
-  Future<Tip> startRead() {
+  /**
+   * Joins the batch whose request has not started yet. The objects of {@code requests} that the
+   * answer brings are cached before the read completes.
+   */
+  Future<Tip> startRead(List<TipBundle.Request> requests) {
     lock.lock();
     try {
+      for (TipBundle.Request request : requests) {
+        if (waitingRequests.size() < TipBundle.MAX_REQUEST_COUNT) {
+          waitingRequests.add(request);
+        }
+      }
       if (waiting == null) {
 
         CompletableFuture<Tip> batch = new CompletableFuture<>();
@@ -100,8 +118,9 @@ final class MainReader {
   private void runBatch(long number, CompletableFuture<Tip> batch) {
     Tip tip = null;
     try {
-      long startNanos = closeBatch(number, batch);
-      tip = upstream.beginRequest().readMain();
+      List<TipBundle.Request> requests = closeBatch(number, batch);
+      long startNanos = System.nanoTime();
+      tip = requests.isEmpty() ? upstream.beginRequest().readMain() : readBundle(requests);
       long latencyNanos = System.nanoTime() - startNanos;
       meanLatencyNanos.updateAndGet(mean -> mean + (latencyNanos - mean) / 8);
 
@@ -117,7 +136,22 @@ final class MainReader {
     }
   }
 
-  private long closeBatch(long number, CompletableFuture<Tip> batch) {
+  private Tip readBundle(List<TipBundle.Request> requests) {
+    TipBundle bundle = upstream.beginRequest().readMainBundle(requests);
+    try {
+      for (StoredObject object : bundle.objects()) {
+        upstream.recordObject(object);
+        objects.admitObject(objects.verifyObject(object));
+      }
+    } catch (CorruptDataException _) {
+      // The objects are optional: a fetch loads the rest, and reports the damage if it recurs.
+    }
+    return bundle.tip();
+  }
+
+  /** Waits until the batch may start, and returns its bundle requests. */
+  private List<TipBundle.Request> closeBatch(long number, CompletableFuture<Tip> batch) {
+    List<TipBundle.Request> requests;
     lock.lock();
     try {
       for (long nanos = computeDelayNanos(); nanos > 0; nanos = computeDelayNanos()) {
@@ -127,12 +161,14 @@ final class MainReader {
       Thread.currentThread().interrupt();
     } finally {
       waiting = null;
+      requests = List.copyOf(waitingRequests);
+      waitingRequests.clear();
       lastStartNanos = System.nanoTime();
       started.put(number, new Batch(batch, lastStartNanos));
       inFlightCount++;
       lock.unlock();
     }
-    return System.nanoTime();
+    return requests;
   }
 
   /** Returns the time until the next request may start, unless one ends sooner. */

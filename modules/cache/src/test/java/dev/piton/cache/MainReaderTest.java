@@ -104,13 +104,17 @@ class MainReaderTest {
   void silentUpstreamGetsFewRequests() {
     CountDownLatch recovered = new CountDownLatch(1);
     Upstream upstream = new Upstream(createSilentOrigin(recovered));
-    MainReader reader = new MainReader(upstream, new TipTracker());
-    List<Future<Tip>> reads = new ArrayList<>(List.of(reader.startRead()));
+    MainReader reader =
+        new MainReader(
+            upstream,
+            new TipTracker(),
+            new ObjectCache(CacheOptions.ofMemory(Tier.HOST, 1 << 20), CachedObject::verify));
+    List<Future<Tip>> reads = new ArrayList<>(List.of(reader.startRead(List.of())));
     LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
 
     long startNanos = System.nanoTime();
     for (int index = 0; index < 200; index++) {
-      reads.add(reader.startRead());
+      reads.add(reader.startRead(List.of()));
       LockSupport.parkNanos(2_000_000);
     }
 

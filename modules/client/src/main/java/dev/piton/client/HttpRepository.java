@@ -3,6 +3,7 @@ package dev.piton.client;
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.Deadline;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
@@ -10,6 +11,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.client.wire.Bodies;
 import dev.piton.client.wire.ContentUploader;
@@ -42,7 +44,13 @@ import org.jspecify.annotations.Nullable;
 public class HttpRepository implements Repository {
   private static final Duration FEED_STALL_TIMEOUT = Duration.ofMillis(2500);
 
+  /** After this, the node probably knows a tip that is much closer to main. */
+  private static final Duration KNOWN_TIP_LIFETIME = Duration.ofSeconds(5);
+
+  private record KnownTip(Tip tip, Deadline expiry) {}
+
   final Router router;
+  private volatile @Nullable KnownTip knownTip;
 
   HttpRepository(Router router) {
     this.router = router;
@@ -50,7 +58,25 @@ public class HttpRepository implements Repository {
 
   @Override
   public Tip readMain() {
-    return callRpc(Rpc.READ_MAIN, null, true);
+    return rememberTip(callRpc(Rpc.READ_MAIN, null, true));
+  }
+
+  @Override
+  public TipBundle readMainBundle(List<TipBundle.Request> requests) {
+    TipBundle bundle = callRpc(Rpc.READ_MAIN_BUNDLE, null, requests);
+    rememberTip(bundle.tip());
+    return bundle;
+  }
+
+  private Tip rememberTip(Tip tip) {
+    knownTip = new KnownTip(tip, Deadline.after(KNOWN_TIP_LIFETIME));
+    return tip;
+  }
+
+  @Override
+  public @Nullable Tip findKnownTip() {
+    KnownTip known = knownTip;
+    return known != null && known.expiry().getRemainingNanos() > 0 ? known.tip() : null;
   }
 
   @Override

@@ -6,25 +6,32 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.ObjectKind;
+import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
 import dev.piton.workspace.checkout.Download;
-import dev.piton.workspace.checkout.VerifyingSink;
 import dev.piton.workspace.state.Base;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +57,61 @@ class DownloadTest {
     Download.downloadFiles(
         repository, Revision.main(), List.of(RepositoryPath.of("a")), new VerifyingSink());
     assertThat(repository.getFetchCount() - fetchCount).isEqualTo(2);
+  }
+
+  /** Its bundles hold the objects of the whole tip, each passed through {@code transform}. */
+  private static TestRepository createBundlingRepository(
+      Function<StoredObject, Stream<StoredObject>> transform) {
+    return new TestRepository() {
+      @Override
+      public Tip findKnownTip() {
+        return readRecentTip();
+      }
+
+      @Override
+      public TipBundle readMainBundle(List<TipBundle.Request> requests) {
+        Tip tip = readMain();
+        List<StoredObject> objects = new ArrayList<>();
+        fetch(
+            List.of(new Want.Walk(tip.changeset(), PathSelection.ALL, Want.Depth.CONTENT)),
+            objects::add);
+        return new TipBundle(tip, objects.stream().flatMap(transform).toList());
+      }
+    };
+  }
+
+  @Test
+  void completeBundleCostsNoFetchAfterTheTip() {
+    TestRepository repository = createBundlingRepository(Stream::of);
+    Tip stale = repository.replaceFiles(Map.of("a/old", "file:0", "a/x", "file:0"));
+    repository.replaceFiles(FILES);
+    repository.forceSpeculationAt(stale);
+    VerifyingSink sink = new VerifyingSink();
+    long fetchCount = repository.getFetchCount();
+
+    Download.downloadFiles(repository, Revision.main(), List.of(RepositoryPath.of("a")), sink);
+
+    // One is the speculative fetch, and the other builds the bundle.
+    assertThat(repository.getFetchCount() - fetchCount).isEqualTo(2);
+    assertThat(repository.describeFiles(sink)).isEqualTo(TestFiles.selectFiles(FILES, "a"));
+  }
+
+  @Property(tries = 100, seed = "8")
+  void missingOrDamagedBundleObjectsDoNotAffectTheResult(@ForAll long seed) {
+    Random random = new Random(seed);
+    TestRepository repository =
+        createBundlingRepository(object -> {
+          byte[] encoded = object.encoded().clone();
+          encoded[encoded.length - 1] ^= (byte) (random.nextInt(8) == 0 ? 1 : 0);
+          return random.nextInt(8) == 0
+              ? Stream.empty()
+              : Stream.of(new StoredObject(object.id(), encoded));
+        });
+    Tip stale = repository.replaceFiles(Map.of("a/old/f", "file:0", "a/x", "file:0"));
+    repository.replaceFiles(FILES);
+    repository.forceSpeculationAt(stale);
+
+    assertThat(downloadFiles(repository, "a")).isEqualTo(TestFiles.selectFiles(FILES, "a"));
   }
 
   @Test

@@ -19,7 +19,6 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.TreeValue;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.checkout.Download;
-import dev.piton.workspace.checkout.VerifyingSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

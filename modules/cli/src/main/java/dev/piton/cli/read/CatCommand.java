@@ -1,15 +1,16 @@
 package dev.piton.cli.read;
 
+import dev.piton.api.BundledObjects;
 import dev.piton.api.FileContent;
-import dev.piton.api.ReadHint;
+import dev.piton.api.ObjectSource;
 import dev.piton.api.Repository;
-import dev.piton.api.Want;
+import dev.piton.api.Revision;
+import dev.piton.api.TipBundle;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.util.List;
@@ -32,18 +33,24 @@ public final class CatCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) throws IOException {
     Repository repository = invocation.getRepository();
-    ChangesetId changeset =
-        revision
-            .getRevision()
-            .resolveId(
-                repository,
-                new ReadHint.Files(PathSelection.of(List.of(path)), Want.Depth.CONTENT));
+    if (revision.getRevision() instanceof Revision.Main) {
+      TipBundle bundle =
+          repository.readMainBundle(List.of(new TipBundle.Request(null, List.of(path))));
+      printFile(
+          invocation, new BundledObjects(repository, bundle.objects()), bundle.tip().changeset());
+    } else {
+      printFile(invocation, repository, revision.getRevision().resolveId(repository));
+    }
+  }
+
+  private void printFile(Invocation invocation, ObjectSource source, ChangesetId changeset)
+      throws IOException {
     if (json.isEnabled()) {
       FileJsonPrinter printer = new FileJsonPrinter(invocation.out(), changeset, path);
-      FileContent.visitFile(repository, changeset, path, printer::printHeader, printer::printChunk);
+      FileContent.visitFile(source, changeset, path, printer::printHeader, printer::printChunk);
       printer.printEnd();
     } else {
-      FileContent.visitFile(repository, changeset, path, _ -> {}, invocation.out()::printBytes);
+      FileContent.visitFile(source, changeset, path, _ -> {}, invocation.out()::printBytes);
     }
   }
 }

@@ -9,10 +9,12 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
+import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import java.time.Duration;
@@ -59,6 +61,17 @@ public record Rpc<Q, A>(
 
   public static final Rpc<Boolean, Tip> READ_MAIN =
       create("read-main", Kind.MAIN, Codec.NONE, TIP, (repository, _, _) -> repository.readMain());
+
+  public static final Rpc<List<TipBundle.Request>, TipBundle> READ_MAIN_BUNDLE =
+      create(
+          "read-main-bundle",
+          Kind.MAIN,
+          new Codec<>(TipBundle.Request::writeTo, TipBundle.Request::readFrom).toListCodec(),
+          new Codec<>(TipBundle::writeTo, TipBundle::readFrom),
+          (repository, _, requests) -> {
+            Limits.checkLimit("bundle request count", requests.size(), TipBundle.MAX_REQUEST_COUNT);
+            return repository.readMainBundle(requests);
+          });
 
   public static final Rpc<Boolean, Tip> READ_RECENT_TIP =
       create(
@@ -146,6 +159,7 @@ public record Rpc<Q, A>(
   public static final List<Rpc<?, ?>> ALL =
       List.of(
           READ_MAIN,
+          READ_MAIN_BUNDLE,
           READ_RECENT_TIP,
           AWAIT_TIP,
           RESOLVE_SEQUENCE,

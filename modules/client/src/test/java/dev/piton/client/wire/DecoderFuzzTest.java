@@ -10,6 +10,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.api.query.ConflictException;
@@ -101,6 +102,11 @@ class DecoderFuzzTest {
     long sequence = values.createCount();
     Tip tip = new Tip(id, sequence, Tree.EMPTY_ID);
     checkRpc(values, Rpc.READ_MAIN, true, tip);
+    checkRpc(
+        values,
+        Rpc.READ_MAIN_BUNDLE,
+        List.of(new TipBundle.Request(id, List.of(values.createPath()))),
+        new TipBundle(tip, List.of()));
     checkRpc(values, Rpc.READ_RECENT_TIP, true, tip);
     checkRpc(values, Rpc.AWAIT_TIP, new Rpc.AwaitRequest(sequence, Duration.ofSeconds(1)), tip);
     checkRpc(values, Rpc.RESOLVE_SEQUENCE, sequence, id);

@@ -2,7 +2,7 @@ package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.Repository;
+import dev.piton.api.ObjectSource;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
@@ -27,32 +27,32 @@ public final class ContentFetcher {
 
   /** Passes the new side of each of {@code differences} to {@code sink}. */
   public static void fetchNewSides(
-      Repository repository, List<TreeDiff.Difference> differences, FileSink sink) {
+      ObjectSource source, List<TreeDiff.Difference> differences, FileSink sink) {
     List<Want> wants = new ArrayList<>();
     Queue<TreeDiff.Difference> files = new ArrayDeque<>();
     for (TreeDiff.Difference difference : differences) {
       if (difference.newValue() instanceof TreeValue.File file) {
         files.add(difference);
-        listObjects(repository, file.blob()).forEach(id -> wants.add(new Want.Single(id)));
+        listObjects(source, file.blob()).forEach(id -> wants.add(new Want.Single(id)));
       } else if (difference.newValue() != null) {
         sink.beginFile(difference.path(), difference.newValue());
       }
       if (wants.size() >= MAX_WANT_COUNT) {
-        fetchBatch(repository, wants, files, sink);
+        fetchBatch(source, wants, files, sink);
       }
     }
-    fetchBatch(repository, wants, files, sink);
+    fetchBatch(source, wants, files, sink);
     sink.flush();
   }
 
-  private static List<BlobId> listObjects(Repository repository, BlobRef blob) {
+  private static List<BlobId> listObjects(ObjectSource source, BlobRef blob) {
     return blob.manifest() == null
         ? List.of(blob.id())
-        : Manifest.decode(repository.readObject(blob.manifest())).chunks();
+        : Manifest.decode(source.readObject(blob.manifest())).chunks();
   }
 
   private static void fetchBatch(
-      Repository repository, List<Want> wants, Queue<TreeDiff.Difference> files, FileSink sink) {
+      ObjectSource source, List<Want> wants, Queue<TreeDiff.Difference> files, FileSink sink) {
     if (wants.isEmpty()) {
       return;
     }
@@ -76,7 +76,7 @@ public final class ContentFetcher {
               }
             },
             Tree::decode);
-    repository.fetch(List.copyOf(wants), walker);
+    source.fetch(List.copyOf(wants), walker);
     Decoder.check(walker.getNextId() == null, "the answer to a fetch ended early");
     wants.clear();
   }

@@ -1,5 +1,6 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.api.BundledObjects;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Want;
@@ -10,6 +11,7 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeId;
+import dev.piton.model.TreeSource;
 import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +28,14 @@ public final class Differences {
   /** What the selected paths hold in one changeset. An absent path has no value. */
   record Selection(TreeId root, Map<RepositoryPath, TreeValue> values) {}
 
+  private static final class MissingTreeException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    MissingTreeException() {
+      super(null, null, false, false);
+    }
+  }
+
   private Differences() {}
 
   /** Returns the differing files under {@code paths} in order, stopping after {@code maxCount}. */
@@ -37,12 +47,19 @@ public final class Differences {
       int maxCount) {
     PrefetchedTrees trees = fetchBoth(repository, from, to, paths, Want.Depth.PATH);
     return compareSelections(
-        repository, readSelection(trees, from, paths), readSelection(trees, to, paths), maxCount);
+        repository,
+        new BundledObjects(repository, List.of()),
+        readSelection(trees, from, paths),
+        readSelection(trees, to, paths),
+        maxCount);
   }
 
-  /** Costs no request if the selections hold the same values. */
+  /**
+   * Costs no request if the selections hold the same values, or {@code local} has the trees that
+   * differ.
+   */
   static List<TreeDiff.Difference> compareSelections(
-      Repository repository, Selection from, Selection to, int maxCount) {
+      Repository repository, BundledObjects local, Selection from, Selection to, int maxCount) {
     List<RepositoryPath> paths =
         Stream.concat(from.values().keySet().stream(), to.values().keySet().stream())
             .distinct()
@@ -51,14 +68,47 @@ public final class Differences {
     if (paths.isEmpty()) {
       return List.of();
     }
+    try {
+      return compareTrees(
+          id -> {
+            if (!local.hasObject(id)) {
+              throw new MissingTreeException();
+            }
+            return local.readTree(id);
+          },
+          from,
+          to,
+          paths,
+          maxCount);
+    } catch (MissingTreeException _) {
+      return fetchAndCompare(repository, from, to, paths, maxCount);
+    }
+  }
+
+  private static List<TreeDiff.Difference> fetchAndCompare(
+      Repository repository,
+      Selection from,
+      Selection to,
+      List<RepositoryPath> paths,
+      int maxCount) {
     if (Math.max(countFiles(from, paths), countFiles(to, paths)) > MAX_PREFETCHED_FILE_COUNT) {
       return TreeScanner.compareRoots(
               repository, from.root(), to.root(), paths, RepositoryPath.ROOT)
           .readDifferences(maxCount);
     }
+    return compareTrees(
+        fetchBoth(repository, from.root(), to.root(), paths, Want.Depth.TREES),
+        from,
+        to,
+        paths,
+        maxCount);
+  }
+
+  private static List<TreeDiff.Difference> compareTrees(
+      TreeSource trees, Selection from, Selection to, List<RepositoryPath> paths, int maxCount) {
     List<TreeDiff.Difference> differences = new ArrayList<>();
     TreeDiff.visitDifferences(
-        fetchBoth(repository, from.root(), to.root(), paths, Want.Depth.TREES),
+        trees,
         from.root(),
         to.root(),
         PathSelection.of(paths),

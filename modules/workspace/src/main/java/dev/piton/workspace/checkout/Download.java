@@ -2,10 +2,13 @@ package dev.piton.workspace.checkout;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.BundledObjects;
+import dev.piton.api.ObjectSource;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.model.Changeset;
@@ -19,6 +22,7 @@ import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.state.Base;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,12 +37,14 @@ import org.jspecify.annotations.Nullable;
  * Resolves a revision and passes its files to a {@link FileSink}.
  *
  * <p>A read of main costs a round trip to the stores. Meanwhile the files of a recent tip are
- * fetched, and only their difference from the real tip is fetched afterwards. No failure of that
- * speculative part affects the result. Not thread-safe.
+ * fetched, and their difference from the real tip arrives in its {@link TipBundle} or is fetched
+ * afterwards. No failure of that speculative part affects the result. Not thread-safe.
  */
 public final class Download implements AutoCloseable {
   /** Beyond this, fetching the tip from the start is simpler and bounds memory. */
   private static final int MAX_CORRECTED_FILE_COUNT = 20_000;
+
+  private static final int MAX_RETAINED_BYTES = 2 << 20;
 
   /** Receives the progress of a download, on its thread. */
   @FunctionalInterface
@@ -50,7 +56,8 @@ public final class Download implements AutoCloseable {
   private final Repository repository;
   private final Revision revision;
   private final List<RepositoryPath> paths;
-  private final @Nullable FutureTask<Tip> mainTip;
+  private final @Nullable Tip knownTip;
+  private final @Nullable FutureTask<TipBundle> mainTip;
 
   /**
    * Starts the read of main, if {@code revision} needs one. An empty {@code paths} selects
@@ -63,10 +70,17 @@ public final class Download implements AutoCloseable {
         paths.isEmpty()
             ? List.of(RepositoryPath.ROOT)
             : paths.stream().sorted().distinct().toList();
-    mainTip = revision instanceof Revision.Main ? new FutureTask<>(repository::readMain) : null;
+    knownTip = repository.findKnownTip();
+    mainTip = revision instanceof Revision.Main ? new FutureTask<>(this::readMain) : null;
     if (mainTip != null) {
       Thread.startVirtualThread(mainTip);
     }
+  }
+
+  private TipBundle readMain() {
+    return knownTip == null
+        ? new TipBundle(repository.readMain(), List.of())
+        : repository.readMainBundle(List.of(new TipBundle.Request(knownTip.changeset(), paths)));
   }
 
   /** Runs a whole download. Throws NOT_FOUND if one of {@code paths} is absent. */
@@ -87,10 +101,10 @@ public final class Download implements AutoCloseable {
     }
 
     try {
-      Tip recent = mainTip.isDone() ? null : repository.readRecentTip();
+      Tip recent = knownTip != null || mainTip.isDone() ? knownTip : repository.readRecentTip();
       if (recent != null && !mainTip.isDone()) {
         Walk speculative = walkFiles(recent.changeset(), sink, progress);
-        if (correctFiles(speculative, awaitMain(), sink)) {
+        if (correctFiles(speculative, awaitBundle(), sink)) {
           return new Base(awaitMain().changeset(), awaitMain().sequence());
         }
         sink.clear();
@@ -104,14 +118,17 @@ public final class Download implements AutoCloseable {
   }
 
   /** Turns the files of {@code speculative} into those of {@code tip}, or returns false. */
-  private boolean correctFiles(Walk speculative, Tip tip, FileSink sink) {
-    Walk actual =
-        tip.changeset().equals(speculative.changeset) ? speculative : walkPaths(tip.changeset());
+  private boolean correctFiles(Walk speculative, TipBundle bundle, FileSink sink) {
+    BundledObjects objects = new BundledObjects(repository, speculative.metadata);
+    bundle.objects().forEach(objects::addObject);
+    ChangesetId tip = bundle.tip().changeset();
+    Walk actual = tip.equals(speculative.changeset) ? speculative : walkPaths(objects, tip);
     actual.requireBase();
 
     List<TreeDiff.Difference> differences =
         Differences.compareSelections(
             repository,
+            objects,
             speculative.getSelection(),
             actual.getSelection(),
             MAX_CORRECTED_FILE_COUNT);
@@ -120,21 +137,22 @@ public final class Download implements AutoCloseable {
     }
     if (!differences.isEmpty()) {
       sink.applyDifferences(differences);
-      ContentFetcher.fetchNewSides(repository, differences, sink);
+      ContentFetcher.fetchNewSides(objects, differences, sink);
     }
     return true;
   }
 
   /** Throws NOT_FOUND if a path is absent, without fetching content. */
   void checkPathsExist() {
-    walkPaths(mainTip == null ? revision.resolveId(repository) : awaitMain().changeset())
+    walkPaths(
+            repository, mainTip == null ? revision.resolveId(repository) : awaitMain().changeset())
         .requireBase();
   }
 
-  private Walk walkPaths(ChangesetId changeset) {
+  private Walk walkPaths(ObjectSource source, ChangesetId changeset) {
     Walk walk = new Walk(changeset, null, (_, _, _) -> {});
     Walker.visitWalk(
-        repository, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.PATH), walk);
+        source, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.PATH), walk);
     return walk;
   }
 
@@ -148,6 +166,10 @@ public final class Download implements AutoCloseable {
   }
 
   private Tip awaitMain() {
+    return awaitBundle().tip();
+  }
+
+  private TipBundle awaitBundle() {
     try {
       return requireNonNull(mainTip).get();
     } catch (InterruptedException _) {
@@ -173,6 +195,11 @@ public final class Download implements AutoCloseable {
 
     private final Set<RepositoryPath> selectedPaths = new HashSet<>(paths);
     private final Map<RepositoryPath, TreeValue> selectedValues = new HashMap<>();
+
+    /** The first trees of the walk, against which a bundle is a difference. */
+    private final List<StoredObject> metadata = new ArrayList<>();
+
+    private long metadataBytes;
     private @Nullable Changeset header;
     private RepositoryPath outermostSelected = RepositoryPath.ROOT;
     private long fileCount;
@@ -188,6 +215,10 @@ public final class Download implements AutoCloseable {
 
     @Override
     public void visitMetadata(StoredObject object) {
+      metadataBytes += object.encoded().length;
+      if (metadataBytes <= MAX_RETAINED_BYTES) {
+        metadata.add(object);
+      }
       if (header == null) {
         header = Changeset.decode(object);
       } else if (selectedValues.isEmpty() && selectedPaths.contains(RepositoryPath.ROOT)) {

@@ -1,9 +1,10 @@
-package dev.piton.workspace.checkout;
+package dev.piton.workspace;
 
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
+import dev.piton.workspace.checkout.FileSink;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -12,7 +13,7 @@ import java.util.TreeMap;
 /**
  * Verifies a checkout and lists its files without writing them, for load tests. Not thread-safe.
  */
-public final class VerifyingSink implements FileSink {
+final class VerifyingSink implements FileSink {
   private final NavigableMap<RepositoryPath, TreeValue> files = new TreeMap<>();
 
   /** Returns the files and submodules. Their content was checked against these values. */

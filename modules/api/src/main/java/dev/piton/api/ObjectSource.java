@@ -1,0 +1,50 @@
+package dev.piton.api;
+
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads immutable objects by id. */
+public interface ObjectSource extends TreeSource {
+  /**
+   * Passes the wanted objects to {@code sink} on the calling thread, in exactly the order of {@link
+   * WalkStep}, repeats included. Memory stays bounded whatever the size of the answer. A path that
+   * a walk does not find is skipped; an absent object is NOT_FOUND. A failure may follow any prefix
+   * of the answer.
+   */
+  void fetch(List<Want> wants, Consumer<StoredObject> sink);
+
+  /**
+   * Returns the objects in the order of {@code ids}, in one round trip. The caller bounds their
+   * total size.
+   */
+  default List<StoredObject> readObjects(Collection<? extends ObjectId> ids) {
+    List<StoredObject> objects = new ArrayList<>(ids.size());
+    if (!ids.isEmpty()) {
+      fetch(ids.stream().<Want>map(Want.Single::new).toList(), objects::add);
+    }
+    return objects;
+  }
+
+  default StoredObject readObject(ObjectId id) {
+    return readObjects(List.of(id)).getFirst();
+  }
+
+  default Changeset readChangeset(ChangesetId id) {
+    return Changeset.decode(readObject(id));
+  }
+
+  /** Costs a round trip on a remote repository; see {@link PrefetchedTrees}. */
+  @Override
+  default Tree readTree(TreeId id) {
+    return Tree.decode(readObject(id));
+  }
+}

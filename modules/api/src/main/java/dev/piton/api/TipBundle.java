@@ -1,0 +1,49 @@
+package dev.piton.api;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Main's tip, with objects that its reader is about to fetch. They only save that request: any of
+ * them may be missing, and none is verified yet.
+ */
+public record TipBundle(Tip tip, List<StoredObject> objects) {
+  public static final int MAX_REQUEST_COUNT = 16;
+
+  /**
+   * Asks for the objects of a walk over the content of {@code paths} at the tip, except those of
+   * the same walk at {@code base}. Paths past the limit are dropped.
+   */
+  public record Request(@Nullable ChangesetId base, List<RepositoryPath> paths) {
+    private static final int MAX_PATH_COUNT = 64;
+
+    public Request {
+      paths = List.copyOf(paths.subList(0, Math.min(paths.size(), MAX_PATH_COUNT)));
+    }
+
+    public void writeTo(Encoder encoder) {
+      encoder
+          .writeOptional(base, (id, output) -> output.writeDigest(id.digest()))
+          .writeList(paths, (path, output) -> output.writePath(path));
+    }
+
+    public static Request readFrom(Decoder decoder) {
+      return new Request(
+          decoder.readOptional(Decoder::readChangesetId), decoder.readList(Decoder::readPath));
+    }
+  }
+
+  public void writeTo(Encoder encoder) {
+    tip.writeTo(encoder);
+    encoder.writeList(objects, StoredObject::writeTo);
+  }
+
+  public static TipBundle readFrom(Decoder decoder) {
+    return new TipBundle(Tip.readFrom(decoder), decoder.readList(StoredObject::readFrom));
+  }
+}
