@@ -7,6 +7,7 @@ import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.model.Tree;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
@@ -107,4 +108,9 @@ public interface Repository extends ObjectSource {
 
   /** Creates a durable changeset off main, whose parent is the change's base. */
   ChangesetId createDraft(Caller caller, Change change);
+
+  /** As {@link Tree#decode}. A cache returns its own parsed copy, and never goes upstream. */
+  default Tree parseTree(StoredObject object) {
+    return Tree.decode(object);
+  }
 }

@@ -237,6 +237,12 @@ public final class CacheRepository implements Repository, AutoCloseable {
   }
 
   @Override
+  public Tree parseTree(StoredObject object) {
+    CachedObject cached = objects.peekObject(object.id());
+    return cached == null ? Tree.decode(object) : cached.getTree();
+  }
+
+  @Override
   public Tree readTree(TreeId id) {
     return fetcher.readObject(id).getTree();
   }

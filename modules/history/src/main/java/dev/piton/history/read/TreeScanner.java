@@ -232,7 +232,7 @@ public final class TreeScanner {
         span.splitSpan(
             id -> {
               StoredObject object = objects.get(id);
-              return object == null ? null : Tree.decode(object);
+              return object == null ? null : repository.parseTree(object);
             },
             member ->
                 (span.selection().isSelected() || span.selection().hasChildIn(member))

@@ -79,6 +79,14 @@ record TreeSpan(
     int oldIndex = 0;
     int newIndex = 0;
     while (oldIndex < olds.size() || newIndex < news.size()) {
+      // Most members are equal, and are skipped without comparing names or allocating.
+      if (oldIndex < olds.size()
+          && newIndex < news.size()
+          && olds.get(oldIndex).equals(news.get(newIndex))) {
+        oldIndex++;
+        newIndex++;
+        continue;
+      }
       int oldStart = oldIndex;
       int newStart = newIndex;
       String lastName = null;
@@ -104,9 +112,7 @@ record TreeSpan(
       }
       List<Tree.Member> oldPart = olds.subList(oldStart, oldIndex);
       List<Tree.Member> newPart = news.subList(newStart, newIndex);
-      if (!oldPart.equals(newPart)) {
-        parts.add(new TreeSpan(directory, selection, List.copyOf(oldPart), List.copyOf(newPart)));
-      }
+      parts.add(new TreeSpan(directory, selection, List.copyOf(oldPart), List.copyOf(newPart)));
     }
     return parts;
   }
