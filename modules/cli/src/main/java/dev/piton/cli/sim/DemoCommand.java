@@ -66,6 +66,7 @@ public final class DemoCommand implements Subcommand {
               ROUND_TRIP,
               WARM_UP,
               false,
+              null,
               null),
           steps);
       Report report = ReportBuilder.buildReport(repository, List.of(history), Duration.ZERO);

@@ -51,6 +51,12 @@ final class GenerateCommand implements Subcommand {
   boolean smallContents;
 
   @Option(
+      names = "--max-change-files",
+      paramLabel = "N",
+      description = "The most files that one commit changes (default: 1800).")
+  int maxChangeFileCount = RepositoryShape.MAX_CHANGE_FILE_COUNT;
+
+  @Option(
       names = "--repository",
       paramLabel = "GIT_DIR",
       description = "Write only traces, for this existing repository.")
@@ -95,7 +101,9 @@ final class GenerateCommand implements Subcommand {
   public void run(Invocation invocation) throws IOException {
     TraceShape traceShape =
         new TraceShape(seed, hostCount, durationSeconds, jobRateFactor, mergesPerSecond);
-    RepositoryShape shape = RepositoryShape.ofScale(seed, scale, smallContents);
+    RepositoryShape shape =
+        RepositoryShape.ofScale(seed, scale, smallContents)
+            .withMaxChangeFileCount(maxChangeFileCount);
     Path gitDirectory = Objects.requireNonNullElse(repository, directory.resolve("repo.git"));
     if (repository == null) {
       RepositoryGenerator.generate(

@@ -81,6 +81,13 @@ final class RunCommand implements Subcommand {
   int warmUpSeconds = 20;
 
   @Option(
+      names = "--max-rate-p99",
+      paramLabel = "MS",
+      description =
+          "Search for the highest rate of the trace's reads at which tip checkouts have this p99, and report on that trial.")
+  @Nullable Integer maxRateP99Millis;
+
+  @Option(
       names = "--work-directory",
       paramLabel = "DIR",
       description = "Where the cluster's directory is created (default: TMPDIR).")
@@ -114,7 +121,8 @@ final class RunCommand implements Subcommand {
               Duration.ofMillis(roundTripMillis),
               Duration.ofSeconds(warmUpSeconds),
               jobMode == JobMode.PROCESS,
-              hostCacheMebibytes == null ? null : (long) hostCacheMebibytes << 20),
+              hostCacheMebibytes == null ? null : (long) hostCacheMebibytes << 20,
+              maxRateP99Millis == null ? null : Duration.ofMillis(maxRateP99Millis)),
           steps);
       steps.accept("Checking the history");
       Report report = ReportBuilder.buildReport(repository, List.of(historyFile), Duration.ZERO);

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       ReplayCommand.class,
       CompareCommand.class,
       CheckCommand.class,
-      BenchCommand.class
+      BenchCommand.class,
+      ScaleCommand.class
     })
 public final class SimCommand {}

@@ -137,7 +137,11 @@ final class BlameModel {
   }
 
   private long[] hashLines(Blob blob) {
-    String text = new String(model.readContent(blob), ISO_8859_1);
+    return hashLines(model.readContent(blob));
+  }
+
+  static long[] hashLines(byte[] content) {
+    String text = new String(content, ISO_8859_1);
     LongStream.Builder hashes = LongStream.builder();
     for (int start = 0; start < text.length(); ) {
       int newline = text.indexOf('\n', start);

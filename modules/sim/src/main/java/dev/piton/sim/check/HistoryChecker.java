@@ -58,13 +58,28 @@ public final class HistoryChecker {
               new CompleteWatchValidator(index, model, clockErrorMicros, violations));
       validators.forEach(Validator::checkMain);
       for (int next = 0; next < histories.size(); next++) {
-        TipWindows windows = new TipWindows(index, model, next, clockErrorMicros);
+        ObservedTips localObservations =
+            histories.size() == 1
+                ? index.getAllObservations()
+                : readObservations(histories.get(next));
+        TipWindows windows =
+            new TipWindows(index, model, next, localObservations, clockErrorMicros);
         HistoryReader.readRecords(
             histories.get(next),
             secondPassObserver.andThen(record -> checkRecord(record, windows, validators)));
       }
     }
     return violations;
+  }
+
+  /**
+   * Costs another read: kept from the first pass, these would take a step for nearly every job of a
+   * fleet.
+   */
+  private static ObservedTips readObservations(Path history) throws IOException {
+    ObservedTips observations = new ObservedTips();
+    HistoryReader.readRecords(history, observations::addRecord);
+    return observations;
   }
 
   private static void checkRecord(

@@ -8,7 +8,6 @@ import dev.piton.sim.history.HistoryRecord.MainEntry;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Watch;
-import dev.piton.sim.history.HistoryRecord.WatchEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,16 +27,14 @@ final class HistoryIndex {
   private final NavigableMap<Long, MainEntry> auditedMain = new TreeMap<>();
   private final List<Fault> faults = new ArrayList<>();
   private final ObservedTips allObservations = new ObservedTips();
-  private final Map<Integer, ObservedTips> observationsByHistory = new HashMap<>();
+
   private @Nullable Audit lastAudit;
   private long lowestSequence = Long.MAX_VALUE;
 
   void addRecord(int historyIndex, HistoryRecord record) {
+    allObservations.addRecord(record);
     if (record instanceof Job job && job.position() != null) {
-      long sequence = job.position().sequence();
-      lowestSequence = Math.min(lowestSequence, sequence);
-      allObservations.addObservation(job.call().endMicros(), sequence);
-      getObservations(historyIndex).addObservation(job.call().endMicros(), sequence);
+      lowestSequence = Math.min(lowestSequence, job.position().sequence());
     }
     switch (record) {
       case Read read when read.pinnedSequence() != null ->
@@ -53,13 +50,7 @@ final class HistoryIndex {
           merge.drafts().stream().skip(1).forEach(draft -> upperDraftKeys.add(draft.message()));
         }
       }
-      case Watch watch -> {
-        lowestSequence = Math.min(lowestSequence, watch.afterSequence());
-        for (WatchEvent event : watch.events()) {
-          allObservations.addObservation(event.atMicros(), event.sequence());
-          getObservations(historyIndex).addObservation(event.atMicros(), event.sequence());
-        }
-      }
+      case Watch watch -> lowestSequence = Math.min(lowestSequence, watch.afterSequence());
       case MainEntry entry -> auditedMain.put(entry.sequence(), entry);
       case Audit audit when lastAudit == null || audit.startMicros() > lastAudit.startMicros() ->
           lastAudit = audit;
@@ -105,10 +96,6 @@ final class HistoryIndex {
 
   boolean isInHistory(Merge merge, int historyIndex) {
     return historyIndexByKey.getOrDefault(merge.key(), -1) == historyIndex;
-  }
-
-  ObservedTips getObservations(int historyIndex) {
-    return observationsByHistory.computeIfAbsent(historyIndex, _ -> new ObservedTips());
   }
 
   ObservedTips getAllObservations() {

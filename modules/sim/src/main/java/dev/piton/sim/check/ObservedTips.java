@@ -1,5 +1,6 @@
 package dev.piton.sim.check;
 
+import dev.piton.sim.history.HistoryRecord;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -10,7 +11,17 @@ import java.util.TreeMap;
 final class ObservedTips {
   private final TreeMap<Long, Long> sequenceByMicros = new TreeMap<>();
 
-  void addObservation(long atMicros, long sequence) {
+  /** Adds the sequences that a client learned in {@code record}. */
+  void addRecord(HistoryRecord record) {
+    if (record instanceof HistoryRecord.Job job && job.position() != null) {
+      addObservation(job.call().endMicros(), job.position().sequence());
+    }
+    if (record instanceof HistoryRecord.Watch watch) {
+      watch.events().forEach(event -> addObservation(event.atMicros(), event.sequence()));
+    }
+  }
+
+  private void addObservation(long atMicros, long sequence) {
     if (getHighestBefore(atMicros + 1) >= sequence) {
       return;
     }

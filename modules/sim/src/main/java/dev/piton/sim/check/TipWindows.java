@@ -20,9 +20,14 @@ final class TipWindows {
   /** The highest sequence that can exist, by local time. */
   private final NavigableMap<Long, Long> maxSequenceByMicros = new TreeMap<>();
 
-  TipWindows(HistoryIndex index, MainModel model, int historyIndex, long clockErrorMicros) {
+  TipWindows(
+      HistoryIndex index,
+      MainModel model,
+      int historyIndex,
+      ObservedTips localObservations,
+      long clockErrorMicros) {
     this.clockErrorMicros = clockErrorMicros;
-    localObservations = index.getObservations(historyIndex);
+    this.localObservations = localObservations;
     allObservations = index.getAllObservations();
     importedCount = model.getImportedCount();
     long earliestMicros = Long.MIN_VALUE;

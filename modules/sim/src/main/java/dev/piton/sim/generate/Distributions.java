@@ -11,7 +11,6 @@ final class Distributions {
   /** With this exponent the top 1% of ranks take 15% of the draws: 0.15^2.43 = 0.01. */
   private static final double HOT_FILE_EXPONENT = 2.43;
 
-  private static final int MAX_CHANGE_FILE_COUNT = 1800;
   private static final long LARGE_PRIME = 2_147_483_647L;
 
   private Distributions() {}
@@ -37,10 +36,12 @@ final class Distributions {
     return drawLogNormal(random, 250, 1, 20, 8000);
   }
 
-  /** Draws the distinct file indexes of one change: median 3, p99 100, at most 1,800. */
-  static int[] drawChangedFiles(RandomGenerator random, int fileCount) {
-    int changeSize =
-        drawLogNormal(random, 3, 1.5, 1, Math.clamp(fileCount / 10, 1, MAX_CHANGE_FILE_COUNT));
+  /**
+   * Draws the distinct file indexes of one change: median 3, p99 100, at most {@code
+   * maxChangeSize}.
+   */
+  static int[] drawChangedFiles(RandomGenerator random, int fileCount, int maxChangeSize) {
+    int changeSize = drawLogNormal(random, 3, 1.5, 1, Math.clamp(fileCount / 10, 1, maxChangeSize));
     int width = Math.min(fileCount, Math.max(NEIGHBOR_COUNT, 2 * changeSize));
     int groupCount = Math.ceilDiv(fileCount, width);
     int group = scatterRank((int) (groupCount * Math.pow(random.nextDouble(), 1.3)), groupCount);

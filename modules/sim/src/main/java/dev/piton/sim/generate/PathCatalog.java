@@ -72,8 +72,13 @@ public final class PathCatalog {
             .toList();
   }
 
+  /** Returns the number of listed files at or under {@code path}, which must exist. */
+  public int getFileCount(String path) {
+    return fileCounts.getOrDefault(path, 1);
+  }
+
   /** Returns the files in tree order, so that neighbors share a module. */
-  List<String> getFiles() {
+  public List<String> getFiles() {
     return files;
   }
 

@@ -96,7 +96,7 @@ public final class RepositoryGenerator {
       int[] files =
           random.nextDouble() < ASSET_COMMIT_FRACTION
               ? new int[] {random.nextInt(sourceCount, shape.fileCount())}
-              : Distributions.drawChangedFiles(random, sourceCount);
+              : Distributions.drawChangedFiles(random, sourceCount, shape.maxChangeFileCount());
       for (int file : files) {
         planned.add((long) file << 32 | commit);
       }

@@ -1,22 +1,25 @@
 package dev.piton.sim.generate;
 
 import dev.piton.model.PitonException;
+import dev.piton.sim.OptionRanges;
 
 /**
  * The size of a generated repository.
  *
  * @param smallContents files of about 100 bytes, so that millions of them fit on a small disk
+ * @param maxChangeFileCount the most files that a commit after the initial ones changes
  */
-public record RepositoryShape(long seed, int fileCount, int commitCount, boolean smallContents) {
+public record RepositoryShape(
+    long seed, int fileCount, int commitCount, boolean smallContents, int maxChangeFileCount) {
+  public static final int MAX_CHANGE_FILE_COUNT = 1800;
+
   private static final double MIN_SCALE = 0.005;
   private static final double MAX_SCALE = 100;
   private static final int MAX_COMMIT_COUNT = 1_000_000;
 
   public RepositoryShape {
-    if (commitCount < 1 || commitCount > MAX_COMMIT_COUNT) {
-      throw PitonException.invalidRequest(
-          "commits=" + commitCount + " is not between 1 and " + MAX_COMMIT_COUNT);
-    }
+    OptionRanges.checkRange("commits", commitCount, 1, MAX_COMMIT_COUNT);
+    OptionRanges.checkRange("max-change-files", maxChangeFileCount, 1, MAX_CHANGE_FILE_COUNT);
   }
 
   /** Returns the shape with 30,000 files and 10,000 commits at {@code scale} 1. */
@@ -26,10 +29,18 @@ public record RepositoryShape(long seed, int fileCount, int commitCount, boolean
           "scale=" + scale + " is not between " + MIN_SCALE + " and " + MAX_SCALE);
     }
     return new RepositoryShape(
-        seed, (int) Math.round(30_000 * scale), (int) Math.round(10_000 * scale), smallContents);
+        seed,
+        (int) Math.round(30_000 * scale),
+        (int) Math.round(10_000 * scale),
+        smallContents,
+        MAX_CHANGE_FILE_COUNT);
   }
 
   public RepositoryShape withCommitCount(int newCommitCount) {
-    return new RepositoryShape(seed, fileCount, newCommitCount, smallContents);
+    return new RepositoryShape(seed, fileCount, newCommitCount, smallContents, maxChangeFileCount);
+  }
+
+  public RepositoryShape withMaxChangeFileCount(int newMaxChangeFileCount) {
+    return new RepositoryShape(seed, fileCount, commitCount, smallContents, newMaxChangeFileCount);
   }
 }

@@ -176,7 +176,9 @@ public final class TraceGenerator {
   private List<ScriptedEdit> drawEdits() {
     List<String> files = catalog.getFiles();
     return new ArrayList<>(
-        Arrays.stream(Distributions.drawChangedFiles(random, files.size()))
+        Arrays.stream(
+                Distributions.drawChangedFiles(
+                    random, files.size(), RepositoryShape.MAX_CHANGE_FILE_COUNT))
             .mapToObj(index -> createEdit(files.get(index)))
             .toList());
   }

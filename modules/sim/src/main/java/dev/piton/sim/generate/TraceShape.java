@@ -1,6 +1,7 @@
 package dev.piton.sim.generate;
 
-import dev.piton.model.PitonException;
+import static dev.piton.sim.OptionRanges.checkRange;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +22,6 @@ public record TraceShape(
     checkRange("job-rate", jobRateFactor, 0, 1000);
     if (mergesPerSecond != null) {
       checkRange("merge-rate", mergesPerSecond, 0, 100_000);
-    }
-  }
-
-  private static void checkRange(String name, Number value, int min, int max) {
-    if (!(value.doubleValue() >= min && value.doubleValue() <= max)) {
-      throw PitonException.invalidRequest(
-          name + "=" + value + " is not between " + min + " and " + max);
     }
   }
 }

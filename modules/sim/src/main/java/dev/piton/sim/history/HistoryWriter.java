@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class HistoryWriter implements AutoCloseable {
 
   private final BlockingQueue<HistoryRecord> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
   private final Thread encoder;
+  private volatile Consumer<HistoryRecord> observer = _ -> {};
   private volatile boolean closed;
   private volatile @Nullable IOException failure;
 
@@ -41,8 +43,14 @@ public final class HistoryWriter implements AutoCloseable {
     encoder = Thread.ofPlatform().daemon().name("history-writer").start(() -> encodeAll(output));
   }
 
+  /** Passes each later record to {@code newObserver}, on the thread that writes it. */
+  public void setObserver(Consumer<HistoryRecord> newObserver) {
+    observer = newObserver;
+  }
+
   /** Enqueues the record. After {@link #close} or a write error, it is dropped. */
   public void writeRecord(HistoryRecord record) {
+    observer.accept(record);
     boolean interrupted = false;
     boolean enqueued = false;
     while (!enqueued && !closed) {

@@ -47,7 +47,7 @@ public record EmptyCluster(
     try (SimulatedNetwork network = new SimulatedNetwork()) {
       ClusterWiring wiring = new ClusterWiring(cluster, network, List.of());
       wiring.rewireNodes();
-      cluster.start(LocalSimulation.createLauncher(executable));
+      cluster.start(ClusterProcesses.createLauncher(executable));
       network.setRoundTrip(roundTrip);
       for (int region = 0; region < TraceEvent.REGION_COUNT; region++) {
         clients.add(PitonClient.connect(wiring.routeStores(region), cluster.getToken()));
@@ -69,7 +69,7 @@ public record EmptyCluster(
       }
     } finally {
       clients.forEach(PitonClient::close);
-      LocalSimulation.killCluster(cluster);
+      ClusterProcesses.killCluster(cluster);
     }
   }
 

@@ -21,36 +21,29 @@ import dev.piton.sim.run.CounterSampler;
 import dev.piton.sim.run.JobRunner;
 import dev.piton.sim.run.MainAudit;
 import dev.piton.sim.run.ProcessReadExecutor;
-import dev.piton.sim.run.Replay;
-import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.SdkReadExecutor;
 import dev.piton.sim.run.SimulatedHost;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.TraceEvent;
-import dev.piton.sim.trace.TraceReader;
 import dev.piton.sim.trace.TraceSummary;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Starts a cluster on this machine, imports a repository, replays a trace and records a history.
  */
 public final class LocalSimulation {
-  private static final int MAX_PACKED_JOB_COUNT = 20_000;
-  private static final int MAX_PROCESS_JOB_COUNT = 2000;
+
   private static final int MAX_PROCESS_HOST_COUNT = 192;
-  private static final long START_DELAY_MICROS = 300_000;
+
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(8);
 
@@ -58,7 +51,6 @@ public final class LocalSimulation {
   private static final int WARM_UP_HOST_COUNT =
       Math.clamp(5L * Runtime.getRuntime().availableProcessors(), 30, 150);
 
-  private static final double IDLE_CORES_PER_NODE = 0.1;
   private static final long MIN_HEAP_BYTES = 1L << 30;
 
   /** About what a job allocates. A quarter of it may stay in its host's cache. */
@@ -82,7 +74,7 @@ public final class LocalSimulation {
     this.summary = summary;
     this.progress = progress;
     cluster = LocalCluster.create(options.workDirectory().resolve("cluster"), createShape());
-    launcher = createLauncher(options.executable());
+    launcher = ClusterProcesses.createLauncher(options.executable());
     nodes =
         cluster.getNodes().stream().map(node -> new NodeProcess(cluster, launcher, node)).toList();
   }
@@ -91,6 +83,11 @@ public final class LocalSimulation {
   public static void runSimulation(SimulationOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     TraceSummary summary = TraceSummary.of(options.trace());
+    if (options.maxRateP99() != null && !summary.getFaults().isEmpty()) {
+      throw PitonException.invalidRequest(
+          "trace=%s has fault_count=%d; a search for the highest rate needs a trace without faults"
+              .formatted(options.trace(), summary.getFaults().size()));
+    }
     String branch = GitRepositories.findBranch(options.repository());
     LocalSimulation simulation = new LocalSimulation(options, summary, progress);
     try (SimulatedNetwork network = new SimulatedNetwork();
@@ -100,24 +97,8 @@ public final class LocalSimulation {
       try {
         simulation.runCluster(wiring, history, branch);
       } finally {
-        killCluster(simulation.cluster);
+        ClusterProcesses.killCluster(simulation.cluster);
       }
-    }
-  }
-
-  static NodeLauncher createLauncher(Path executable) {
-    Map<String, String> environment = new HashMap<>(System.getenv());
-    // The simulator's own JVM options are not the nodes'.
-    environment.remove("PITON_JAVA_OPTIONS");
-    return new NodeLauncher(executable, environment);
-  }
-
-  /** Kills every node, even if this thread has been interrupted. */
-  static void killCluster(LocalCluster cluster) throws IOException, InterruptedException {
-    boolean interrupted = Thread.interrupted();
-    cluster.kill();
-    if (interrupted) {
-      Thread.currentThread().interrupt();
     }
   }
 
@@ -158,11 +139,8 @@ public final class LocalSimulation {
                 options.centralCount(),
                 options.cachesPerRegion(),
                 options.roundTrip().toMillis()));
-    String storeUrls =
-        cluster.getNodes(Role.STORE).stream()
-            .map(node -> node.url().toString())
-            .collect(Collectors.joining(","));
-    try (PitonClient stores = PitonClient.connect(storeUrls, cluster.getToken());
+    try (PitonClient stores =
+            PitonClient.connect(ClusterProcesses.listStoreUrls(cluster), cluster.getToken());
         HostFleet fleet = new HostFleet(wiring);
         FaultInjector faults = new FaultInjector(wiring, nodes, fleet, history);
         ProcessReadExecutor processes =
@@ -172,7 +150,7 @@ public final class LocalSimulation {
                 options.workDirectory().resolve("jobs"))) {
       long importedCount = importRepository(stores, branch);
       progress.accept("Waiting for the cluster to become idle");
-      if (!waitUntilIdle(SETTLE_TIMEOUT)) {
+      if (!ClusterProcesses.waitUntilIdle(cluster, SETTLE_TIMEOUT)) {
         setup.put(
             "background",
             "the cluster was still busy " + SETTLE_TIMEOUT.toSeconds() + " s after the import");
@@ -187,21 +165,20 @@ public final class LocalSimulation {
       // Connecting first keeps the handshakes, and the compilation that they cause, from the start.
       runner.prepareHosts(fleet.getHosts(), 0);
       warmUp(runner, fleet, wiring.network());
-      waitUntilIdle(COMPILATION_TIMEOUT);
+      ClusterProcesses.waitUntilIdle(cluster, COMPILATION_TIMEOUT);
       runner.skipChangesets(importedCount, Tasks.retryTransient(stores::readMain).sequence());
       runner.prepareHosts(fleet.getHosts(), summary.getMaxLag());
-      progress.accept(
-          "Replaying %d jobs over %d s"
-              .formatted(summary.getJobCount(), summary.getDurationSeconds()));
-      long startMicros = RunClock.readMicros() + START_DELAY_MICROS;
-      try (CounterSampler _ =
-          new CounterSampler(listCounterSources(fleet, wiring.network()), history, startMicros)) {
-        replayTrace(runner, fleet, faults, startMicros);
-      }
+      Duration maxP99 = options.maxRateP99();
+      TraceReplay replay =
+          new TraceReplay(options, summary, runner, fleet, faults, history, progress);
+      List<CounterSampler.Source> sources = listCounterSources(fleet, wiring.network());
+      End end =
+          maxP99 == null
+              ? replay.replayOnce(sources, setup)
+              : replay.findMaxRate(maxP99, sources, setup);
       MainAudit.auditMain(stores, history, importedCount);
       runner.auditDrafts(stores);
-      history.writeRecord(
-          new End(startMicros, summary.getDurationMicros(), summary.getJobCount(), setup));
+      history.writeRecord(end);
     }
   }
 
@@ -230,27 +207,6 @@ public final class LocalSimulation {
         root,
         members.stream().mapToLong(member -> member.value().fileCount()).sum(),
         members.stream().mapToLong(member -> member.value().sizeBytes()).sum());
-  }
-
-  /**
-   * Waits for work that a long-running cluster has behind it: loading the tip and deriving blame
-   * after an import, and compilation after the warm-up. Returns false on timeout.
-   */
-  private boolean waitUntilIdle(Duration timeout) throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    double previousSeconds = Double.NEGATIVE_INFINITY;
-    while (System.nanoTime() - deadlineNanos < 0) {
-      double cpuSeconds = 0;
-      for (NodeProcess node : nodes) {
-        cpuSeconds += node.readCpuSeconds();
-      }
-      if (cpuSeconds - previousSeconds < IDLE_CORES_PER_NODE * nodes.size()) {
-        return true;
-      }
-      previousSeconds = cpuSeconds;
-      Thread.sleep(Duration.ofSeconds(1));
-    }
-    return false;
   }
 
   private void addHosts(HostFleet fleet, Repository stores) {
@@ -306,28 +262,6 @@ public final class LocalSimulation {
       WarmUp.runLoad(runner, hosts, options.warmUp().dividedBy(2));
     } finally {
       packedHosts.forEach(PackedHost::close);
-    }
-  }
-
-  private void replayTrace(
-      JobRunner runner, HostFleet fleet, FaultInjector faults, long startMicros)
-      throws IOException, InterruptedException {
-    try (Replay replay =
-            new Replay(
-                runner,
-                startMicros,
-                options.useProcesses() ? MAX_PROCESS_JOB_COUNT : MAX_PACKED_JOB_COUNT);
-        TraceReader trace = new TraceReader(options.trace())) {
-      for (TraceEvent event = trace.readEvent(); event != null; event = trace.readEvent()) {
-        switch (event) {
-          case TraceEvent.Job job -> replay.startJob(fleet.getHost(job.host()), job);
-          case TraceEvent.Fault fault -> faults.startFault(fault, startMicros + fault.atMicros());
-        }
-      }
-      faults.waitUntilHealed();
-      replay.drain();
-      // The last second's counters are sampled at its end.
-      RunClock.sleepUntil(startMicros + summary.getDurationSeconds() * 1_000_000 + 100_000);
     }
   }
 

@@ -9,7 +9,6 @@ import dev.piton.sim.run.NodeMonitor;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Random;
 
 /** A node of the local cluster. The cluster tracks its process by id and start time. */
@@ -59,10 +58,6 @@ record NodeProcess(LocalCluster cluster, NodeLauncher launcher, LocalNode node)
     } finally {
       resume();
     }
-  }
-
-  double readCpuSeconds() throws IOException {
-    return findProcess().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
   }
 
   NodeMonitor getMonitor() {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param useProcesses runs each host and each read as a process; otherwise they share this JVM
  * @param hostCacheBytes null for a tenth of the compressed tip, as far as the heap allows
  * @param workDirectory an empty directory for the cluster and the jobs' files
+ * @param maxRateP99 null replays the trace once; otherwise the checkout p99 within which to search
+ *     for the highest rate
  */
 public record SimulationOptions(
     Path executable,
@@ -25,8 +27,13 @@ public record SimulationOptions(
     Duration roundTrip,
     Duration warmUp,
     boolean useProcesses,
-    @Nullable Long hostCacheBytes) {
+    @Nullable Long hostCacheBytes,
+    @Nullable Duration maxRateP99) {
   public SimulationOptions {
+    if (maxRateP99 != null && !maxRateP99.isPositive()) {
+      throw PitonException.invalidRequest(
+          "max-rate-p99=" + maxRateP99.toMillis() + " is not positive");
+    }
     if (roundTrip.isNegative()
         || warmUp.isNegative()
         || (hostCacheBytes != null && hostCacheBytes <= 0)) {

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -34,7 +35,8 @@ public final class ReportBuilder {
   static final String ERRORS = "errors";
   private static final int SMALL_CHECKOUT_FILE_COUNT = 500;
   private static final long SMALL_CHECKOUT_SIZE_BYTES = 5_000_000;
-  private static final double MIN_ANSWERED_FRACTION = 0.5;
+  private static final double MIN_ANSWERED_FRACTION_WITH_FAULTS = 0.5;
+  static final double MIN_ANSWERED_FRACTION = 0.999;
   private static final double MAX_START_DELAY_MILLIS = 10;
   private static final int MAX_NAME_COUNT = 30;
 
@@ -84,15 +86,28 @@ public final class ReportBuilder {
   }
 
   private void addRecord(HistoryRecord record) {
-    if (record instanceof Job job
-        && job.call().phase() == Phase.REPLAY
-        && job.call().dueMicros() >= run.startMicros()) {
+    if (record instanceof Job job && job.call().phase() == Phase.REPLAY && isInRun(job.call())) {
       addJob(job);
-    } else if (record instanceof DraftRead read && read.call().dueMicros() >= run.startMicros()) {
+    } else if (record instanceof DraftRead read && isInRun(read.call())) {
       addCount("draft_read", read.call().outcome().getWireName());
     } else if (record instanceof Sample sample) {
       timeline.addSample(sample);
     }
+  }
+
+  /** A search for the highest rate replays other trials before and after the reported one. */
+  private boolean isInRun(Call call) {
+    return call.dueMicros() >= run.startMicros()
+        && (call.phase() != Phase.REPLAY
+            || call.dueMicros() <= run.startMicros() + run.durationMicros());
+  }
+
+  /** Whether {@code read} is a checkout of main of at most 500 files and 5 MB. */
+  static boolean isSmallTipCheckout(Read read) {
+    return read.operation() == Operation.CHECKOUT
+        && read.pinnedSequence() == null
+        && read.fileCount() <= SMALL_CHECKOUT_FILE_COUNT
+        && read.sizeBytes() <= SMALL_CHECKOUT_SIZE_BYTES;
   }
 
   private void addJob(Job job) {
@@ -110,10 +125,7 @@ public final class ReportBuilder {
       if (read.pinnedSequence() != null) {
         addToSet(groups, "pinned", job);
       } else if (read.operation() == Operation.CHECKOUT) {
-        boolean small =
-            read.fileCount() <= SMALL_CHECKOUT_FILE_COUNT
-                && read.sizeBytes() <= SMALL_CHECKOUT_SIZE_BYTES;
-        addToSet(groups, small ? "tip_small" : "tip_large", job);
+        addToSet(groups, isSmallTipCheckout(read) ? "tip_small" : "tip_large", job);
       }
     }
     if (job instanceof Watch watch) {
@@ -161,11 +173,12 @@ public final class ReportBuilder {
     }
     long jobCount = latencies.values().stream().mapToLong(Latency::count).sum();
     long errorCount = latencies.values().stream().mapToLong(Latency::errorCount).sum();
+    faults.removeIf(impact -> impact.getFault().startMicros() < run.startMicros());
     List<String> failures = listFailures(jobCount, jobCount - errorCount);
     long landCount = getMergeCount(Outcome.OK);
     long conflictCount = getMergeCount(Outcome.CONFLICT);
     double seconds = (double) timeline.getDurationSeconds();
-    faults.removeIf(impact -> impact.getFault().startMicros() < run.startMicros());
+
     faults.sort(Comparator.comparingLong(impact -> impact.getFault().startMicros()));
     return new Report(
         violations.getTotalCount() == 0 && failures.isEmpty(),
@@ -195,10 +208,17 @@ public final class ReportBuilder {
           "the histories hold job_count=%d, but the trace has %d"
               .formatted(jobCount, run.traceJobCount()));
     }
-    if (answerCount == 0 || answerCount < MIN_ANSWERED_FRACTION * jobCount) {
+    double minFraction =
+        faults.isEmpty() ? MIN_ANSWERED_FRACTION : MIN_ANSWERED_FRACTION_WITH_FAULTS;
+    if (answerCount == 0 || answerCount < minFraction * jobCount) {
       failures.add(
-          "only %d of %d jobs got an answer, too few to check the promises"
-              .formatted(answerCount, jobCount));
+          String.format(
+              Locale.ROOT,
+              "only %d of %d jobs got an answer; a run %s faults needs %.1f%%",
+              answerCount,
+              jobCount,
+              faults.isEmpty() ? "without" : "with",
+              100 * minFraction));
     }
     if (lastAuditMicros < run.startMicros()) {
       failures.add("main could not be read after the replay, so durability is unchecked");

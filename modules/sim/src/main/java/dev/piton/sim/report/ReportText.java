@@ -115,7 +115,7 @@ public final class ReportText {
         .collect(Collectors.joining(" "));
   }
 
-  private static String formatMillis(@Nullable Double millis) {
+  static String formatMillis(@Nullable Double millis) {
     if (millis == null) {
       return "-";
     }

@@ -3,13 +3,19 @@ package dev.piton.sim.run;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.eclipse.jgit.util.FileUtils;
@@ -55,6 +61,32 @@ public final class FileTrees {
         file.write(~value);
       }
     }
+  }
+
+  /**
+   * Returns the size of the files under {@code root}, which may change meanwhile. A hard link
+   * counts once.
+   */
+  public static long measureTree(Path root) throws IOException {
+    Map<Object, Long> sizeByFileKey = new HashMap<>();
+    Files.walkFileTree(
+        root,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            sizeByFileKey.put(attributes.fileKey(), attributes.size());
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure)
+              throws IOException {
+            return failure instanceof NoSuchFileException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, failure);
+          }
+        });
+    return sizeByFileKey.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Copies {@code source} to {@code target}, which is absent. */

@@ -75,7 +75,7 @@ public final class JobRunner {
   }
 
   /** Returns how the job ended. An interrupt ends it as a timeout. */
-  Outcome runJob(SimulatedHost host, TraceEvent.Job job, Phase phase, long dueMicros) {
+  public Outcome runJob(SimulatedHost host, TraceEvent.Job job, Phase phase, long dueMicros) {
     Attempt attempt = new Attempt(host, job, phase, dueMicros);
     Repository repository = host.getRepository();
     Job record =

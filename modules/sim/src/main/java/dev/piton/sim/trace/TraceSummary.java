@@ -15,6 +15,7 @@ public final class TraceSummary {
   private final SortedSet<Integer> hosts = new TreeSet<>();
   private final List<TraceEvent.Fault> faults = new ArrayList<>();
   private long jobCount;
+  private long readCount;
   private long durationMicros;
   private int maxLag;
   private int firstJobHost;
@@ -58,6 +59,7 @@ public final class TraceSummary {
   private void addJob(TraceEvent.Job job, int lag) {
     firstJobHost = jobCount == 0 ? job.host() : firstJobHost;
     jobCount++;
+    readCount += job instanceof TraceEvent.Read ? 1 : 0;
     hosts.add(job.host());
     maxLag = Math.max(maxLag, lag);
   }
@@ -76,6 +78,10 @@ public final class TraceSummary {
 
   public long getJobCount() {
     return jobCount;
+  }
+
+  public long getReadCount() {
+    return readCount;
   }
 
   public long getDurationMicros() {

@@ -179,7 +179,8 @@ final class ScriptedHistory {
         writer.writeRecord(new Audit(1_000_000, tip));
       }
       writer.writeRecord(
-          new End(1, 0, Arrays.stream(records).filter(Job.class::isInstance).count(), Map.of()));
+          new End(
+              1, 999_999, Arrays.stream(records).filter(Job.class::isInstance).count(), Map.of()));
     }
     return file;
   }

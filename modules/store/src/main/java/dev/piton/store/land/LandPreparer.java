@@ -221,11 +221,12 @@ final class LandPreparer {
     if (!request.expectedTip().equals(tip.changeset())) {
       return new Settled(new LandResult.Conflict(List.of()));
     }
+    // Each file costs a random read, and nothing else of an import overlaps with this check.
+    request.commits().parallelStream().forEach(this::checkReferences);
     Uploader.Staging staging = uploader.startStaging();
     List<ImportedCommit> commits = new ArrayList<>();
     for (ImportedCommit commit : request.commits()) {
       Description source = commit.description();
-      checkReferences(commit);
       commits.add(
           new ImportedCommit(
               new Description(

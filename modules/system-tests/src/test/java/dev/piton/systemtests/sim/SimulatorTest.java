@@ -129,6 +129,40 @@ class SimulatorTest {
   }
 
   @Test
+  void reportsHighestRateThatMeetsCriterion() {
+    JsonNode report =
+        runSimulation(scratch.getPath().resolve("busy.jsonl"), "--max-rate-p99", 60_000);
+    assertThat(report.at("/setup/criterion").asString()).contains("60000 ms");
+    assertThat(report.at("/setup/max_rate").asString()).contains("100.0% of the reads");
+  }
+
+  @Test
+  void comparesRepositorySizesAndReplacesStore() {
+    JsonNode report =
+        createCommand(
+                "sim",
+                "scale",
+                scratch.getPath().resolve("scale"),
+                "--small-scale",
+                0.005,
+                "--scale",
+                0.02,
+                "--samples",
+                2,
+                "--rounds",
+                1,
+                "--idle-timeout",
+                0,
+                "--json")
+            .runSuccessfully()
+            .parseJson();
+    assertThat(report.get("latencies"))
+        .hasSize(15)
+        .allMatch(row -> row.get("large_p50_ms").asDouble() > 0);
+    assertThat(report.at("/large/replacement_merges").asInt()).isPositive();
+  }
+
+  @Test
   void keepsPromisesUnderEveryFaultAction() throws IOException {
     Path directory = scratch.getPath().resolve("faults");
     createCommand(

@@ -1,0 +1,66 @@
+package dev.piton.sim.scale;
+
+import dev.piton.client.PitonClient;
+import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.LocalNode;
+import dev.piton.config.Role;
+import dev.piton.sim.run.FileTrees;
+import dev.piton.sim.run.NodeMonitor;
+import dev.piton.sim.run.Tasks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.HdrHistogram.Histogram;
+
+/** Replaces a follower by one with an empty disk while merges land, and times it. */
+final class StoreReplacement {
+  private static final Duration MERGE_INTERVAL = Duration.ofMillis(20);
+
+  private StoreReplacement() {}
+
+  /** Adds the results to the cluster's figures. A merge that fails ends the run. */
+  static void replaceFollower(ImportedCluster imported, JobSampler sampler)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = imported.getCluster();
+    LocalNode follower =
+        cluster.getNodes(Role.STORE).reversed().stream()
+            .filter(store -> !new NodeMonitor(store.url(), cluster.getToken()).isLeader())
+            .findFirst()
+            .orElseThrow();
+    cluster.stopNode(follower.name());
+    FileTrees.deleteTree(follower.dataDirectory());
+    long startNanos = System.nanoTime();
+    cluster.startNode(follower.name(), imported.getLauncher());
+    Histogram mergeNanos = new Histogram(3);
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      Future<Double> seconds =
+          executor.submit(() -> {
+            cluster.waitUntilReady(follower.name(), ImportedCluster.READY_TIMEOUT);
+            try (PitonClient client =
+                PitonClient.connect(follower.url().toString(), cluster.getToken())) {
+              Tasks.retryTransient(client::readMain);
+            }
+            return ImportedCluster.measureSeconds(startNanos);
+          });
+      while (!seconds.isDone()) {
+        mergeNanos.recordValue(sampler.timeMerge());
+        Thread.sleep(MERGE_INTERVAL);
+      }
+      Map<String, Double> figures = imported.getFigures();
+      figures.put("replacement_seconds", seconds.get());
+      figures.put("replacement_mb", FileTrees.measureTree(follower.dataDirectory()) / 1e6);
+      figures.put("replacement_merges", (double) mergeNanos.getTotalCount());
+      figures.put("replacement_merge_p99_ms", mergeNanos.getValueAtPercentile(99) / 1e6);
+      figures.put("replacement_merge_max_ms", mergeNanos.getMaxValue() / 1e6);
+    } catch (ExecutionException e) {
+      throw new IOException("store=" + follower.name() + " did not catch up: " + e.getCause(), e);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+}
