@@ -83,7 +83,8 @@ final class BundleCollector {
               && (isCollected || !(step instanceof WalkStep.Leaf));
       CachedObject cached = isNeeded ? cache.peekObject(step.id()) : null;
       if (cached != null && (!isCollected || tryAddObject(cached.object()))) {
-        for (WalkStep child : WalkStep.expand(step, cached.object(), _ -> cached.getTree())) {
+        for (WalkStep child :
+            WalkStep.expand(step, cached.object(), _ -> cached.getTree(), false)) {
           if (child instanceof WalkStep.Read read) {
             children.add(read);
           }
