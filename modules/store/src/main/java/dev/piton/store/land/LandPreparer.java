@@ -221,6 +221,8 @@ final class LandPreparer {
     if (!request.expectedTip().equals(tip.changeset())) {
       return new Settled(new LandResult.Conflict(List.of()));
     }
+    objects.prefetchTrees(
+        tip.root(), request.commits().stream().map(ImportedCommit::files).toList());
     // Each file costs a random read, and nothing else of an import overlaps with this check.
     request.commits().parallelStream().forEach(this::checkReferences);
     Uploader.Staging staging = uploader.startStaging();

@@ -140,6 +140,13 @@ final class BatchPipeline {
   }
 
   private DerivedTrees deriveTrees(List<Step> steps) {
+    // An import ranges over the whole tree, which does not fit the cache.
+    if (steps.getFirst().changeset().description().gitCommit() != null) {
+      storage
+          .objects()
+          .prefetchTrees(
+              tips.getTip().root(), steps.stream().map(step -> step.changeset().files()).toList());
+    }
     DerivedTrees trees = new DerivedTrees(storage);
     TreeSource source =
         DerivedTrees.overlayTrees(

@@ -10,6 +10,7 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
+import dev.piton.model.FileList;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
@@ -22,6 +23,7 @@ import dev.piton.model.TreeSource;
 import java.io.ByteArrayOutputStream;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
 
@@ -69,6 +71,20 @@ public final class ObjectTable implements TreeSource {
       parsedTrees.put(id, tree);
     }
     return tree;
+  }
+
+  /**
+   * Starts loading the trees on the paths of {@code lists} in parallel, ahead of the one thread
+   * that edits them. A list with pages is left out, since its files share most of their trees.
+   */
+  public void prefetchTrees(TreeId root, List<FileList> lists) {
+    // The editor reads every tree again, and reports any failure.
+    var _ =
+        CompletableFuture.runAsync(
+            () ->
+                lists.parallelStream()
+                    .forEach(list -> list.files().forEach(file -> findValue(root, file.path()))),
+            ForkJoinPool.commonPool());
   }
 
   /** Parses a tree without caching it, so that a walk of old history does not evict the tip. */
