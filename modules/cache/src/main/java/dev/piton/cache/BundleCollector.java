@@ -83,8 +83,7 @@ final class BundleCollector {
               && (isCollected || !(step instanceof WalkStep.Leaf));
       CachedObject cached = isNeeded ? cache.peekObject(step.id()) : null;
       if (cached != null && (!isCollected || tryAddObject(cached.object()))) {
-        for (WalkStep child :
-            WalkStep.expand(step, cached.object(), _ -> cached.getTree(), false)) {
+        for (WalkStep child : cached.expandStep(step)) {
           if (child instanceof WalkStep.Read read) {
             children.add(read);
           }

@@ -8,6 +8,7 @@ import dev.piton.sim.generate.PathCatalog;
 import dev.piton.sim.generate.RepositoryGenerator;
 import dev.piton.sim.generate.RepositoryShape;
 import dev.piton.sim.generate.TraceGenerator;
+import dev.piton.sim.generate.TraceSegment;
 import dev.piton.sim.generate.TraceShape;
 import dev.piton.sim.generate.Workload;
 import java.io.IOException;
@@ -70,6 +71,14 @@ final class GenerateCommand implements Subcommand {
   @Nullable List<Workload> workloads;
 
   @Option(
+      names = "--segments",
+      paramLabel = "LABEL=WORKLOAD:SECONDS",
+      split = ",",
+      converter = SegmentConverter.class,
+      description = "Write segments.jsonl, in which these workloads follow each other.")
+  @Nullable List<TraceSegment> segments;
+
+  @Option(
       names = "--hosts",
       paramLabel = "N",
       description = "The job rate is proportional to it (default: 1000).")
@@ -112,7 +121,13 @@ final class GenerateCommand implements Subcommand {
     PathCatalog catalog = new PathCatalog(gitDirectory);
     Files.createDirectories(directory);
     List<String> traces = new ArrayList<>();
-    for (Workload workload : workloads == null ? List.of(Workload.values()) : workloads) {
+    if (segments != null) {
+      Path trace = directory.resolve("segments.jsonl");
+      TraceGenerator.generate(trace, catalog, segments, traceShape);
+      traces.add(trace.toString());
+    }
+    List<Workload> defaultWorkloads = segments == null ? List.of(Workload.values()) : List.of();
+    for (Workload workload : Objects.requireNonNullElse(workloads, defaultWorkloads)) {
       Path trace = directory.resolve(workload.getFileName());
       TraceGenerator.generate(trace, catalog, workload, traceShape);
       traces.add(trace.toString());

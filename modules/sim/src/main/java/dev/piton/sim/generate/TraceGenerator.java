@@ -38,55 +38,68 @@ public final class TraceGenerator {
   private static final int MIN_ADDED_FILE_COUNT = 50;
 
   private final PathCatalog catalog;
-  private final Workload workload;
+
   private final TraceShape shape;
   private final SplittableRandom random;
   private final List<List<String>> checkoutKinds;
   private final Deque<String> addedFiles = new ArrayDeque<>();
+  private TraceSegment segment;
 
-  private TraceGenerator(PathCatalog catalog, Workload workload, TraceShape shape) {
+  private TraceGenerator(PathCatalog catalog, TraceSegment firstSegment, TraceShape shape) {
     this.catalog = catalog;
-    this.workload = workload;
+    this.segment = firstSegment;
     this.shape = shape;
-    random = new SplittableRandom(shape.seed() * 31 + workload.name().hashCode());
+    random = new SplittableRandom(shape.seed() * 31 + segment.workload().name().hashCode());
     checkoutKinds = Stream.generate(this::drawCheckoutPaths).limit(CHECKOUT_KIND_COUNT).toList();
   }
 
   public static void generate(Path file, PathCatalog catalog, Workload workload, TraceShape shape)
       throws IOException {
-    TraceGenerator generator = new TraceGenerator(catalog, workload, shape);
+    generate(
+        file, catalog, List.of(new TraceSegment(null, workload, shape.durationSeconds())), shape);
+  }
+
+  /** Writes {@code segments} one after another. The same paths are popular in all of them. */
+  public static void generate(
+      Path file, PathCatalog catalog, List<TraceSegment> segments, TraceShape shape)
+      throws IOException {
+    TraceGenerator generator = new TraceGenerator(catalog, segments.getFirst(), shape);
     try (TraceWriter writer = new TraceWriter(file)) {
-      for (int second = 0; second < shape.durationSeconds(); second++) {
-        for (TraceEvent event : generator.drawSecond(second)) {
-          writer.writeEvent(event);
+      int second = 0;
+      for (TraceSegment segment : segments) {
+        generator.segment = segment;
+        for (int endSecond = second + segment.durationSeconds(); second < endSecond; second++) {
+          for (TraceEvent event : generator.drawSecond(second, endSecond)) {
+            writer.writeEvent(event);
+          }
         }
       }
     }
   }
 
-  private List<TraceEvent> drawSecond(int second) {
+  private List<TraceEvent> drawSecond(int second, int endSecond) {
     List<TraceEvent> events = new ArrayList<>();
     double fleetFactor = shape.jobRateFactor() * shape.hostCount() / 1000;
-    for (long atMicros : drawArrivals(second, workload.jobsPerSecond * fleetFactor)) {
+    for (long atMicros : drawArrivals(second, segment.workload().jobsPerSecond * fleetFactor)) {
       events.add(drawRead(atMicros));
     }
     double mergeRate =
-        Objects.requireNonNullElse(shape.mergesPerSecond(), workload.mergesPerSecond);
+        Objects.requireNonNullElse(shape.mergesPerSecond(), segment.workload().mergesPerSecond);
     for (long atMicros : drawArrivals(second, mergeRate)) {
       events.add(drawMerge(atMicros));
     }
-    if (workload.stampedeJobCount > 0
+    if (segment.workload().stampedeJobCount > 0
         && second % STAMPEDE_PERIOD_SECONDS == STAMPEDE_OFFSET_SECONDS) {
-      addStampede(events, second, Math.round(workload.stampedeJobCount * fleetFactor));
+      addStampede(events, second, Math.round(segment.workload().stampedeJobCount * fleetFactor));
     }
-    if (workload == Workload.FAULTS) {
+    if (segment.workload() == Workload.FAULTS) {
       drawArrivals(second, STACKS_PER_MERGE * mergeRate)
           .forEach(atMicros -> events.add(drawStack(atMicros)));
       drawArrivals(second, WATCHES_PER_SECOND).forEach(atMicros -> events.add(drawWatch(atMicros)));
     }
-    if (workload == Workload.FAULTS
+    if (segment.workload() == Workload.FAULTS
         && second % FAULT_PERIOD_SECONDS == 3
-        && second + FAULT_PERIOD_SECONDS / 2 < shape.durationSeconds()) {
+        && second + FAULT_PERIOD_SECONDS / 2 < endSecond) {
       events.add(drawFault(second * 1_000_000L));
     }
     events.sort(Comparator.comparingLong(TraceEvent::atMicros));
@@ -105,12 +118,14 @@ public final class TraceGenerator {
 
   private TraceEvent drawRead(long atMicros) {
     Integer lag = random.nextDouble() < PINNED_READ_FRACTION ? random.nextInt(10) : null;
-    if (workload == Workload.DEEP) {
+    if (segment.workload() == Workload.DEEP) {
       String file = pickUniform(catalog.getDeepFiles());
       String parent = PathCatalog.getParent(file);
-      return createRead(atMicros, List.of(parent.isEmpty() ? file : parent), file, lag, null);
+      return createRead(
+          atMicros, List.of(parent.isEmpty() ? file : parent), file, lag, segment.label());
     }
-    return createRead(atMicros, pickZipf(checkoutKinds), pickZipf(catalog.getFiles()), lag, null);
+    return createRead(
+        atMicros, pickZipf(checkoutKinds), pickZipf(catalog.getFiles()), lag, segment.label());
   }
 
   /** Creates a checkout of {@code paths} (60%), or a cat (30%) or blame (10%) of {@code file}. */
@@ -137,7 +152,12 @@ public final class TraceGenerator {
   private TraceEvent drawStack(long atMicros) {
     TraceEvent.Merge merge = drawMerge(atMicros);
     return new TraceEvent.Merge(
-        atMicros, merge.host(), merge.baseLag(), merge.files(), random.nextInt(1, 5), "stack");
+        atMicros,
+        merge.host(),
+        merge.baseLag(),
+        merge.files(),
+        random.nextInt(1, 5),
+        segment.formatLabel("stack"));
   }
 
   /** Draws up to 3 paths of any depth; none selects the whole repository. */
@@ -149,12 +169,12 @@ public final class TraceGenerator {
     }
     int lag = Distributions.drawLogNormal(random, 8, 1.5, 0, 500);
     return new TraceEvent.Watch(
-        atMicros, drawHost(), paths, lag, random.nextInt(1000, 10_000), null);
+        atMicros, drawHost(), paths, lag, random.nextInt(1000, 10_000), segment.label());
   }
 
   private TraceEvent.Merge drawMerge(long atMicros) {
     List<ScriptedEdit> files =
-        workload == Workload.DEEP
+        segment.workload() == Workload.DEEP
             ? new ArrayList<>(List.of(createEdit(pickUniform(catalog.getDeepFiles()))))
             : drawEdits();
     if (random.nextInt(5) == 0) {
@@ -168,9 +188,9 @@ public final class TraceGenerator {
     } else if (addedFiles.size() > MIN_ADDED_FILE_COUNT && random.nextInt(10) == 0) {
       files.add(new ScriptedEdit(addedFiles.remove(), ScriptedEdit.Action.DELETE, 0, 0));
     }
-    int medianLag = workload == Workload.CONTENTION ? 30 : 8;
+    int medianLag = segment.workload() == Workload.CONTENTION ? 30 : 8;
     int baseLag = Distributions.drawLogNormal(random, medianLag, 1.5, 0, 500);
-    return new TraceEvent.Merge(atMicros, drawHost(), baseLag, files, null);
+    return new TraceEvent.Merge(atMicros, drawHost(), baseLag, files, segment.label());
   }
 
   private List<ScriptedEdit> drawEdits() {
@@ -196,11 +216,14 @@ public final class TraceGenerator {
     List<String> files =
         Stream.generate(() -> pickUniform(catalog.getFiles())).limit(3).distinct().toList();
     List<ScriptedEdit> edits = files.stream().map(this::createEdit).toList();
-    events.add(new TraceEvent.Merge(second * 1_000_000L, drawHost(), 0, edits, "stampede"));
+    events.add(
+        new TraceEvent.Merge(
+            second * 1_000_000L, drawHost(), 0, edits, segment.formatLabel("stampede")));
     List<String> paths = files.stream().map(catalog::findJobPath).distinct().toList();
     for (long job = 0; job < jobCount; job++) {
       long atMicros = (second * 1000L + random.nextInt(STAMPEDE_DELAY_MILLIS, 1000)) * 1000;
-      events.add(createRead(atMicros, paths, pickUniform(files), null, "stampede"));
+      events.add(
+          createRead(atMicros, paths, pickUniform(files), null, segment.formatLabel("stampede")));
     }
   }
 

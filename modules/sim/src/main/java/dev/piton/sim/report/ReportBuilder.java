@@ -38,7 +38,7 @@ public final class ReportBuilder {
   private static final double MIN_ANSWERED_FRACTION_WITH_FAULTS = 0.5;
   static final double MIN_ANSWERED_FRACTION = 0.999;
   private static final double MAX_START_DELAY_MILLIS = 10;
-  private static final int MAX_NAME_COUNT = 30;
+  private static final int MAX_NAME_COUNT = 50;
 
   private final List<FaultImpact> faults = new ArrayList<>();
   private final OperationLatencies operations = new OperationLatencies(3);
@@ -115,8 +115,14 @@ public final class ReportBuilder {
     operations.addJob(job);
     timeline.addJob(job);
     addToSet(regions, String.valueOf(call.host() % TraceEvent.REGION_COUNT), job);
-    if (call.label() != null) {
-      addToSet(groups, limitName(groups, call.label()), job);
+    // A job with the label "a/b" also counts in "a".
+    String label = call.label();
+    String segment = label == null ? null : label.split("/", 2)[0];
+    if (label != null && segment != null) {
+      addToSet(groups, limitName(groups, label), job);
+      if (!segment.equals(label)) {
+        addToSet(groups, limitName(groups, segment), job);
+      }
     }
     if (job instanceof Read read) {
       if (call.cold()) {
@@ -125,7 +131,11 @@ public final class ReportBuilder {
       if (read.pinnedSequence() != null) {
         addToSet(groups, "pinned", job);
       } else if (read.operation() == Operation.CHECKOUT) {
-        addToSet(groups, isSmallTipCheckout(read) ? "tip_small" : "tip_large", job);
+        boolean small = isSmallTipCheckout(read);
+        addToSet(groups, small ? "tip_small" : "tip_large", job);
+        if (small && segment != null) {
+          addToSet(groups, limitName(groups, segment + "/tip_small"), job);
+        }
       }
     }
     if (job instanceof Watch watch) {

@@ -4,12 +4,16 @@ import static java.lang.ProcessBuilder.Redirect.INHERIT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +57,30 @@ class GeneratorTest {
     assertThat(summaries.get(Workload.PEAK).getJobCount()).isBetween(3100L, 3500L);
     assertThat(summaries.get(Workload.PEAK).getHosts()).hasSize(30);
     assertThat(summaries.get(Workload.FAULTS).getFaults()).isNotEmpty();
+  }
+
+  @Test
+  void segmentsFollowEachOtherUnderTheirLabels() throws IOException {
+    PathCatalog catalog = new PathCatalog(generateRepository("repo.git", SHAPE));
+    Path trace = directory.resolve("segments.jsonl");
+    TraceGenerator.generate(
+        trace,
+        catalog,
+        List.of(
+            new TraceSegment("day", Workload.MEAN, 10),
+            new TraceSegment("rush", Workload.PEAK, 10)),
+        new TraceShape(1, 30, 60, 1, null));
+
+    Map<Long, Set<String>> labelsBySegment = new HashMap<>();
+    TraceSummary.of(
+        trace,
+        event ->
+            labelsBySegment
+                .computeIfAbsent(event.atMicros() / 10_000_000, _ -> new HashSet<>())
+                .add(((TraceEvent.Job) event).label()));
+
+    assertThat(labelsBySegment)
+        .isEqualTo(Map.of(0L, Set.of("day"), 1L, Set.of("rush", "rush/stampede")));
   }
 
   private Path generateRepository(String name, RepositoryShape shape) throws IOException {
