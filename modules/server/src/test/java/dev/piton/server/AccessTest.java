@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import java.time.Instant;
 import static dev.piton.server.TestServer.expectError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,9 +57,11 @@ class AccessTest {
   }
 
   @Test
-  void everyRouteRefusesAbsentAndAlteredTokens() throws Exception {
+  void everyRouteRefusesAbsentExpiredAndAlteredTokens() throws Exception {
     String altered = server.token.replaceFirst("\\.e", ".f");
+    String expired = server.cluster.getAuthority().readTokenIssuer().issueToken("former", Scope.ADMIN, Instant.now().minusSeconds(3600));
     for (Route route : server.server.getRoutes()) {
+      expectError(server.sendRequest(createRequest(route).header("Authorization", "Bearer " + expired)), ErrorCode.UNAUTHENTICATED);
       HttpRequest.Builder request = createRequest(route);
       expectError(server.sendRequest(request), ErrorCode.UNAUTHENTICATED);
       var error =

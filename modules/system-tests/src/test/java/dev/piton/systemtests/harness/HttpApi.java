@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -52,6 +54,23 @@ public record HttpApi(String url, String token) {
 
   public JsonNode postJson(String target, Object body) {
     return parseSuccess(sendRequest("POST", target, JsonMapper.shared().writeValueAsBytes(body)));
+  }
+
+  /** Sends the request on a thread of its own. */
+  public CompletableFuture<HttpResponse<byte[]>> startRequest(
+      String method, String target, byte[] body) {
+    return CompletableFuture.supplyAsync(
+        () -> sendRequest(method, target, body), Thread::startVirtualThread);
+  }
+
+  /** Returns the sum of the samples of {@code piton_NAME} that have every one of {@code labels}. */
+  public double readMetric(String name, String... labels) {
+    return new String(sendRequest("GET", "/metrics", new byte[0]).body(), UTF_8)
+        .lines()
+        .filter(line ->
+            line.startsWith("piton_" + name + "{") && Stream.of(labels).allMatch(line::contains))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
   }
 
   public String readTip() {

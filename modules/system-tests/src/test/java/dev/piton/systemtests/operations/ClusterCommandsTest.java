@@ -9,6 +9,8 @@ import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,32 @@ class ClusterCommandsTest {
     assertThatThrownBy(() -> reader.landFiles("read only", Map.of("docs/b", "1")))
         .hasMessageContaining("forbidden");
     assertThat(reader.readTip()).isEqualTo(changeset);
+  }
+
+  @Test
+  void everyRoleGuardsCachedObjectsAndNoLogOrCommandLineHasAToken() throws IOException {
+    HttpApi writer = issueToken("--land", ".");
+    String target = "/v1/file?path=guarded&rev=" + writer.landFiles("add", Map.of("guarded", "1"));
+    String signature = writer.token().substring(writer.token().lastIndexOf('.') + 1);
+    for (String role : List.of("host", "region", "central", "store")) {
+      TestNode node = cluster.getNodes(role).getFirst();
+      assertThat(
+              new HttpApi(node.url(), writer.token())
+                  .sendRequest("GET", target, new byte[0])
+                  .statusCode())
+          .isEqualTo(200);
+      assertThat(
+              new HttpApi(node.url(), "x" + writer.token())
+                  .sendRequest("GET", target, new byte[0])
+                  .statusCode())
+          .isEqualTo(401);
+
+      assertThat(cluster.getProcess(node).info().commandLine().orElseThrow())
+          .doesNotContain(cluster.getToken());
+      assertThat(Files.readString(cluster.getDirectory().resolve("logs/" + node.name() + ".log")))
+          .isNotEmpty()
+          .doesNotContain(signature, cluster.getToken());
+    }
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,14 +35,28 @@ class StoreOutageTest {
       List<TestNode> stores = cluster.getNodes("store");
       stores.forEach(store -> Signal.STOP.sendTo(cluster.getProcess(store)));
 
+      assertThat(coldHost.sendRequest("GET", fileTarget, NO_BODY).body())
+          .asString(UTF_8)
+          .isEqualTo("content");
+      // More of each kind than the host has slots for archives.
+      var flood =
+          IntStream.range(0, 600)
+              .mapToObj(index ->
+                  coldHost.startRequest(
+                      "GET",
+                      "/v1/archive?rev=" + (index % 2 == 0 ? "main" : "%064x".formatted(index)),
+                      NO_BODY))
+              .toList();
       var main = startRefusedRequest(coldHost, "GET", "/v1/main", NO_BODY);
       var miss = startRefusedRequest(coldHost, "GET", "/v1/blobs/" + "1".repeat(64), NO_BODY);
       var land =
           startRefusedRequest(
               coldHost, "POST", "/v1/land", JsonMapper.shared().writeValueAsBytes(change));
-      assertThat(coldHost.sendRequest("GET", fileTarget, NO_BODY).body())
-          .asString(UTF_8)
-          .isEqualTo("content");
+      Polling.waitUntil("the flood", () -> coldHost.readMetric("idle_requests") > 300);
+      assertThat(coldHost.sendRequest("GET", "/v1/archive?rev=" + tip, NO_BODY).statusCode())
+          .isEqualTo(200);
+      assertThat(flood).noneMatch(CompletableFuture::isDone);
+      assertThat(flood).allMatch(request -> request.join().statusCode() == 503);
       assertThat(main.join().has("last_known")).isTrue();
       assertThat(miss.join().get("code").asString()).isEqualTo("unavailable");
       assertThat(land.join().get("landed").asString()).isEqualTo("unknown");
