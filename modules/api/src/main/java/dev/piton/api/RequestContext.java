@@ -9,8 +9,8 @@ import java.util.concurrent.Future;
  * not occupy what cached reads need. Used by the request's thread only.
  */
 public interface RequestContext {
-  /** Below the promised 10 seconds, by the time that an error takes to reach the client. */
-  Duration TIMEOUT = Duration.ofSeconds(9);
+  /** Below the promised 10 seconds, by what a flooded node may take to accept and to answer. */
+  Duration TIMEOUT = Duration.ofSeconds(8);
 
   ScopedValue<RequestContext> CURRENT = ScopedValue.newInstance();
 

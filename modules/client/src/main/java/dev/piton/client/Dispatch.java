@@ -30,6 +30,7 @@ final class Dispatch {
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(320).toNanos();
   private static final long FAILOVER_CHECK_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long SETTLE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final int MAX_PENDING_COUNT = 6;
 
   /** Consumes a successful answer. An IOException counts as a failed attempt. */
@@ -51,6 +52,7 @@ final class Dispatch {
   private int attemptCount;
   private boolean hasUnansweredAttempt;
   private @Nullable PitonException lastError;
+  private @Nullable PitonException finalRefusal;
 
   Dispatch(Router router, Call call) {
     this.router = router;
@@ -102,12 +104,13 @@ final class Dispatch {
           return answer;
         }
         if (pending.isEmpty() && nextAttemptNanos == NEVER) {
-          throw requireNonNull(lastError);
+          throw requireNonNull(getError());
         }
       }
       pending.forEach(attempt -> attempt.getEndpoint().markSuspect());
-      throw lastError != null
-          ? lastError
+      PitonException error = getError();
+      throw error != null
+          ? error
           : PitonException.unavailable(
               "no answer from " + endpoints + " within " + timeout.toMillis() + " ms");
     } catch (InterruptedException e) {
@@ -207,8 +210,13 @@ final class Dispatch {
   }
 
   private void handleRefusal(Attempt attempt, PitonException refusal) {
-    if (!refusal.getCode().isTransient()) {
-      throw refusal;
+    if (finalRefusal == null && !refusal.getCode().isTransient()) {
+      if (call.kind() != Call.Kind.LAND || refusal.getCode() == ErrorCode.INVALID_REQUEST) {
+        throw refusal;
+      }
+      // An abandoned hedge would make the outcome unknown, so its answer is awaited.
+      finalRefusal = refusal;
+      timeout = Duration.ofNanos(Math.min(timeout.toNanos(), getElapsedNanos() + SETTLE_NANOS));
     }
     lastError = refusal;
     refusingEndpoints.add(attempt.getEndpoint());
@@ -217,13 +225,14 @@ final class Dispatch {
     scheduleAttempt(
         attempt,
         isRetried
-            || (hasUntriedEndpoint()
+            || (finalRefusal == null
+                && hasUntriedEndpoint()
                 && refusingEndpoints.size() == 1
                 && router.tryAcquireExtraAttempt()));
   }
 
   private void scheduleAttempt(Attempt failed, boolean isPermitted) {
-    if (!isPermitted || (call.bodyStream() != null && failed.hasBegun())) {
+    if (!isPermitted || finalRefusal != null || (call.bodyStream() != null && failed.hasBegun())) {
       nextAttemptNanos = NEVER;
       return;
     }
@@ -261,6 +270,10 @@ final class Dispatch {
           canFailOver && remaining.compareTo(STALL_TIMEOUT) > 0 ? STALL_TIMEOUT : remaining);
       return attempt.readAllBytes();
     }
+  }
+
+  private @Nullable PitonException getError() {
+    return finalRefusal != null ? finalRefusal : lastError;
   }
 
   private boolean hasUntriedEndpoint() {

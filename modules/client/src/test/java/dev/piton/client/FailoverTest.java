@@ -28,6 +28,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -181,6 +183,26 @@ class FailoverTest {
     PitonClient client = connect(startNode(refuseWith(code, "no")).getUrl());
 
     assertErrorCode(() -> client.land(CALLER, LAND), code);
+  }
+
+  @Test
+  void hedgedLandIsRefusedOnceBothNodesHaveRefused() throws IOException {
+    CompletableFuture<Boolean> hedgeRefused = new CompletableFuture<>();
+    MockNode.Handler forbidden = refuseWith(ErrorCode.FORBIDDEN, "no");
+    MockNode slow =
+        startNode((body, exchange) -> {
+          hedgeRefused.join();
+          LockSupport.parkNanos(100_000_000);
+          forbidden.handleRequest(body, exchange);
+        });
+    MockNode fast =
+        startNode((body, exchange) -> {
+          forbidden.handleRequest(body, exchange);
+          hedgeRefused.complete(true);
+        });
+    PitonClient client = connect(slow.getUrl(), fast.getUrl());
+
+    assertErrorCode(() -> client.land(CALLER, LAND), ErrorCode.FORBIDDEN);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.piton.server;
 
-import java.time.Instant;
 import static dev.piton.server.TestServer.expectError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +29,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
@@ -59,9 +59,16 @@ class AccessTest {
   @Test
   void everyRouteRefusesAbsentExpiredAndAlteredTokens() throws Exception {
     String altered = server.token.replaceFirst("\\.e", ".f");
-    String expired = server.cluster.getAuthority().readTokenIssuer().issueToken("former", Scope.ADMIN, Instant.now().minusSeconds(3600));
+    String expired =
+        server
+            .cluster
+            .getAuthority()
+            .readTokenIssuer()
+            .issueToken("former", Scope.ADMIN, Instant.now().minusSeconds(3600));
     for (Route route : server.server.getRoutes()) {
-      expectError(server.sendRequest(createRequest(route).header("Authorization", "Bearer " + expired)), ErrorCode.UNAUTHENTICATED);
+      expectError(
+          server.sendRequest(createRequest(route).header("Authorization", "Bearer " + expired)),
+          ErrorCode.UNAUTHENTICATED);
       HttpRequest.Builder request = createRequest(route);
       expectError(server.sendRequest(request), ErrorCode.UNAUTHENTICATED);
       var error =

@@ -64,7 +64,7 @@ public record AdmissionLimits(
             Math.clamp(heapBytes / QUERY_BYTES, 2, 2 + processorCount)),
         idleCount,
         4 + 2 * processorCount,
-        Duration.ofSeconds(8),
+        Duration.ofSeconds(7),
         Duration.ofSeconds(2),
         heapBytes / 4,
         heapBytes / 8);

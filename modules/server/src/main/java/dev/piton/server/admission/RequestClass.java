@@ -26,7 +26,7 @@ public enum RequestClass {
   /**
    * A read whose answer exceeds {@link Ticket#LARGE_RESPONSE_BYTES}. Its slots turn over slowly.
    */
-  LARGE(1, Duration.ofSeconds(8)),
+  LARGE(1, Duration.ofSeconds(7)),
   /**
    * Diffs, greps and merges. They may compute for seconds, so they run on preemptible platform
    * threads.
