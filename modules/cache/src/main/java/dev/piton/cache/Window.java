@@ -14,6 +14,12 @@ final class Window implements AutoCloseable {
   private static final long MIN_BYTES = 1 << 20;
 
   /**
+   * An answer is silent while its window fills, and so are the requests that join its loads. This
+   * takes under a second between regions, however much memory the cache has.
+   */
+  private static final long MAX_BYTES = 32 << 20;
+
+  /**
    * Objects are verified before the first is sent, so a window also bounds their uncompressed size.
    */
   private static final int MAX_COMPRESSION_RATIO = 8;
@@ -29,7 +35,7 @@ final class Window implements AutoCloseable {
    */
   Window(AtomicLong sharedFreeBytes) {
     this.sharedFreeBytes = sharedFreeBytes;
-    this.capacityBytes = Math.max(MIN_BYTES, sharedFreeBytes.get() / 4);
+    this.capacityBytes = Math.clamp(sharedFreeBytes.get() / 4, MIN_BYTES, MAX_BYTES);
     sharedFreeBytes.addAndGet(-capacityBytes / 2);
   }
 
