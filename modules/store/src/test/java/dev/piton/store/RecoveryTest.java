@@ -62,7 +62,7 @@ class RecoveryTest extends ClusterTestBase {
   }
 
   @Test
-  void savesSnapshotsWithoutHistoryAheadOfTheirTip() throws IOException {
+  void savesCheckpointsWithoutHistoryAheadOfTheirTip() throws IOException {
     AtomicBoolean isRunning = new AtomicBoolean(true);
     CompletableFuture<Void> writer =
         CompletableFuture.runAsync(
@@ -75,7 +75,7 @@ class RecoveryTest extends ClusterTestBase {
     try {
       for (int index = 0; index < 10; index++) {
         Path restored = Files.createDirectory(directory.resolve("restored" + index));
-        cluster.getMachine(1).saveSnapshot(restored.resolve("current"));
+        cluster.getStore(1).saveCheckpoint(restored.resolve("current"));
         try (Storage storage = Storage.open(restored, cluster.getFatalError()::complete)) {
           HistoryQuery query =
               new HistoryQuery(

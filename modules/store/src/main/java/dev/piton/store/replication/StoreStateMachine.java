@@ -37,8 +37,8 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   private final BatchPipeline batches;
 
   /**
-   * Keeps a snapshot between two entries. History written ahead of its tip would be wrong in a
-   * cluster that is restored from the snapshot, which gives those sequences to other changesets.
+   * Keeps a checkpoint between two entries. History written ahead of its tip would be wrong in a
+   * cluster that is restored from the checkpoint, which gives those sequences to other changesets.
    */
   private final ReentrantLock applyLock = new ReentrantLock(true);
 
@@ -181,24 +181,25 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     leaderTerm = OptionalLong.empty();
   }
 
+  /** Does not pause applying. As after a crash, the log completes any partly written entry. */
   @Override
   public void saveSnapshot(Path directory) throws IOException {
-    saveCheckpoint(directory);
-  }
-
-  /** Saves a snapshot, and returns the tip that it holds. */
-  public Tip saveCheckpoint(Path directory) throws IOException {
     try {
-      storage.flushWrites(); // Applying then waits only for what it wrote during this flush.
-      applyLock.lock();
-      try {
-        storage.saveSnapshot(directory);
-        return storage.main().readTip();
-      } finally {
-        applyLock.unlock();
-      }
+      storage.saveSnapshot(directory);
     } catch (PitonException e) {
       throw new IOException("cannot save a snapshot in directory=" + directory, e);
+    }
+  }
+
+  /** Saves a snapshot of whole entries, which needs no log, and returns the tip that it holds. */
+  public Tip saveCheckpoint(Path directory) throws IOException {
+    storage.flushWrites(); // Applying then waits only for what it wrote during this flush.
+    applyLock.lock();
+    try {
+      saveSnapshot(directory);
+      return storage.main().readTip();
+    } finally {
+      applyLock.unlock();
     }
   }
 
