@@ -28,7 +28,8 @@ final class Stacks {
               merge.attemptCount(),
               position,
               merge.conflictPaths(),
-              List.of()));
+              List.of(),
+              merge.requestMicros()));
       position = position == null ? null : new Position(position.sequence() - 1, null);
     }
     return parts.reversed();
@@ -44,6 +45,7 @@ final class Stacks {
         merge.attemptCount(),
         merge.position(),
         merge.conflictPaths(),
-        merge.drafts());
+        merge.drafts(),
+        merge.requestMicros());
   }
 }

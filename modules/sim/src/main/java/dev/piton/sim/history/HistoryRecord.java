@@ -95,6 +95,7 @@ public sealed interface HistoryRecord {
    * @param contentDigest the sum of the content hashes that were sent
    * @param attemptCount 0 if the job ended before it sent the change
    * @param drafts the stack that carried {@code files}, bottom first; empty for a direct land
+   * @param requestMicros the duration of the land request by itself, repetitions included
    */
   record Merge(
       Call call,
@@ -105,7 +106,8 @@ public sealed interface HistoryRecord {
       int attemptCount,
       @Nullable Position position,
       List<String> conflictPaths,
-      List<Draft> drafts)
+      List<Draft> drafts,
+      long requestMicros)
       implements Job {
     @Override
     public Operation operation() {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failures why the run did not pass, other than violations
  * @param groups subsets of the jobs, such as stampedes and cold hosts
+ * @param landRequest the land requests of the merges, without the reads and uploads before them
  * @param startDelay how long after its due time the load generator started each job
  * @param counts the outcomes by operation, and under {@code errors} the kinds of error message
  */
@@ -28,6 +29,7 @@ public record Report(
     Map<String, Latency> operations,
     Map<String, Map<String, Latency>> regions,
     Map<String, Map<String, Latency>> groups,
+    Latency landRequest,
     Latency startDelay,
     Map<String, Map<String, Long>> counts,
     List<FaultResult> faults,

@@ -10,6 +10,7 @@ import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.Job;
+import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Sample;
@@ -45,6 +46,7 @@ public final class ReportBuilder {
   private final Map<String, OperationLatencies> regions = new TreeMap<>();
   private final Map<String, OperationLatencies> groups = new TreeMap<>();
   private final Map<String, Map<String, Long>> counts = new TreeMap<>();
+  private final LatencyRecorder landRequest = new LatencyRecorder(3);
   private final LatencyRecorder startDelay = new LatencyRecorder(3);
   private final Map<String, String> setup = new LinkedHashMap<>();
   private End run = new End(0, 0, 0, Map.of());
@@ -138,6 +140,13 @@ public final class ReportBuilder {
         }
       }
     }
+    if (job instanceof Merge merge && merge.attemptCount() > 0) {
+      if (call.outcome().isAnswer()) {
+        landRequest.addAnswer(merge.requestMicros());
+      } else {
+        landRequest.addError();
+      }
+    }
     if (job instanceof Watch watch) {
       watch
           .events()
@@ -204,6 +213,7 @@ public final class ReportBuilder {
         latencies,
         toMaps(regions),
         toMaps(groups),
+        landRequest.toLatency(),
         startDelay.toLatency(),
         counts,
         faults.stream().map(impact -> impact.toResult(run.startMicros())).toList(),

@@ -56,6 +56,7 @@ public final class ReportText {
             100 * report.conflictRate()));
     lines.add(LATENCY_ROW.formatted("operation", "count", "errors", "p50 ms", "p99 ms", "max ms"));
     addRows(lines, "", report.operations());
+    addRows(lines, "", Map.of("land request", report.landRequest()));
     return lines;
   }
 

@@ -187,7 +187,8 @@ public final class JobRunner {
         landing.getAttemptCount(),
         position,
         conflictPaths,
-        landing.getDrafts());
+        landing.getDrafts(),
+        landing.getRequestMicros());
   }
 
   /**
@@ -364,7 +365,8 @@ public final class JobRunner {
                 0,
                 null,
                 List.of(),
-                List.of());
+                List.of(),
+                0);
         case TraceEvent.Watch watch ->
             new Watch(call, watch.paths(), subtractLag(watch.lag()), List.of(), 0);
       };

@@ -46,6 +46,7 @@ final class MergeAttempt {
   private long contentDigest;
   private long inlineBytes;
   private int attemptCount;
+  private long requestMicros;
 
   MergeAttempt(Repository repository, Caller caller, String key) {
     this.repository = repository;
@@ -55,6 +56,10 @@ final class MergeAttempt {
 
   long getContentDigest() {
     return contentDigest;
+  }
+
+  long getRequestMicros() {
+    return requestMicros;
   }
 
   int getAttemptCount() {
@@ -96,7 +101,8 @@ final class MergeAttempt {
   }
 
   private LandResult sendRequest(LandRequest request) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
+    long startNanos = System.nanoTime();
+    long deadlineNanos = startNanos + SETTLE_TIMEOUT.toNanos();
     attemptCount++;
     LandResult result = repository.land(caller, request);
     while (result instanceof LandResult.Unknown && System.nanoTime() - deadlineNanos < 0) {
@@ -111,6 +117,7 @@ final class MergeAttempt {
         }
       }
     }
+    requestMicros = (System.nanoTime() - startNanos) / 1000;
     return result;
   }
 

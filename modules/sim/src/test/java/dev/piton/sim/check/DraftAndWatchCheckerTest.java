@@ -196,7 +196,8 @@ class DraftAndWatchCheckerTest {
         1,
         outcome == Outcome.OK ? createPosition(topSequence) : null,
         List.of(),
-        drafts);
+        drafts,
+        0);
   }
 
   private static DraftRead createDraftRead(

@@ -115,7 +115,8 @@ final class FleetHistories {
         1,
         ScriptedHistory.createPosition(sequence),
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   private Read answerRead(TraceEvent.Read read, long tip) {

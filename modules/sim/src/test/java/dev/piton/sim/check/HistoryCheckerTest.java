@@ -108,7 +108,8 @@ class HistoryCheckerTest {
             1,
             new Position(3, "other"),
             List.of(),
-            List.of());
+            List.of(),
+            0);
     assertThat(findBroken(3, replaced, createUnlanded(15, 2, 3, Outcome.UNKNOWN, WRITE_X)))
         .containsExactly(DURABILITY);
   }

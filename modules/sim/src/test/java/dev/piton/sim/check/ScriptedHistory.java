@@ -90,7 +90,8 @@ final class ScriptedHistory {
         1,
         createPosition(sequence),
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Returns a merge that was not acknowledged. Its key is that of {@code sequence} in an audit. */
@@ -105,7 +106,8 @@ final class ScriptedHistory {
         1,
         null,
         outcome == Outcome.CONFLICT ? List.of(edit.path()) : List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   static Read createCat(long startMillis, String path, Long sequence, String text) {

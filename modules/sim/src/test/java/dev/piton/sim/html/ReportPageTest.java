@@ -80,6 +80,7 @@ class ReportPageTest {
         Map.of(text, operations),
         Map.of(text, operations),
         ANSWERED,
+        ANSWERED,
         Map.of(text, Map.of(text, 1L)),
         List.of(new FaultResult(1000, 9000, text, text, List.of(text), null, 5.0, 7, operations)),
         tiers,
