@@ -210,7 +210,12 @@ final class Dispatch {
   }
 
   private void handleRefusal(Attempt attempt, PitonException refusal) {
-    if (finalRefusal == null && !refusal.getCode().isTransient()) {
+    // Each node verifies a token with its own clock and key set, so one other node is asked.
+    boolean isTokenRechecked =
+        refusal.getCode() == ErrorCode.UNAUTHENTICATED
+            && refusingEndpoints.isEmpty()
+            && (hasUntriedEndpoint() || !pending.isEmpty());
+    if (finalRefusal == null && !refusal.getCode().isTransient() && !isTokenRechecked) {
       if (call.kind() != Call.Kind.LAND || refusal.getCode() == ErrorCode.INVALID_REQUEST) {
         throw refusal;
       }
@@ -228,7 +233,7 @@ final class Dispatch {
             || (finalRefusal == null
                 && hasUntriedEndpoint()
                 && refusingEndpoints.size() == 1
-                && router.tryAcquireExtraAttempt()));
+                && (isTokenRechecked || router.tryAcquireExtraAttempt())));
   }
 
   private void scheduleAttempt(Attempt failed, boolean isPermitted) {

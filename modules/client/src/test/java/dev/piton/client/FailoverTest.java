@@ -106,6 +106,27 @@ class FailoverTest {
     assertThat(overloaded.getRequestBodies()).hasSize(2);
   }
 
+  @Test
+  void landFailsOverFromNodeThatAloneRefusesTheToken() throws IOException {
+    MockNode skewed = startNode(refuseWith(ErrorCode.UNAUTHENTICATED, null));
+    PitonClient client = connect(skewed.getUrl(), startNode(answerWith(Rpc.LAND, LANDED)).getUrl());
+
+    assertThat(client.land(CALLER, LAND)).isEqualTo(LANDED);
+    assertThat(client.router.rankEndpoints().getLast()).hasToString(skewed.getUrl());
+  }
+
+  @Test
+  void tokenThatTwoNodesRefuseIsNotSentToAThird() throws IOException {
+    MockNode.Handler refusal = refuseWith(ErrorCode.UNAUTHENTICATED, null);
+    MockNode third = startNode(refusal);
+    PitonClient client =
+        connect(startNode(refusal).getUrl(), startNode(refusal).getUrl(), third.getUrl());
+
+    // An upload is never hedged, so only refusals start attempts.
+    assertErrorCode(() -> client.putObjects(CALLER, List.of()), ErrorCode.UNAUTHENTICATED);
+    assertThat(third.getRequestBodies()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void fetchResumesInMidStreamOnAnotherNode(boolean isDisconnected) throws IOException {
