@@ -26,6 +26,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -91,6 +92,25 @@ class FetchTest {
         }
       }
     }
+  }
+
+  @Test
+  void cacheWithMuchMemorySendsALargeFileBeforeItHasLoadedAllOfIt() {
+    byte[] content = new byte[64 << 20];
+    new Random(1).nextBytes(content);
+    Tip tip =
+        origin.landFiles(
+            new FileEdit.Write(
+                RepositoryPath.of("large"), new FileEdit.Inline(content), null, null));
+    CacheRepository host =
+        CacheRepository.open(origin, CacheOptions.ofMemory(Tier.HOST, 16L << 30));
+    List<Long> loadedBytes = new ArrayList<>();
+
+    host.fetch(
+        List.of(createWalk(tip, "large")), _ -> loadedBytes.add(host.getStatus().upstreamBytes()));
+
+    assertThat(loadedBytes.getFirst()).isLessThan(50L << 20);
+    assertThat(loadedBytes.getLast()).isGreaterThan(content.length);
   }
 
   @Test

@@ -16,6 +16,9 @@ public final class Ticket implements RequestContext {
   /** Above all but the largest jobs, and a fraction of a second of one processor. */
   static final long LARGE_RESPONSE_BYTES = 32 << 20;
 
+  /** What an answer sends before it yields the processor to others. */
+  private static final long FULL_PRIORITY_BYTES = 8 << 20;
+
   /**
    * An idle wait keeps its slot for this long, which is more than a round trip between regions, so
    * that a healthy node admits each request once.
@@ -32,6 +35,7 @@ public final class Ticket implements RequestContext {
 
   private boolean hasSlot = true;
   private long responseMemoryBytes;
+  private @Nullable TimeSlices timeSlices;
 
   Ticket(AdmissionController controller, Admissible request) {
     this.controller = controller;
@@ -61,6 +65,13 @@ public final class Ticket implements RequestContext {
   public void recordResponseProgress(long sentBytes) {
     deadline = Deadline.after(TIMEOUT);
     expectResponseBytes(sentBytes);
+    if (requestClass == RequestClass.LARGE
+        || (sentBytes > FULL_PRIORITY_BYTES
+            && requestClass != RequestClass.STREAM
+            && requestClass != RequestClass.QUERY)) {
+      timeSlices = timeSlices != null ? timeSlices : new TimeSlices();
+      timeSlices.yieldIfDue();
+    }
   }
 
   /**

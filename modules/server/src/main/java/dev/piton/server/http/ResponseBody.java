@@ -1,7 +1,6 @@
 package dev.piton.server.http;
 
 import dev.piton.model.PitonException;
-import dev.piton.server.admission.RequestClass;
 import dev.piton.server.admission.Ticket;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,10 +15,6 @@ import java.time.Duration;
 final class ResponseBody extends OutputStream {
   private static final int MAX_BUFFER_BYTES = ResponseBuffers.BUFFER_BYTES;
   private static final int MAX_UNPOOLED_BYTES = 4 << 10;
-  private static final int WRITES_PER_YIELD = 32;
-
-  /** Every runnable large answer adds one time slice to each wait of a small request. */
-  private static final int LARGE_WRITES_PER_YIELD = 2;
 
   /** The tier below takes a second of silence for a failure, however well the objects compress. */
   private static final long MAX_DELAY_NANOS = Duration.ofMillis(250).toNanos();
@@ -31,7 +26,7 @@ final class ResponseBody extends OutputStream {
   private byte[] buffer = NO_BYTES;
   private int bufferedBytes;
   private long sentBytes;
-  private int writeCount;
+
   private long bufferedSinceNanos;
 
   ResponseBody(ClientChannel channel, Ticket ticket) {
@@ -117,17 +112,11 @@ final class ResponseBody extends OutputStream {
     }
   }
 
-  // Virtual threads are not preempted, and a write to a fast reader never blocks.
-  @SuppressWarnings("ThreadPriorityCheck")
   private void sendBytes(ByteBuffer bytes, boolean isLast) throws IOException {
     sentBytes += bytes.remaining();
     channel.writeBytes(bytes, isLast);
     if (!isLast) {
       reportProgress();
-    }
-    boolean isLarge = ticket.getRequestClass() == RequestClass.LARGE;
-    if (++writeCount % (isLarge ? LARGE_WRITES_PER_YIELD : WRITES_PER_YIELD) == 0) {
-      Thread.yield();
     }
   }
 }
