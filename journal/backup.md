@@ -44,7 +44,15 @@ command. The repository had 300 MB of random bytes, and the backup passed throug
 | Second backup, no change | 3.1 s | 28,098 bytes |
 | Restore of one store (3 stores) | 2.2 to 2.5 s | |
 
-## Not done
+## Later changes
 
-Nothing checks a checkpoint's objects and indexes against main, so damage that predates the backup is copied with a
-valid checksum. Unreferenced uploads are not collected.
+- The rolling restart before `store add` is gone. Sending the new store's URL through the log was the other option, but
+  central caches would still have needed the address. Nodes instead reload their peers from the configuration file, with
+  the class that already reloaded keys. That also covers new caches and moved stores.
+- Raft already reloaded its key store, while `deploy` and the manual asked for a restart. It had one bug: after a failed
+  reload it remembered the file's modification time, so `cp` followed by `chown` left the old certificate in use.
+- `store remove` of a healthy store, with another one dead, stopped main. The leader now asks the remaining voters first.
+- Each store loaded RocksDB twice: once from its data directory, a workaround against leaked temporary files, and once from
+  a temporary file all the same (seen in `/proc/PID/maps`). Killed test stores had left 169 files of 17 MB in 20 minutes. The
+  distribution now has the library unpacked.
+- [Verification](store-verification.md) and [the collection of uploads](upload-collection.md) have their own entries.

@@ -374,6 +374,23 @@ paths:
           content:
             application/octet-stream: {}
         default: {$ref: '#/components/responses/Error'}
+  /v1/verify:
+    post:
+      operationId: verifyStore
+      summary: >-
+        Checks every object and index of the store `name`, or of any one. Needs the admin scope. Each line of the
+        answer has `store` and `check_count`; the last has `summary` and `problems`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/StoreName'}
+      responses:
+        '200':
+          description: Success, whether or not the store is damaged.
+          content:
+            application/x-ndjson: {}
+        default: {$ref: '#/components/responses/Error'}
   /v1/stores/list:
     post:
       operationId: listStores
@@ -409,7 +426,7 @@ paths:
   /v1/stores/remove:
     post:
       operationId: removeStore
-      summary: Removes the follower `name` from the voters. Needs the admin scope.
+      summary: Removes the follower `name`, if a majority of the other voters is healthy. Needs the admin scope.
       requestBody:
         required: true
         content:

@@ -9,6 +9,7 @@ import dev.piton.cli.operations.RestoreCommand;
 import dev.piton.cli.operations.ServeCommand;
 import dev.piton.cli.operations.StoreCommand;
 import dev.piton.cli.operations.TokenCommand;
+import dev.piton.cli.operations.VerifyCommand;
 import dev.piton.cli.read.BlameCommand;
 import dev.piton.cli.read.CatCommand;
 import dev.piton.cli.read.GrepCommand;
@@ -71,6 +72,7 @@ final class CommandRegistry {
     FACTORIES.put("deploy", () -> new DeployCommand());
     FACTORIES.put("token", () -> new TokenCommand());
     FACTORIES.put("store", () -> new StoreCommand());
+    FACTORIES.put("verify", () -> new VerifyCommand());
     FACTORIES.put("backup", () -> new BackupCommand());
     FACTORIES.put("restore", () -> new RestoreCommand());
 

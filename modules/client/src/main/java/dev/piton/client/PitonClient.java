@@ -17,6 +17,7 @@ import dev.piton.client.wire.Bodies;
 import dev.piton.client.wire.Headers;
 import dev.piton.client.wire.Json;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,6 +65,14 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
   public static PitonClient connect(String urls, String token) {
     HttpTransport transport = new HttpTransport(null);
     return new PitonClient(ClientOptions.of(urls, token), transport, transport);
+  }
+
+  /** Sends later calls to {@code urls}, and keeps the connections to those that it already had. */
+  public void replaceUrls(List<String> urls) {
+    if (urls.isEmpty()) {
+      throw PitonException.invalidRequest("urls=[] names no node");
+    }
+    router.replaceUrls(urls);
   }
 
   /** Returns the caller for writes with this client's own token. */

@@ -34,7 +34,7 @@ final class ResumableStream {
       Attempt attempt = router.openStream(reader.createCall());
       try (attempt) {
         attempt.setReadTimeout(
-            options.urls().size() > 1 && failureCount == 0 ? stallTimeout : options.timeout());
+            router.getEndpointCount() > 1 && failureCount == 0 ? stallTimeout : options.timeout());
         if (failureCount == 0) {
           router.abandonIfSilent(attempt);
         }
@@ -43,7 +43,7 @@ final class ResumableStream {
       } catch (IOException e) {
         attempt.getEndpoint().markSuspect();
         failureCount = reader.getProgress() == progress ? failureCount + 1 : 0;
-        boolean hasTimedOut = e instanceof SocketTimeoutException && options.urls().size() == 1;
+        boolean hasTimedOut = e instanceof SocketTimeoutException && router.getEndpointCount() == 1;
         if (failureCount > 1 || hasTimedOut || Thread.currentThread().isInterrupted()) {
           throw PitonException.unavailable(
               "the answer from "

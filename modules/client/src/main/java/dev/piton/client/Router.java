@@ -8,6 +8,7 @@ import dev.piton.model.Digest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,29 +25,38 @@ final class Router implements AutoCloseable {
   static final long MIN_SILENCE_NANOS = Duration.ofMillis(100).toNanos();
 
   private final ClientOptions options;
-  private final List<Endpoint> endpoints;
+  private final HttpTransport transport;
+  private volatile List<Endpoint> endpoints = List.of();
   private final ExtraAttemptBudget extraAttempts = new ExtraAttemptBudget();
   private final Map<Call.Kind, HedgeDelay> hedgeDelays = new EnumMap<>(Call.Kind.class);
   private final @Nullable Thread keepAliveThread;
 
   Router(ClientOptions options, HttpTransport transport) {
     this.options = options;
-    String key = options.affinityKey();
-    List<Endpoint> ranked =
-        rankUrls(options.urls(), key).stream()
-            .map(url -> new Endpoint(url, options, transport))
-            .toList();
-    this.endpoints = ranked;
+    this.transport = transport;
+    replaceUrls(options.urls());
     for (Call.Kind kind : Call.Kind.values()) {
       hedgeDelays.put(kind, new HedgeDelay());
     }
     // A node keeps its standby connections open too, so that a failover costs no handshake.
     this.keepAliveThread =
-        key == null
+        options.affinityKey() == null
             ? null
-            : Thread.ofVirtual()
-                .name("piton-keep-alive")
-                .start(() -> keepWarm(ranked, options.monitorsConnections()));
+            : Thread.ofVirtual().name("piton-keep-alive").start(this::keepWarm);
+  }
+
+  /** Calls in progress finish on a node that is no longer listed; its connections then time out. */
+  synchronized void replaceUrls(List<String> urls) {
+    Map<String, Endpoint> known = new HashMap<>();
+    endpoints.forEach(endpoint -> known.put(endpoint.toString(), endpoint));
+    endpoints =
+        rankUrls(urls, options.affinityKey()).stream()
+            .map(url -> known.computeIfAbsent(url, _ -> new Endpoint(url, options, transport)))
+            .toList();
+  }
+
+  int getEndpointCount() {
+    return endpoints.size();
   }
 
   /**
@@ -60,7 +70,7 @@ final class Router implements AutoCloseable {
         .toList();
   }
 
-  private static void keepWarm(List<Endpoint> endpoints, boolean monitorsConnections) {
+  private void keepWarm() {
     try {
       while (true) {
         endpoints.forEach(Endpoint::warmConnections);
@@ -69,7 +79,7 @@ final class Router implements AutoCloseable {
                 KEEP_ALIVE_INTERVAL
                     .multipliedBy(ThreadLocalRandom.current().nextInt(75, 125))
                     .dividedBy(100));
-        while (monitorsConnections && !next.isExpired()) {
+        while (options.monitorsConnections() && !next.isExpired()) {
           Thread.sleep(Endpoint.MONITOR_INTERVAL);
           endpoints.forEach(Endpoint::monitorConnections);
         }

@@ -1,16 +1,20 @@
 package dev.piton.cluster;
 
 import dev.piton.config.ConfigException;
+import dev.piton.config.NodeConfig;
+import dev.piton.config.NodeConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of turning a topology file into one directory per node.
@@ -82,11 +86,20 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
       throws IOException {
     Path unitFile = directory.path().resolve(SystemdUnit.getFileName(node));
     boolean isNew = !Files.exists(unitFile);
+    NodeConfig oldConfig = findConfig(directory);
     List<Path> writtenFiles =
         new ArrayList<>(provisioner.writeNode(file.topology(), node, directory));
     writtenFiles.addAll(NodeProvisioner.writeIfChanged(unitFile, SystemdUnit.format(file, node)));
     Set<Path> reloadedFiles =
-        Set.of(directory.getKeyFiles().keyStore(), directory.getKeyFiles().tokenKeys());
+        new HashSet<>(
+            List.of(
+                directory.getKeyFiles().keyStore(),
+                directory.getKeyFiles().tokenKeys(),
+                directory.getRaftKeyStore()));
+    NodeConfig newConfig = NodeConfigFile.read(directory.getConfigFile());
+    if (oldConfig != null && oldConfig.withPeersOf(newConfig).equals(newConfig)) {
+      reloadedFiles.add(directory.getConfigFile());
+    }
     Action action;
     if (isNew) {
       action = Action.INSTALL;
@@ -102,6 +115,14 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
         node.address(),
         action,
         writtenFiles.stream().map(path -> path.getFileName().toString()).toList());
+  }
+
+  private static @Nullable NodeConfig findConfig(NodeDirectory directory) {
+    try {
+      return NodeConfigFile.read(directory.getConfigFile());
+    } catch (ConfigException absentOrDamaged) {
+      return null;
+    }
   }
 
   private static List<String> findRemovedNodes(Path directory, Topology topology)

@@ -87,12 +87,28 @@ class DeploymentTest {
         .containsExactly(
             Action.NONE,
             Action.NONE,
-            Action.RESTART,
-            Action.RESTART,
+            Action.COPY,
+            Action.COPY,
             Action.NONE,
             Action.INSTALL,
             Action.INSTALL);
     assertThat(deployNodes(NODES, false).removedNodes()).containsExactly("central-1", "host-1");
+  }
+
+  @Test
+  void asksForRestartOnlyAfterChangeThatNodeDoesNotReload() throws IOException {
+    deployNodes(NODES, false);
+    String nodes = NODES + "{name = 'store-1', role = 'store', address = '10.0.0.2'},";
+    assertThat(deployNodes(nodes, true).nodes())
+        .extracting(NodeUpdate::action)
+        .containsOnly(Action.COPY, Action.INSTALL);
+    assertThat(
+            deployNodes(
+                    nodes.replace("heap = \"2 GiB\"", "heap = \"2 GiB\", http_port = 7000"), false)
+                .nodes()
+                .getFirst()
+                .action())
+        .isEqualTo(Action.RESTART);
   }
 
   @Test

@@ -110,6 +110,13 @@ public record NodeConfig(
     return configured != null ? configured : Math.min(getFileSystemBytes() / 50, 2L << 30);
   }
 
+  /** Returns a copy with the keys of {@code other} that a running node reloads: its peers. */
+  public NodeConfig withPeersOf(NodeConfig other) {
+    return raft != null && other.raft != null
+        ? withStores(other.raft.stores())
+        : withUpstreams(other.upstreams);
+  }
+
   public NodeConfig withUpstreams(List<URI> newUpstreams) {
     return new NodeConfig(
         name, role, region, epoch, dataDirectory, listeners, newUpstreams, raft, keys, capacity);
@@ -117,8 +124,11 @@ public record NodeConfig(
 
   /** Returns a copy of a store's configuration with {@code mapper} applied to every store. */
   public NodeConfig withStores(UnaryOperator<StorePeer> mapper) {
+    return withStores(getRaft().stores().stream().map(mapper).toList());
+  }
+
+  public NodeConfig withStores(List<StorePeer> stores) {
     Raft old = getRaft();
-    List<StorePeer> stores = old.stores().stream().map(mapper).toList();
     Raft newRaft =
         new Raft(old.listen(), old.keyStore(), old.trustStore(), stores, old.lostStores());
     return new NodeConfig(

@@ -3,6 +3,7 @@ package dev.piton.consensus;
 import dev.piton.consensus.replica.Replica;
 import dev.piton.consensus.storage.ReplicaStorage;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,9 @@ public interface ReplicatedLog extends AutoCloseable {
    * only. Completes once this replica follows a new leader.
    */
   CompletableFuture<Void> transferLeadership(@Nullable String nodeId);
+
+  /** Replaces the configured addresses. New connections use them; the voters do not change. */
+  void updateAddresses(List<Voter> addresses);
 
   /** Replicates the log to {@code voter}, then commits it as a voter. Leader only; idempotent. */
   CompletableFuture<Void> addVoter(Voter voter);

@@ -95,6 +95,9 @@ public final class InMemoryReplicatedLog implements ReplicatedLog {
   }
 
   @Override
+  public void updateAddresses(List<Voter> addresses) {}
+
+  @Override
   public CompletableFuture<Void> addVoter(Voter voter) {
     return createFailure(Reason.INVALID_REQUEST, "the in-memory log has one voter");
   }

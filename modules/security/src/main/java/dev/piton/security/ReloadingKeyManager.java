@@ -2,6 +2,7 @@ package dev.piton.security;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.config.ReloadingFile;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore.PrivateKeyEntry;

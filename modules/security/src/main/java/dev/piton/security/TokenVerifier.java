@@ -3,6 +3,7 @@ package dev.piton.security;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Caller;
+import dev.piton.config.ReloadingFile;
 import dev.piton.security.TokenKeys.VerifiedToken;
 import java.nio.file.Path;
 import java.time.InstantSource;

@@ -1,6 +1,7 @@
 package dev.piton.server;
 
 import dev.piton.api.Repository;
+import dev.piton.config.NodeConfig;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
@@ -19,6 +20,9 @@ interface Backend extends AutoCloseable {
   }
 
   void addMetrics(Meters meters);
+
+  /** Starts using the upstreams or the stores of {@code config}. */
+  void updatePeers(NodeConfig config);
 
   /** Hands this node's duties to others, while it still serves. */
   default void prepareShutdown() throws InterruptedException {}

@@ -11,6 +11,7 @@ import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
 import dev.piton.config.NodeConfig;
 import dev.piton.server.backup.BackupEndpoint;
+import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
@@ -52,10 +53,23 @@ final class CacheBackend implements Backend {
         tier == Tier.CENTRAL
             ? ClientOptions.RetryPolicy.UNAVAILABLE
             : ClientOptions.RetryPolicy.UNANSWERED;
-    List<String> urls = config.upstreams().stream().map(Object::toString).toList();
     ClientOptions options =
-        ClientOptions.ofNode(config.name(), urls, config.epoch(), policy, RequestContext.TIMEOUT);
+        ClientOptions.ofNode(
+            config.name(),
+            listUpstreamUrls(config),
+            config.epoch(),
+            policy,
+            RequestContext.TIMEOUT);
     return tier == Tier.HOST ? options : options.withConnectionMonitoring();
+  }
+
+  private static List<String> listUpstreamUrls(NodeConfig config) {
+    return config.upstreams().stream().map(Object::toString).toList();
+  }
+
+  @Override
+  public void updatePeers(NodeConfig newConfig) {
+    upstream.replaceUrls(listUpstreamUrls(newConfig));
   }
 
   @Override
@@ -80,6 +94,7 @@ final class CacheBackend implements Backend {
   public List<Route> getRoutes() {
     List<Route> routes = new ArrayList<>(MembershipEndpoints.createCacheRoutes(upstream));
     routes.add(BackupEndpoint.createCacheRoute(upstream));
+    routes.add(VerificationEndpoint.createCacheRoute(upstream));
     return routes;
   }
 

@@ -10,9 +10,11 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.Voter;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
+import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.store.Store;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -78,8 +80,8 @@ final class MembershipEndpoints {
     awaitChange(
         switch (operation) {
           case LIST -> CompletableFuture.completedFuture(null);
-          case ADD -> log.addVoter(getConfiguredVoter(requireName(name)));
-          case REMOVE -> log.removeVoter(requireKnownStore(requireName(name)));
+          case ADD -> log.addVoter(peers.getConfiguredVoter(requireName(name)));
+          case REMOVE -> log.removeVoter(requireRemovable(requireKnownStore(requireName(name))));
           case HANDOVER -> log.transferLeadership(name == null ? null : requireKnownStore(name));
         });
     return new Membership(getLeaderId(), listVoterNames());
@@ -97,20 +99,36 @@ final class MembershipEndpoints {
     return store.getLog().getStatus().voters().stream().map(Voter::nodeId).sorted().toList();
   }
 
-  /** A store that its peers cannot look up would receive no forwarded write once it leads. */
-  private Voter getConfiguredVoter(String name) {
-    return StoreBackend.listConfiguredVoters(config).stream()
-        .filter(voter -> voter.nodeId().equals(name))
-        .findFirst()
-        .orElseThrow(() ->
-            PitonException.invalidRequest(
-                "store=%s is not in the configuration that leader=%s started with"
-                    .formatted(PitonException.quoteValue(name), config.name())));
+  /** Refuses a removal that would stop main, and leave no quorum that could undo it. */
+  private String requireRemovable(String name) {
+    List<String> voters = listVoterNames();
+    if (name.equals(config.name()) || !voters.contains(name)) {
+      return name; // The log refuses the first, and has nothing to do for the second.
+    }
+    List<String> followers =
+        voters.stream()
+            .filter(voter -> !voter.equals(name) && !voter.equals(config.name()))
+            .toList();
+    List<String> unhealthyNames = new ArrayList<>(followers);
+    for (NodeStatus status : peers.readStatuses(followers)) {
+      if (status.ready()
+          && status.raft() != null
+          && config.name().equals(status.raft().leaderId())) {
+        unhealthyNames.remove(status.name());
+      }
+    }
+    int remainingCount = voters.size() - 1;
+    if (remainingCount - unhealthyNames.size() <= remainingCount / 2) {
+      throw PitonException.invalidRequest(
+          "removing store=%s would leave %d voters without a healthy majority; first repair or remove stores=%s"
+              .formatted(name, remainingCount, unhealthyNames));
+    }
+    return name;
   }
 
   /** Refuses a misspelled name, whose removal would otherwise appear to succeed. */
   private String requireKnownStore(String name) {
-    return listVoterNames().contains(name) ? name : getConfiguredVoter(name).nodeId();
+    return listVoterNames().contains(name) ? name : peers.getConfiguredVoter(name).nodeId();
   }
 
   private static String requireName(@Nullable String name) {

@@ -3,8 +3,10 @@ package dev.piton.server;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.DataDirectory;
 import dev.piton.config.NodeConfig;
+import dev.piton.config.ReloadingFile;
 import dev.piton.config.Role;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.model.PitonException;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
 import java.io.IOException;
@@ -14,6 +16,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,12 +31,25 @@ public final class Node {
   /** Data that is damaged again this soon points at the disk, which another copy would not cure. */
   private static final Duration MIN_RECOVERY_INTERVAL = Duration.ofSeconds(10);
 
-  private final NodeConfig config;
+  private static final Duration RELOAD_INTERVAL = Duration.ofMillis(500);
+
+  private final ReloadingFile<NodeConfig> configFile;
   private final SSLContext tlsContext;
   private final HttpTransport transport;
 
-  private Node(NodeConfig config, SSLContext tlsContext, HttpTransport transport) {
+  /** The configuration of the start, with the current peers. */
+  private NodeConfig config;
+
+  private NodeConfig lastReadConfig;
+
+  private Node(
+      ReloadingFile<NodeConfig> configFile,
+      NodeConfig config,
+      SSLContext tlsContext,
+      HttpTransport transport) {
+    this.configFile = configFile;
     this.config = config;
+    this.lastReadConfig = config;
     this.tlsContext = tlsContext;
     this.transport = transport;
   }
@@ -42,10 +59,11 @@ public final class Node {
    *
    * @throws IOException if the node cannot start or cannot continue
    */
-  public static void runNode(NodeConfig config) throws IOException {
+  public static void runNode(ReloadingFile<NodeConfig> configFile) throws IOException {
+    NodeConfig config = configFile.getValue();
     SSLContext tlsContext = TlsContexts.createNodeContext(config.keys());
     try (HttpTransport transport = new HttpTransport(tlsContext)) {
-      Node node = new Node(config, tlsContext, transport);
+      Node node = new Node(configFile, config, tlsContext, transport);
       if (config.role() == Role.STORE) {
         try (DataDirectory directory = DataDirectory.open(config)) {
           node.runStore(directory.getStateDirectory());
@@ -108,7 +126,7 @@ public final class Node {
       LOG.info("serving role={} {}", config.role().getWireName(), config.listeners());
       Throwable cause;
       try {
-        cause = failure.get();
+        cause = waitForFailure(backend, failure);
       } catch (ExecutionException e) {
         cause = e;
       } catch (InterruptedException e) {
@@ -121,6 +139,41 @@ public final class Node {
       throw cause instanceof CorruptLogException corruption
           ? corruption
           : new IOException("the store cannot continue: " + cause.getMessage(), cause);
+    }
+  }
+
+  private Throwable waitForFailure(Backend backend, CompletableFuture<Throwable> failure)
+      throws ExecutionException, InterruptedException {
+    while (true) {
+      try {
+        return failure.get(RELOAD_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        reloadPeers(backend);
+      }
+    }
+  }
+
+  private void reloadPeers(Backend backend) {
+    NodeConfig newConfig = configFile.reloadIfChanged();
+    if (newConfig.equals(lastReadConfig)) {
+      return;
+    }
+    lastReadConfig = newConfig;
+    // The peers in another node's or another cluster's file must not replace the right ones.
+    if (newConfig.name().equals(config.name())
+        && newConfig.role() == config.role()
+        && newConfig.epoch().equals(config.epoch())) {
+      NodeConfig reloadedConfig = config.withPeersOf(newConfig);
+      try {
+        backend.updatePeers(reloadedConfig);
+        config = reloadedConfig;
+      } catch (IllegalArgumentException | PitonException e) {
+        LOG.warn("keeping the previous peers: {}", e.getMessage());
+        return;
+      }
+    }
+    if (!config.equals(newConfig)) {
+      LOG.warn("the configuration has changes that take effect only after a restart");
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
 import dev.piton.security.KeyStores;
 import dev.piton.server.backup.BackupEndpoint;
+import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
@@ -20,6 +21,7 @@ import dev.piton.store.StoreOptions;
 import dev.piton.store.StoreStatus;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,10 +44,11 @@ final class StoreBackend implements Backend {
   private final NodeConfig config;
   private final Store store;
   private final StorePeers peers;
-  private final Path checkpointDirectory;
+  private final Path checkpointsDirectory;
 
-  private StoreBackend(NodeConfig config, Store store, StorePeers peers, Path checkpointDirectory) {
-    this.checkpointDirectory = checkpointDirectory;
+  private StoreBackend(
+      NodeConfig config, Store store, StorePeers peers, Path checkpointsDirectory) {
+    this.checkpointsDirectory = checkpointsDirectory;
     this.config = config;
     this.store = store;
     this.peers = peers;
@@ -64,15 +67,16 @@ final class StoreBackend implements Backend {
             config.getDiskReserveBytes(),
             fatalErrorHandler);
     ReplicatedLogOptions logOptions = createLogOptions(config, stateDirectory);
-    Path checkpointDirectory = stateDirectory.resolve("backup");
-    DataDirectory.deleteRecursively(checkpointDirectory); // Left by a crash during a backup.
+    Path checkpointsDirectory = stateDirectory.resolve("checkpoints");
+    DataDirectory.deleteRecursively(checkpointsDirectory); // Left by a crash.
+    Files.createDirectories(checkpointsDirectory);
     StorePeers peers = new StorePeers(config, transport);
     try {
       return new StoreBackend(
           config,
           Store.open(options, machine -> ReplicatedLog.open(logOptions, machine), peers::getClient),
           peers,
-          checkpointDirectory);
+          checkpointsDirectory);
     } catch (IOException | RuntimeException e) {
       peers.close();
       throw e;
@@ -124,7 +128,12 @@ final class StoreBackend implements Backend {
   public List<Route> getRoutes() {
     List<Route> routes =
         new ArrayList<>(MembershipEndpoints.createStoreRoutes(config, store, peers));
-    routes.add(BackupEndpoint.createStoreRoute(store, config.epoch(), checkpointDirectory));
+    routes.add(
+        BackupEndpoint.createStoreRoute(
+            store, config.epoch(), checkpointsDirectory.resolve("backup")));
+    routes.add(
+        VerificationEndpoint.createStoreRoute(
+            store, config.name(), peers::getNamedClient, checkpointsDirectory.resolve("verify")));
     return routes;
   }
 
@@ -189,6 +198,12 @@ final class StoreBackend implements Backend {
   private void addCounter(
       Meters meters, String name, String description, ToLongFunction<StoreStatus> field) {
     meters.addCounter(name, description, () -> (double) field.applyAsLong(store.getStatus()));
+  }
+
+  @Override
+  public void updatePeers(NodeConfig newConfig) {
+    store.getLog().updateAddresses(listConfiguredVoters(newConfig));
+    peers.updatePeers(newConfig);
   }
 
   @Override

@@ -1,16 +1,25 @@
 package dev.piton.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
 import dev.piton.config.NodeConfig;
+import dev.piton.consensus.Voter;
 import dev.piton.model.PitonException;
+import dev.piton.server.endpoint.NodeStatus;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /** Clients of the other stores. Thread-safe. */
 final class StorePeers implements AutoCloseable {
@@ -19,25 +28,52 @@ final class StorePeers implements AutoCloseable {
    */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private final Map<String, PitonClient> clients = new HashMap<>();
+  private final HttpTransport transport;
+  private final Map<String, PitonClient> clients = new ConcurrentHashMap<>();
+  private volatile NodeConfig config;
 
   StorePeers(NodeConfig config, HttpTransport transport) {
-    for (NodeConfig.StorePeer peer : config.getRaft().stores()) {
-      if (!peer.name().equals(config.name())) {
+    this.transport = transport;
+    this.config = config;
+    updatePeers(config);
+  }
+
+  /** Calls must not overlap. */
+  void updatePeers(NodeConfig newConfig) {
+    Set<String> removedNames = new HashSet<>(clients.keySet());
+    for (NodeConfig.StorePeer peer : newConfig.getRaft().stores()) {
+      List<String> urls = List.of(peer.url().toString());
+      if (removedNames.remove(peer.name())) {
+        getClient(peer.name()).replaceUrls(urls);
+      } else if (!peer.name().equals(newConfig.name())) {
         ClientOptions options =
             ClientOptions.ofNode(
-                config.name(),
-                List.of(peer.url().toString()),
-                config.epoch(),
-                ClientOptions.RetryPolicy.NONE,
-                TIMEOUT);
+                newConfig.name(), urls, newConfig.epoch(), ClientOptions.RetryPolicy.NONE, TIMEOUT);
         clients.put(peer.name(), new PitonClient(options, transport));
       }
     }
+    removedNames.forEach(name -> requireNonNull(clients.remove(name)).close());
+    config = newConfig;
   }
 
   Set<String> getNames() {
     return Collections.unmodifiableSet(clients.keySet());
+  }
+
+  /** Returns a configured store, which may be this one. {@code name} comes from an operator. */
+  Voter getConfiguredVoter(String name) {
+    return StoreBackend.listConfiguredVoters(config).stream()
+        .filter(voter -> voter.nodeId().equals(name))
+        .findFirst()
+        .orElseThrow(() ->
+            PitonException.invalidRequest(
+                "store=%s is not in the configuration of store=%s"
+                    .formatted(PitonException.quoteValue(name), config.name())));
+  }
+
+  /** Like {@link #getClient}, but an unknown name is the operator's mistake. */
+  PitonClient getNamedClient(String name) {
+    return getClient(getConfiguredVoter(name).nodeId());
   }
 
   PitonClient getClient(String name) {
@@ -46,6 +82,22 @@ final class StorePeers implements AutoCloseable {
       throw PitonException.unavailable("store=" + name + " is not in this node's configuration");
     }
     return client;
+  }
+
+  /** Returns the status of each of the named peers that answers. They are asked in parallel. */
+  List<NodeStatus> readStatuses(Collection<String> names) {
+    List<Future<NodeStatus>> answers;
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      answers =
+          names.stream()
+              .map(name ->
+                  executor.submit(() -> getClient(name).getJson("/v1/status", NodeStatus.class)))
+              .toList();
+    }
+    return answers.stream()
+        .filter(answer -> answer.state() == Future.State.SUCCESS)
+        .map(Future::resultNow)
+        .toList();
   }
 
   @Override

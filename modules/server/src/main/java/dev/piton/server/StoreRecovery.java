@@ -1,12 +1,9 @@
 package dev.piton.server;
 
 import dev.piton.client.HttpTransport;
-import dev.piton.client.PitonClient;
 import dev.piton.config.DataDirectory;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.CorruptLogException;
-import dev.piton.model.PitonException;
-import dev.piton.server.endpoint.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,17 +96,8 @@ final class StoreRecovery {
         damage);
   }
 
-  private static long countRunningPeers(StorePeers peers) {
-    return peers.getNames().stream().filter(name -> isRunning(peers.getClient(name))).count();
-  }
-
   /** A store listens only while its database and its log are open. */
-  private static boolean isRunning(PitonClient peer) {
-    try {
-      peer.getJson("/v1/status", NodeStatus.class);
-      return true;
-    } catch (PitonException e) {
-      return false;
-    }
+  private static int countRunningPeers(StorePeers peers) {
+    return peers.readStatuses(peers.getNames()).size();
   }
 }

@@ -189,6 +189,9 @@ final class TestServer implements AutoCloseable {
     }
 
     @Override
+    public void updatePeers(NodeConfig newConfig) {}
+
+    @Override
     public Repository getRepository() {
       return repository;
     }

@@ -249,6 +249,9 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public void updateAddresses(List<Voter> addresses) {}
+
+    @Override
     public CompletableFuture<Void> addVoter(Voter voter) {
       return createFailure(Reason.INVALID_REQUEST);
     }

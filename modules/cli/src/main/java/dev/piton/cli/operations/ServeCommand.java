@@ -4,6 +4,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
+import dev.piton.config.ReloadingFile;
 import dev.piton.server.Node;
 import dev.piton.server.observability.LogConfigurator;
 import java.io.IOException;
@@ -33,9 +34,9 @@ public final class ServeCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) throws IOException {
-    NodeConfig config = NodeConfigFile.read(configFile);
+    ReloadingFile<NodeConfig> config = new ReloadingFile<>(configFile, NodeConfigFile::read);
     LogConfigurator.startLogging(
-        config.name(),
+        config.getValue().name(),
         invocation.err().getStream(),
         logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
     Node.runNode(config);

@@ -267,6 +267,11 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public void updateAddresses(List<Voter> addresses) {
+    addressBook.setConfiguredAddresses(addresses);
+  }
+
+  @Override
   public CompletableFuture<Void> addVoter(Voter voter) {
     return administration.addVoter(voter);
   }

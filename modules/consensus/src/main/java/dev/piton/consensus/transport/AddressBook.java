@@ -20,7 +20,7 @@ import java.util.Optional;
  */
 public final class AddressBook {
   private final Path file;
-  private final List<Voter> configuredAddresses;
+  private List<Voter> configuredAddresses;
   private volatile Map<String, Voter> addresses;
 
   public AddressBook(Path file, List<Voter> configuredAddresses) throws IOException {
@@ -37,6 +37,13 @@ public final class AddressBook {
 
   public Optional<Voter> findAddress(String nodeId) {
     return Optional.ofNullable(addresses.get(nodeId));
+  }
+
+  public synchronized void setConfiguredAddresses(List<Voter> voters) {
+    configuredAddresses = List.copyOf(voters);
+    Map<String, Voter> merged = new HashMap<>(addresses);
+    voters.forEach(voter -> merged.put(voter.nodeId(), voter));
+    addresses = Map.copyOf(merged);
   }
 
   /** Records {@code voter}. Returns false if another address is configured for its node id. */

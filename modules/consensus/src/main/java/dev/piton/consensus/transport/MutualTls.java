@@ -40,8 +40,10 @@ public final class MutualTls {
     try {
       List<FileTime> currentTimes = readModificationTimes(options);
       if (!currentTimes.equals(modificationTimes)) {
-        modificationTimes = currentTimes;
         context = createContext(options);
+        // Only after a success, because a chown that makes a copy readable leaves its time as it
+        // is.
+        modificationTimes = currentTimes;
       }
     } catch (IOException e) {
       LOG.warn("cannot reload {}: {}", options, e.toString());

@@ -11,14 +11,11 @@ import dev.piton.server.http.Route;
 import dev.piton.store.Store;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 
 /** {@code POST /v1/backup}: a store streams a checkpoint, and a cache relays it. Thread-safe. */
 public final class BackupEndpoint {
-  private static final int RELAY_BUFFER_BYTES = 64 << 10;
 
   private final Store store;
   private final String epoch;
@@ -41,7 +38,13 @@ public final class BackupEndpoint {
   }
 
   public static Route createCacheRoute(PitonClient upstream) {
-    return createRoute(exchange -> relayBackup(upstream, exchange));
+    return createRoute(exchange ->
+        StreamRelay.relayAnswer(
+            upstream,
+            BackupProtocol.PATH,
+            exchange.readAdminBody(BackupProtocol.Request.class),
+            exchange,
+            Headers.BINARY_TYPE));
   }
 
   private static Route createRoute(Route.Endpoint endpoint) {
@@ -65,19 +68,6 @@ public final class BackupEndpoint {
         DataDirectory.deleteRecursively(checkpointDirectory);
       } finally {
         permit.release();
-      }
-    }
-  }
-
-  private static void relayBackup(PitonClient upstream, Exchange exchange) throws IOException {
-    BackupProtocol.Request request = exchange.readAdminBody(BackupProtocol.Request.class);
-    try (InputStream input =
-        upstream.openStream(exchange.getCaller(), BackupProtocol.PATH, request)) {
-      OutputStream output = exchange.openResponse(Headers.BINARY_TYPE);
-      byte[] buffer = new byte[RELAY_BUFFER_BYTES];
-      for (int byteCount = input.read(buffer); byteCount >= 0; byteCount = input.read(buffer)) {
-        output.write(buffer, 0, byteCount);
-        output.flush(); // The store may be silent next, while it saves or hashes.
       }
     }
   }

@@ -64,7 +64,7 @@ final class Database implements AutoCloseable {
   private final AtomicLong openCount = new AtomicLong();
 
   Database(Path dataDirectory, Consumer<Throwable> fatalErrorHandler) throws IOException {
-    DatabaseOptions.loadNativeLibrary(dataDirectory);
+    DatabaseOptions.loadNativeLibrary();
     this.options = new DatabaseOptions();
     this.directory = new DatabaseDirectory(dataDirectory);
     this.fatalErrorHandler = fatalErrorHandler;

@@ -1,8 +1,6 @@
 package dev.piton.store.storage;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -19,7 +17,6 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -56,18 +53,15 @@ final class DatabaseOptions implements AutoCloseable {
   private final WriteOptions writeOptions = addResource(new WriteOptions()).setDisableWAL(true);
 
   /**
-   * Must precede the constructor. The default extracts the library to a new temporary file at every
-   * start, which a killed process leaves behind; a file in {@code directory} is reused.
+   * Must precede the constructor. The distribution has the library on {@code java.library.path};
+   * elsewhere RocksDB extracts it to a temporary file.
    */
-  static void loadNativeLibrary(Path directory) throws IOException {
+  static void loadNativeLibrary() throws IOException {
     try {
-      NativeLibraryLoader.getInstance()
-          .loadLibrary(Files.createDirectories(directory).toAbsolutePath().toString());
+      RocksDB.loadLibrary();
     } catch (UnsatisfiedLinkError e) {
-      throw new IOException(
-          "cannot load RocksDB from directory=" + directory + ": " + e.getMessage(), e);
+      throw new IOException("cannot load RocksDB: " + e.getMessage(), e);
     }
-    RocksDB.loadLibrary();
   }
 
   /** RocksDB's own collection would copy old blob files in every compaction, garbage or not. */

@@ -36,7 +36,7 @@ import java.util.stream.LongStream;
  * are built in a second database, so memory does not grow with the repository. Not thread-safe.
  */
 public final class StorageVerifier {
-  /** Called on the verifying thread. An unchecked I/O exception ends the verification. */
+  /** Called on the verifying thread. An exception ends the verification. */
   public interface Listener {
     void onProblem(String description);
 

@@ -56,6 +56,12 @@ class BackupTest {
           runBackup(backup, store);
         }
         summary = runBackup(backup, CLUSTER.getFirstHost());
+        JsonNode stores =
+            CLUSTER.createCommand("verify", "--json").runSuccessfully().parseJson().get("stores");
+        assertThat(stores.valueStream().map(store -> store.get("store").asString()))
+            .containsExactly("store-0", "store-1", "store-2");
+        assertThat(stores.valueStream())
+            .allMatch(store -> store.at("/summary/draft_count").asInt() > 0);
       } finally {
         isStopping.set(true);
       }

@@ -17,11 +17,15 @@ import dev.piton.systemtests.harness.TestCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,13 +64,26 @@ class DeployedClusterTest {
         "a ready host", () -> host.sendRequest("GET", "/healthz", new byte[0]).statusCode() == 200);
     host.landFiles("before", Map.of("a", "1"));
 
-    runPiton("deploy", topology, deployment, "--renew");
+    assertThat(runPiton("deploy", topology, deployment, "--renew")).doesNotContain("restart");
     ROLES.forEach(this::copyNodeDirectory);
 
     int regionPort = ports.getNode("region-0").tlsUrl().getPort();
     Certificate renewed = KeyStores.readCertificate(deployment.resolve("nodes/region/node.p12"));
     Polling.waitUntil(
-        "the renewed certificate", () -> renewed.equals(readCertificate("region", regionPort)));
+        "the renewed certificate",
+        () ->
+            renewed.equals(
+                readCertificate(
+                    TlsContexts.createClientContext(deployment.resolve("authority/ca.pem")),
+                    "region",
+                    regionPort)));
+    Path raftKeyStore = deployment.resolve("nodes/store/raft.p12");
+    assertThat(
+            readCertificate(
+                createRaftContext(raftKeyStore),
+                "store",
+                ports.readConfig("store-0").getRaft().listen().port()))
+        .isEqualTo(KeyStores.readCertificate(raftKeyStore));
     host.landFiles("after", Map.of("a", "2"));
     CommandResult file =
         TestCommand.of(Distribution.getExecutable(), "cat", "a")
@@ -103,9 +120,20 @@ class DeployedClusterTest {
     return scratch.getPath().resolve(name);
   }
 
-  private Certificate readCertificate(String role, int port) throws IOException {
-    var sockets =
-        TlsContexts.createClientContext(deployment.resolve("authority/ca.pem")).getSocketFactory();
+  private static SSLContext createRaftContext(Path keyStore) throws Exception {
+    char[] password = KeyStores.PASSWORD.toCharArray();
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(KeyStore.getInstance(keyStore.toFile(), password), password);
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(KeyStore.getInstance(keyStore.resolveSibling("raft-trust.p12").toFile(), password));
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return context;
+  }
+
+  private static Certificate readCertificate(SSLContext context, String role, int port)
+      throws IOException {
+    var sockets = context.getSocketFactory();
     try (SSLSocket socket = (SSLSocket) sockets.createSocket(getAddress(role), port)) {
       return socket.getSession().getPeerCertificates()[0];
     }

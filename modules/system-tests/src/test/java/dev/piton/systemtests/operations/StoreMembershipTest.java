@@ -19,6 +19,8 @@ import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.ScratchDirectory;
 import dev.piton.systemtests.harness.TestCommand;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -56,16 +58,22 @@ class StoreMembershipTest {
   void addsAStoreHandsItLeadershipAndRemovesAnotherWhileMergesLand() throws Exception {
     NodeConfig finalConfig = cluster.readConfig("store-0");
     NodeConfig otherFinalConfig = cluster.readConfig("store-1");
+    NodeConfig finalCentralConfig = cluster.readConfig("central-0");
+    cluster.updateConfig(
+        "central-0", config -> config.withUpstreams(config.upstreams().subList(0, 1)));
     cluster.updateConfig("store-0", StoreMembershipTest::omitLastStore);
     cluster.updateConfig("store-1", StoreMembershipTest::omitLastStore);
     startNodes("store-0", "store-1", "central-0");
     assertThat(runStoreCommand("add", "store-2").stderr()).contains("is not in the configuration");
-    for (NodeConfig config : List.of(finalConfig, otherFinalConfig)) {
+    for (NodeConfig config : List.of(finalConfig, otherFinalConfig, finalCentralConfig)) {
       cluster.updateConfig(config.name(), _ -> config);
-      cluster.stopNode(config.name());
-      startNodes(config.name());
     }
     cluster.startNode("store-2", LAUNCHER);
+    for (String name : List.of("store-0", "store-1", "central-0")) {
+      Path log = cluster.getDirectory().resolve("logs/" + name + ".log");
+      Polling.waitUntil(
+          name + " to reload its file", () -> Files.readString(log).contains("Reloaded"));
+    }
 
     AtomicBoolean isStopping = new AtomicBoolean();
     try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
@@ -87,6 +95,17 @@ class StoreMembershipTest {
     }
     assertThat(changeMembership("list").get("voters").valueStream().map(JsonNode::asString))
         .containsExactly("store-1", "store-2");
+  }
+
+  @Test
+  void refusesRemovalThatLeavesNoHealthyMajority() throws Exception {
+    startNodes("store-0", "store-1", "store-2", "central-0");
+    changeMembership("handover", "store-0");
+    cluster.killNode("store-2");
+
+    assertThat(runStoreCommand("remove", "store-1").assertExitCode(1).stderr())
+        .contains("without a healthy majority", "store-2");
+    assertThat(changeMembership("remove", "store-2").get("voters")).hasSize(2);
   }
 
   private long landUntilStopped(AtomicBoolean isStopping) {
@@ -132,22 +151,6 @@ class StoreMembershipTest {
   }
 
   private static NodeConfig omitLastStore(NodeConfig config) {
-    NodeConfig.Raft raft = config.getRaft();
-    return new NodeConfig(
-        config.name(),
-        config.role(),
-        config.region(),
-        config.epoch(),
-        config.dataDirectory(),
-        config.listeners(),
-        config.upstreams(),
-        new NodeConfig.Raft(
-            raft.listen(),
-            raft.keyStore(),
-            raft.trustStore(),
-            raft.stores().subList(0, 2),
-            raft.lostStores()),
-        config.keys(),
-        config.capacity());
+    return config.withStores(config.getRaft().stores().subList(0, 2));
   }
 }

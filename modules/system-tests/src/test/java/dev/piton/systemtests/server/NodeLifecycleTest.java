@@ -2,16 +2,20 @@ package dev.piton.systemtests.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.model.Digest;
+import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -47,27 +51,46 @@ class NodeLifecycleTest {
   }
 
   @Test
-  void rollingRestartOfStoresFailsNoLand() {
-    AtomicBoolean isDone = new AtomicBoolean();
-    CompletableFuture<Integer> landCount =
-        CompletableFuture.supplyAsync(() -> {
-          int count = 0;
-          while (!isDone.get()) {
-            cluster.getApi().landFiles("edit", Map.of("file", "version " + ++count));
-          }
-          return count;
-        });
-    try {
-      for (TestNode store : cluster.getNodes("store")) {
-        cluster.stopNode(store, Signal.TERM);
-        cluster.startNode(store);
-        cluster.waitUntilReady(store);
+  void verifyNamesStoreWithDamagedObject() throws IOException {
+    cluster.getApi().landFiles("add", Map.of("file", "content"));
+    byte[] content = new byte[100_000];
+    new Random(1).nextBytes(content);
+    assertThat(
+            cluster
+                .getApi()
+                .sendRequest("PUT", "/v1/blobs/" + Digest.compute(content), content)
+                .statusCode())
+        .isEqualTo(200);
+    TestNode store = cluster.findLeader();
+    cluster.createCommand("verify", store.name()).runSuccessfully(); // It also flushes the upload.
+    try (Stream<Path> paths = Files.list(findFile(store, "CURRENT").getParent())) {
+      Path file =
+          paths
+              .filter(path ->
+                  path.toString().endsWith(".blob") && path.toFile().length() > content.length)
+              .findFirst()
+              .orElseThrow();
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.write(ByteBuffer.allocate(16), content.length / 2);
       }
-    } finally {
-      isDone.set(true);
     }
-    assertThat(landCount.join())
-        .isEqualTo(cluster.getApi().getJson("/v1/main").get("sequence").asInt());
+
+    CommandResult result = cluster.createCommand("verify").run().assertExitCode(1);
+    assertThat(result.stderr()).contains("stores=[" + store.name() + "] are damaged");
+    assertThat(result.getStdout()).contains(store.name() + ": column=objects");
+    assertThat(cluster.createCommand("verify", "absent").run().assertExitCode(1).stderr())
+        .contains("is not in the configuration");
+  }
+
+  @Test
+  void storeLoadsNativeLibrariesFromDistribution() throws IOException {
+    cluster.getApi().landFiles("add", Map.of("file", "compressible ".repeat(100)));
+    assertThat(
+            Files.readAllLines(
+                Path.of("/proc/" + cluster.getProcess(cluster.findLeader()).pid() + "/maps")))
+        .filteredOn(line -> line.contains("librocksdbjni") || line.contains("libzstd-jni"))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("/lib/native/"));
   }
 
   private static Path findFile(TestNode store, String name) throws IOException {

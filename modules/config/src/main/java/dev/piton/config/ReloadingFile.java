@@ -1,6 +1,5 @@
-package dev.piton.security;
+package dev.piton.config;
 
-import dev.piton.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * A value parsed from a file, and parsed again on use once the file has changed. If the new content
  * is unusable, as in the middle of a copy, the last good value stays. Thread-safe.
  */
-final class ReloadingFile<T> {
+public final class ReloadingFile<T> {
   private static final Logger LOG = LoggerFactory.getLogger(ReloadingFile.class);
   private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -25,7 +24,7 @@ final class ReloadingFile<T> {
   private volatile long nextCheckNanos;
 
   /** {@code parser} reports an unusable file with a {@link ConfigException}. */
-  ReloadingFile(Path file, Function<Path, T> parser) {
+  public ReloadingFile(Path file, Function<Path, T> parser) {
     this.file = file;
     this.parser = parser;
     // The version is read before the content, so a concurrent change causes another load.
@@ -35,11 +34,11 @@ final class ReloadingFile<T> {
   }
 
   /** Returns a value that is at most one second behind the file. */
-  T getValue() {
+  public T getValue() {
     return System.nanoTime() - nextCheckNanos < 0 ? value : reloadIfChanged();
   }
 
-  synchronized T reloadIfChanged() {
+  public synchronized T reloadIfChanged() {
     nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
     String currentVersion = readVersion(file);
     if (!currentVersion.equals(fileVersion)) {

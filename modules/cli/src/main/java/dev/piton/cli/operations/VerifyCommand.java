@@ -1,0 +1,89 @@
+package dev.piton.cli.operations;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Output;
+import dev.piton.cli.framework.ProgressReporter;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
+import dev.piton.client.PitonClient;
+import dev.piton.server.Membership;
+import dev.piton.server.backup.VerificationReport;
+import dev.piton.store.storage.StorageVerifier;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code piton verify}. */
+@Command(
+    name = "verify",
+    description = "Check every object and index of running stores against main.")
+public final class VerifyCommand implements Subcommand {
+  @Parameters(
+      paramLabel = "STORE",
+      description = "The stores to check, in turn (default: every voter).")
+  private List<String> storeNames = List.of();
+
+  @Mixin private JsonOption json;
+
+  record Result(List<VerificationReport> stores) {}
+
+  @Override
+  public void run(Invocation invocation) throws IOException {
+    PitonClient client = invocation.getClient();
+    List<String> names =
+        storeNames.isEmpty()
+            ? Membership.Operation.LIST.sendRequest(client, client.getCaller(), null).voters()
+            : storeNames;
+    List<VerificationReport> reports = new ArrayList<>();
+    for (String name : names) {
+      AtomicLong checkCount = new AtomicLong();
+      try (ProgressReporter progress = invocation.startProgress()) {
+        progress.updateStatus(() -> "Verifying " + name + ": " + checkCount + " checks");
+        reports.add(VerificationReport.verifyStore(client, name, checkCount::set));
+      }
+      if (!json.isEnabled()) {
+        printReport(invocation.out(), reports.getLast());
+      }
+    }
+    if (json.isEnabled()) {
+      invocation.out().printJson(new Result(reports));
+    }
+    List<String> damagedNames =
+        reports.stream()
+            .filter(report -> !report.problems().isEmpty())
+            .map(VerificationReport::store)
+            .toList();
+    if (!damagedNames.isEmpty()) {
+      throw new CommandException(
+          ExitCode.ERROR,
+          "stores="
+              + damagedNames
+              + " are damaged; replace their data from an intact store or a backup");
+    }
+  }
+
+  private static void printReport(Output output, VerificationReport report) throws IOException {
+    StorageVerifier.Summary summary = requireNonNull(report.summary());
+    for (String problem : report.problems()) {
+      output.printLine(TerminalText.escapeLine(report.store() + ": " + problem));
+    }
+    output.printLine(
+        "%s: %d problems; checked sequences through %d, %d drafts and %d objects"
+            .formatted(
+                TerminalText.escapeLine(report.store()),
+                summary.problemCount(),
+                summary.sequence(),
+                summary.draftCount(),
+                summary.objectCount()));
+    output.flush();
+  }
+}

@@ -1,0 +1,146 @@
+package dev.piton.server.backup;
+
+import dev.piton.api.Deadline;
+import dev.piton.client.PitonClient;
+import dev.piton.client.wire.Json;
+import dev.piton.config.DataDirectory;
+import dev.piton.model.PitonException;
+import dev.piton.server.admission.RequestClass;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.Route;
+import dev.piton.store.Store;
+import dev.piton.store.storage.StorageVerifier;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** {@code POST /v1/verify}: the named store verifies a checkpoint of itself. Thread-safe. */
+public final class VerificationEndpoint {
+  private static final String CONTENT_TYPE = "application/x-ndjson";
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_LISTED_PROBLEM_COUNT = 100;
+
+  private final Store store;
+  private final String storeName;
+  private final Function<String, PitonClient> peers;
+  private final Path workDirectory;
+  private final Semaphore permit = new Semaphore(1);
+
+  private VerificationEndpoint(
+      Store store, String storeName, Function<String, PitonClient> peers, Path workDirectory) {
+    this.store = store;
+    this.storeName = storeName;
+    this.peers = peers;
+    this.workDirectory = workDirectory;
+  }
+
+  /**
+   * @param workDirectory absent, and on the database's file system
+   */
+  public static Route createStoreRoute(
+      Store store, String storeName, Function<String, PitonClient> peers, Path workDirectory) {
+    return createRoute(
+        new VerificationEndpoint(store, storeName, peers, workDirectory)::answerRequest);
+  }
+
+  public static Route createCacheRoute(PitonClient upstream) {
+    return createRoute(exchange ->
+        relayRequest(upstream, exchange.readAdminBody(VerificationReport.Request.class), exchange));
+  }
+
+  private static Route createRoute(Route.Endpoint endpoint) {
+    return Route.ofPost(VerificationReport.PATH, RequestClass.BULK, endpoint);
+  }
+
+  private static void relayRequest(
+      PitonClient node, VerificationReport.Request request, Exchange exchange) throws IOException {
+    StreamRelay.relayAnswer(node, VerificationReport.PATH, request, exchange, CONTENT_TYPE);
+  }
+
+  private void answerRequest(Exchange exchange) throws IOException {
+    VerificationReport.Request request = exchange.readAdminBody(VerificationReport.Request.class);
+    if (request.name() != null && !request.name().equals(storeName)) {
+      relayRequest(peers.apply(request.name()), request, exchange);
+      return;
+    }
+    if (!permit.tryAcquire()) {
+      throw PitonException.overloaded(
+          "another verification of store=" + storeName + " is in progress");
+    }
+    Verification verification = new Verification();
+    FutureTask<StorageVerifier.Summary> task = new FutureTask<>(verification);
+    // A virtual thread would keep its carrier from other requests for minutes.
+    Thread.ofPlatform().name("piton-verifier").daemon().start(task);
+    try {
+      OutputStream output = exchange.openResponse(CONTENT_TYPE);
+      do {
+        writeLine(
+            output, new VerificationReport(storeName, verification.checkCount, List.of(), null));
+      } while (!Deadline.after(PROGRESS_INTERVAL).awaitCompletion(task));
+      if (task.state() != Future.State.SUCCESS) {
+        throw new IllegalStateException("cannot verify store=" + storeName, task.exceptionNow());
+      }
+      exchange.setOutcome("verified " + task.resultNow());
+      writeLine(
+          output,
+          new VerificationReport(
+              storeName, verification.checkCount, verification.problems, task.resultNow()));
+    } finally {
+      verification.isCancelled = true;
+    }
+  }
+
+  private static void writeLine(OutputStream output, VerificationReport report) throws IOException {
+    output.write(Json.MAPPER.writeValueAsBytes(report));
+    output.write('\n');
+    output.flush();
+  }
+
+  /** Owns the permit and the work directory while it runs. */
+  private final class Verification
+      implements Callable<StorageVerifier.Summary>, StorageVerifier.Listener {
+    private final List<String> problems = new ArrayList<>();
+    private volatile long checkCount;
+    private volatile boolean isCancelled;
+
+    @Override
+    public StorageVerifier.Summary call() throws IOException {
+      try {
+        store.saveCheckpoint(
+            StorageVerifier.getCheckpointDirectory(Files.createDirectories(workDirectory)));
+        return StorageVerifier.verifyCheckpoint(workDirectory, this);
+      } finally {
+        try {
+          DataDirectory.deleteRecursively(workDirectory);
+        } finally {
+          permit.release();
+        }
+      }
+    }
+
+    @Override
+    public void onProblem(String description) {
+      if (problems.size() < MAX_LISTED_PROBLEM_COUNT) {
+        problems.add(description);
+      }
+    }
+
+    @Override
+    public void onProgress(long newCheckCount) {
+      checkCount = newCheckCount;
+      if (isCancelled) {
+        throw new CancellationException("the client has gone");
+      }
+    }
+  }
+}
