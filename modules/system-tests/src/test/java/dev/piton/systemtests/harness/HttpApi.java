@@ -13,6 +13,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -79,23 +80,42 @@ public record HttpApi(String url, String token) {
 
   /** Lands text files, keyed by path, on main's tip, and returns the changeset id. */
   public String landFiles(String message, Map<String, String> files) {
+    return postJson("/v1/land", createChange(message, files)).get("changeset").asString();
+  }
+
+  /** Repeats the land while its outcome is unknown, as it is if the stores need more than 10 s. */
+  public void landManyFiles(String message, Map<String, String> files) {
+    byte[] body = JsonMapper.shared().writeValueAsBytes(createChange(message, files));
+    parseSuccess(
+        Polling.waitForValue(
+            "a definite outcome",
+            Duration.ofMinutes(2),
+            () ->
+                Optional.of(sendRequest("POST", "/v1/land", body))
+                    .filter(response ->
+                        !JsonMapper.shared()
+                            .readTree(response.body())
+                            .at("/error/landed")
+                            .asString("")
+                            .equals("unknown"))));
+  }
+
+  private Map<String, Object> createChange(String message, Map<String, String> files) {
     List<Map<String, String>> entries =
         files.entrySet().stream()
             .map(file -> Map.of("path", file.getKey(), "content", file.getValue()))
             .toList();
-    Map<String, Object> change =
-        Map.of(
-            "base",
-            readTip(),
-            "idempotency_key",
-            UUID.randomUUID().toString(),
-            "author",
-            AUTHOR,
-            "message",
-            message,
-            "files",
-            entries);
-    return postJson("/v1/land", change).get("changeset").asString();
+    return Map.of(
+        "base",
+        readTip(),
+        "idempotency_key",
+        UUID.randomUUID().toString(),
+        "author",
+        AUTHOR,
+        "message",
+        message,
+        "files",
+        entries);
   }
 
   private static JsonNode parseSuccess(HttpResponse<byte[]> response) {

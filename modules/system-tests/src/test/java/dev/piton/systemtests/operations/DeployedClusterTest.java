@@ -61,7 +61,8 @@ class DeployedClusterTest {
     String token = runPiton("token", "issue", deployment, "--subject", "ci", "--land", ".").strip();
     HttpApi host = new HttpApi(ports.getNode("host-0").url().toString(), token);
     Polling.waitUntil(
-        "a ready host", () -> host.sendRequest("GET", "/healthz", new byte[0]).statusCode() == 200);
+        "main to be readable",
+        () -> host.sendRequest("GET", "/v1/main", new byte[0]).statusCode() == 200);
     host.landFiles("before", Map.of("a", "1"));
 
     assertThat(runPiton("deploy", topology, deployment, "--renew")).doesNotContain("restart");

@@ -94,7 +94,7 @@ class ReadingCasesTest {
   @Test
   void pagesOfSiblingsComeFromOneChangesetWhileMergesLand() {
     Map<String, String> files = createFiles("wide/", 150_000);
-    writer.landFiles("wide", files);
+    writer.landManyFiles("wide", files);
     List<JsonNode> entries =
         readPages("/v1/list?path=wide&limit=10000", "entries", createLander("wide/"));
     assertThat(entries.stream().map(entry -> entry.get("path").asString()).toList())
