@@ -1,18 +1,20 @@
 package dev.piton.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One object of a directory. Its members are sorted by name and are either at most {@link
  * #MAX_ENTRY_COUNT} entries, or the shards that {@link TreeSharder} defines for a wider directory.
+ * Immutable, and equal to any tree with the same members.
  */
-public record Tree(List<Member> members) {
+public final class Tree {
   public static final int MAX_ENTRY_COUNT = 64;
   public static final Tree EMPTY = new Tree(List.of());
   public static final TreeId EMPTY_ID = (TreeId) EMPTY.toObject().id();
 
-  private static final int VERSION = 1;
+  static final int VERSION = 1;
 
   /** A contiguous range of a directory's names. */
   public sealed interface Member {
@@ -53,12 +55,49 @@ public record Tree(List<Member> members) {
   public record Shard(String firstName, String lastName, long entryCount, TreeValue.Directory value)
       implements Member {}
 
-  public Tree {
-    members = List.copyOf(members);
+  private final List<Member> members;
+
+  /** Kept by the trees that an edit creates, since the next edit is likely to replace them. */
+  private final @Nullable TreeEncoding encoding;
+
+  public Tree(List<Member> members) {
+    this(members, null);
+  }
+
+  private Tree(List<Member> members, @Nullable TreeEncoding encoding) {
+    this.members = List.copyOf(members);
+    this.encoding = encoding;
+  }
+
+  static Tree createEncoded(List<Member> members) {
+    return new Tree(members, TreeEncoding.encodeMembers(members));
+  }
+
+  public List<Member> members() {
+    return members;
+  }
+
+  /** Returns this tree with another value for {@code name}, or null unless it has such an entry. */
+  @Nullable Tree replaceValue(String name, TreeValue value) {
+    int index = findIndex(name);
+    if (index < 0 || !(members.get(index) instanceof Entry oldEntry)) {
+      return null;
+    }
+    Entry entry = new Entry(oldEntry.name(), value);
+    List<Member> newMembers = new ArrayList<>(members);
+    newMembers.set(index, entry);
+    return encoding == null
+        ? createEncoded(newMembers)
+        : new Tree(newMembers, encoding.replaceEntry(index, oldEntry.value(), entry));
   }
 
   /** Returns the member whose range includes {@code name}, or null. */
   public @Nullable Member findMember(String name) {
+    int index = findIndex(name);
+    return index < 0 ? null : members.get(index);
+  }
+
+  private int findIndex(String name) {
     int low = 0;
     int high = members.size() - 1;
     while (low <= high) {
@@ -69,30 +108,34 @@ public record Tree(List<Member> members) {
       } else if (Utf8.compare(name, member.lastName()) > 0) {
         low = middle + 1;
       } else {
-        return member;
+        return middle;
       }
     }
-    return null;
+    return -1;
   }
 
   /** Returns this tree, whose id is {@code id}, as a directory value with its totals. */
   public TreeValue.Directory toDirectory(TreeId id) {
-    return TreeValue.Directory.of(id, members);
+    return encoding != null ? encoding.toDirectory(id) : TreeValue.Directory.of(id, members);
   }
 
   public StoredObject toObject() {
-    Encoder encoder = new Encoder(16 + 72 * members.size()).writeByte(VERSION);
-    encoder
-        .writeBoolean(!members.isEmpty() && members.getFirst() instanceof Shard)
-        .writeVarint(members.size());
-    for (Member member : members) {
-      encoder.writeString(member.firstName());
-      if (member instanceof Shard shard) {
-        encoder.writeString(shard.lastName()).writeVarint(shard.entryCount());
-      }
-      member.value().writeTo(encoder);
-    }
-    return StoredObject.create(ObjectKind.TREE, encoder.toByteArray());
+    return (encoding != null ? encoding : TreeEncoding.encodeMembers(members)).toObject();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Tree tree && members.equals(tree.members);
+  }
+
+  @Override
+  public int hashCode() {
+    return members.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "Tree" + members;
   }
 
   /** Verifies and parses {@code object}. Illegal, repeated or unsorted names are corrupt data. */

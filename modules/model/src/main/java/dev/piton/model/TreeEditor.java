@@ -53,18 +53,29 @@ public final class TreeEditor {
         continue;
       }
       openDirectories.pop();
-      List<Tree.Member> members =
-          new ArrayList<>(directory.tree().members().size() + directory.edits().size());
-      mergeEdits(directory.tree(), directory.edits(), members);
-      directory.edits().forEach(edit -> addEntry(edit, members));
+      TreeValue.Directory value = closeDirectory(directory);
       if (openDirectories.isEmpty()) {
-        return sharder.buildDirectory(members).id();
+        return (value != null ? value : sharder.buildDirectory(List.of())).id();
       }
-      finishEntry(
-          directory.path(),
-          directory.file(),
-          members.isEmpty() ? null : sharder.buildDirectory(members));
+      finishEntry(directory.path(), directory.file(), value);
     }
+  }
+
+  /** Returns the edited directory, or null if it is empty. */
+  private TreeValue.@Nullable Directory closeDirectory(OpenDirectory directory) {
+    if (directory.edits().size() == 1) {
+      EntryEdit edit = directory.edits().getFirst();
+      Tree tree =
+          edit.value() == null ? null : directory.tree().replaceValue(edit.name(), edit.value());
+      if (tree != null) {
+        return sharder.emitTree(tree);
+      }
+    }
+    List<Tree.Member> members =
+        new ArrayList<>(directory.tree().members().size() + directory.edits().size());
+    mergeEdits(directory.tree(), directory.edits(), members);
+    directory.edits().forEach(edit -> addEntry(edit, members));
+    return members.isEmpty() ? null : sharder.buildDirectory(members);
   }
 
   /** Consumes the change of the entry itself, and opens the entry if changes lie below it. */

@@ -35,7 +35,11 @@ final class TreeSharder {
     } else {
       partitionMembers(members, findCriticalBit(members) / Byte.SIZE, children);
     }
-    Tree tree = new Tree(children);
+    return emitTree(Tree.createEncoded(children));
+  }
+
+  /** {@code tree} must be canonical. */
+  TreeValue.Directory emitTree(Tree tree) {
     StoredObject object = tree.toObject();
     sink.acceptTree(object, tree);
     return tree.toDirectory((TreeId) object.id());

@@ -33,7 +33,7 @@ import java.util.function.Function;
  */
 public final class ObjectTable implements TreeSource {
   private static final long TREE_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 8;
-  private static final int TREE_MEMBER_HEAP_BYTES = 200;
+  private static final int TREE_MEMBER_HEAP_BYTES = 256;
 
   private final Database database;
   private final Cache<TreeId, Tree> parsedTrees =
