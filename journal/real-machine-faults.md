@@ -25,7 +25,7 @@ so a loop restarted nodes as the unit does, and the units themselves were not ru
 | 2 | The same cluster | 560 | 24, aimed at leaders, disks and clocks | 22,847 | 0 |
 | 3 | The same cluster | 300 | 4, and two backups | 12,099 | 17 of `explicit-failure` |
 | 4 | `dc39651` | 300 | 11, and a store removed and added | 12,099 | 0 |
-| 5 | `a33795e` | 130 | 7 | 5,265 | 82 of `explicit-failure` |
+| 5 | `06ec68d` with the fix of finding 1 | 130 | 7 | 5,265 | 82 of `explicit-failure` |
 
 No run lost a write or gave a wrong answer, and none of the 2,832 acknowledged uploads was missing or altered. One store
 restarted during run 4's read-back and was checked for only 314 of 442. All 99 violations are the false 401 below.
@@ -88,7 +88,7 @@ Pauses and partitions lasted 6 to 12 s, full disks 10 to 30 s, and slow disks (1
    failed with "the token expired", although its peer was healthy. Reads were unaffected, since caches use certificates for
    them. A client now asks one other node after a 401. In run 5 the same fault on each central cache in turn gave no error.
    Asking all nodes was rejected: a revoked token would be multiplied at every tier.
-2. **The same fault on the leader is not fixed.** It refused all 82 lands of those 6 s, and none of them landed. Only the leader can
+2. **The same fault on the leader is not fixed.** It refused all 82 lands of those 6 s. Only the leader can
    land, and it must not trust a cache's verdict on a token. It would have to compare its clock with its peers' and hand
    over. With a short-lived token, a small skew has the same effect near the expiry.
 3. **A leader with a full disk kept leading** and refused every land while four stores had space (runs 2 and 4).
