@@ -6,14 +6,19 @@ import com.google.re2j.PatternSyntaxException;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.Utf8;
+import org.jspecify.annotations.Nullable;
 
 /** An RE2 pattern that is matched against single lines, and its prefilter. Not thread-safe. */
 public final class LinePattern {
   private static final int MAX_PATTERN_BYTES = 1024;
+  private static final String METACHARACTERS = "\\.+*?()|[]{}^$";
   private static final int MAX_PROGRAM_SIZE = 2500;
 
   /** Bounds a line's length times the program's size, which is the engine's worst case. */
   private static final long MAX_LINE_COST = 1L << 27;
+
+  /** The pattern, if it has no metacharacter; a substring search is far faster than RE2/J. */
+  private final @Nullable String literal;
 
   private final Matcher matcher;
   private final long programSize;
@@ -34,6 +39,10 @@ public final class LinePattern {
     } catch (PatternSyntaxException e) {
       throw createError(pattern, e.getDescription());
     }
+    literal =
+        pattern.chars().allMatch(character -> METACHARACTERS.indexOf(character) < 0)
+            ? pattern
+            : null;
     prefilter = new Prefilter(summary.factors());
   }
 
@@ -47,7 +56,7 @@ public final class LinePattern {
   }
 
   boolean matchesLine(String line) {
-    return matcher.reset(line).find();
+    return literal != null ? line.contains(literal) : matcher.reset(line).find();
   }
 
   Prefilter getPrefilter() {
