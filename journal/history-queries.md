@@ -35,3 +35,46 @@ alternating runs, in ms:
 | `grep '(?i)deprecated'` | 25, 31, 56 | 70, 89, 129 |
 | `grep '[0-9]{5}'` | 26, 28, 36 | 60, 75, 87 |
 | `grep return`, 2,618 matches | 26, 32, 41 | 69, 87, 110 |
+
+## Cold diffs
+
+A diff of one file at depth 2,048 made 2,052 upstream requests, since each level names the next. Two options were rejected on
+paper. A fetch that compares two roots upstream is exact, but a page limit would become part of the walk that client, cache and
+store must all expand alike. Walking small subtrees whole does nothing for a deep chain above a large directory.
+
+The file lists of the changesets between the revisions already name the paths, so `ChangedPathHints` turns them into one walk
+of each root. A hint costs up to 1,024 headers, which a warm diff should not pay, and needs the history index, which a cut-off
+region lacks. It is therefore taken only after fetches have cost 30 ms, and the fetches between hints double. A recursive
+listing of more than a page below a deep chain, and the scans of a rebase, still take a round trip per level.
+
+Three cold diffs each, through a host on loopback; shared machine, load 140:
+
+| Depth | Before | After |
+|---|---|---|
+| 15 | 19 requests; 403 to 1,224 ms | 9 requests; 185 to 404 ms |
+| 2,048 | 2,052 requests; 6.4 to 12.5 s | 10 to 12 requests; 0.65 to 1.9 s |
+
+## Warm queries
+
+A warm diff verified and parsed each tree again although the cache holds the parsed form, and allocated a part for every pair
+of equal members. Removing both took the host's CPU time for 7,517 paths from 74 to 81 ms down to 55 ms (means of 40 to 100
+requests, shared machine). They were not measured apart, and the builds also differ in other changes to the cache.
+
+`piton sim bench --sections queries,watch --samples 20`, scale 1, two runs on an idle 32-core machine, Git 2.39.5; p50 of whole
+processes in ms:
+
+| Query | Piton | Git |
+|---|---|---|
+| `log`, 100 changesets | 21.5, 24.3 | 21.2, 31.5 |
+| `diff`, 7,517 paths | 53.5, 79.1 | 96.7, 147 |
+| `grep return` in 498 files, 4,516 matches | 51.6, 58.1 | 42.3, 44.2 |
+| `grep '[0-9]{4}[a-z]'`, 55 matches | 29.0, 32.9 | 34.9, 39.1 |
+| `status`, 5,000 files | 36.1, 35.1 | 26.6, 28.9 |
+
+A search with thousands of matches is slower than Git's. RE2/J was the suspect, so a pattern without metacharacters now
+uses a substring search. Measured alone on 4,516 matching lines, that saves only about 2 ms (1.5 to 2.3 ms against 0.1), so the
+guess was mostly wrong and the miss remains. The table precedes that change; the rest of the time was not profiled.
+
+With an 80 ms round trip, an event reached its 50 watchers 50 ms (p50; at most 62 ms) after the acknowledgement. Over 20 lands
+the stores served 25 requests with 5,000 watchers, their connection included, and 24 without. The benchmark's first version
+hung at watcher 2,049, on the SDK's limit of connections per node.

@@ -68,3 +68,23 @@ the second copy became a delta of its own delta. A pack now holds no object twic
 - On Apache Maven's history (13,316 commits, with renames), 3,205 blames and 1,253 checkouts gave no false alarm.
 - A synthetic history of 2.98 million jobs and 26,600 merges took 85 s to check in a 1.5 GB heap, on the shared machine. Its
   digests were random, so every read also formatted a violation; its blames failed at the line count, and cost less than real ones.
+
+## Drafts and watches
+
+**A stack is a merge with a `drafts` field**, so a reader of the trace that ignores the field still sees a valid merge. The
+model knows only single changesets. If no other changeset touched a stack's paths, an upper draft's files at its parent equal
+those at the previous sequence, so each draft becomes a merge with that base, and every existing validator applies. The new
+validator checks the premise, and that the drafts are consecutive. Giving the drafts disjoint files would have needed no such
+step, but would not notice a draft built on the wrong parent, so each draft edits one file of the draft below.
+
+**Draft reads run beside the land, not before it.** Waiting for them is what CI does, but would add a paused reader's delay to
+the merge latency of every fault report. The case that matters remains: a read in another region directly after the
+acknowledgement.
+
+**A watch is judged by its heartbeats too.** A lost last event leaves no gap between events. A watch therefore ends only when it
+has reached a tip that was read after its duration, and a heartbeat past an undelivered changeset is a violation. A store
+failover does not break a watch on a host, so faults alone would seldom cause a resumption; a watcher also moves every 4 s.
+
+Six runs of the `faults` trace (seeds 1 to 6, 6 hosts, two runs with host processes; shared machine, load up to 176) had 110
+faults, 3,355 stacks, 12,579 checkouts of drafts, 2,641 completed watches and 82,789 events. They found no violation. That the
+validators can fail is shown only on scripted histories, in `DraftAndWatchCheckerTest`.
