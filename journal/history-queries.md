@@ -78,3 +78,7 @@ guess was mostly wrong and the miss remains. The table precedes that change; the
 With an 80 ms round trip, an event reached its 50 watchers 50 ms (p50; at most 62 ms) after the acknowledgement. Over 20 lands
 the stores served 25 requests with 5,000 watchers, their connection included, and 24 without. The benchmark's first version
 hung at watcher 2,049, on the SDK's limit of connections per node.
+
+At `--scale 10` with small contents (298,635 files, 100,000 commits) there is one run, on the shared machine at a load of 80 to
+180, so only the ratios mean much. An attempt on the idle machine exceeded its timeout of 270 s. Piton against Git, p50 in ms:
+`log` 62 and 706, `diff` 347 and 800, literal `grep` (95 matches) 35 and 129, `status` 37 and 31. Events took 64 ms (at most 102).
