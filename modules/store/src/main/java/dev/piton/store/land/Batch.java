@@ -68,10 +68,19 @@ final class Batch {
   }
 
   void proposeTo(Quorum quorum) {
-    trees.finishEditing();
+    trees.finishBatch(
+        landedTips.getLast().root(),
+        landedTips.getLast().sequence(),
+        entryLands.stream().mapToInt(land -> land.changesets().size()).sum());
     var _ =
         quorum
-            .proposeEntry(new LogEntry.Advance(expectedTip, collectionCount, entryLands), trees)
+            .proposeEntry(
+                new LogEntry.Advance(
+                    expectedTip,
+                    collectionCount,
+                    entryLands,
+                    fileCount <= MAX_FILE_COUNT ? trees.getObjects() : List.of()),
+                trees)
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }

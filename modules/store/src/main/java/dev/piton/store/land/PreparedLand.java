@@ -5,6 +5,7 @@ import dev.piton.api.Tip;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
+import dev.piton.store.storage.Experiment;
 import java.util.List;
 
 /**
@@ -32,7 +33,9 @@ record PreparedLand(
 
   /** An import is never large: nothing lands beside it. */
   boolean isLarge() {
-    return !requiresCheckedTip && countFiles() > (long) MAX_SMALL_FILE_COUNT * commits.size();
+    return !Experiment.isEnabled("no-staging")
+        && !requiresCheckedTip
+        && countFiles() > (long) MAX_SMALL_FILE_COUNT * commits.size();
   }
 
   PreparedLand withStagedEdits(Tip tip, List<StagedEdit> edits) {

@@ -14,6 +14,7 @@ import dev.piton.model.StoredObject;
 import dev.piton.store.replication.LogEntry;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.storage.Experiment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -104,7 +105,9 @@ public final class Uploader {
 
   /** Makes uploads favor the latency of small lands over their own rate, for a while. */
   void yieldToLands() {
-    yieldDeadline = Deadline.after(YIELD_DURATION);
+    if (!Experiment.isEnabled("no-yield")) {
+      yieldDeadline = Deadline.after(YIELD_DURATION);
+    }
   }
 
   Staging startStaging() {

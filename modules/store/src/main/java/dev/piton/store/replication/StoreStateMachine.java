@@ -11,6 +11,7 @@ import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.model.TreeId;
 import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.Experiment;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
@@ -184,6 +185,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   /** Does not pause applying. As after a crash, the log completes any partly written entry. */
   @Override
   public void saveSnapshot(Path directory) throws IOException {
+    if (Experiment.isEnabled("paused-snapshot") && !applyLock.isHeldByCurrentThread()) {
+      saveCheckpoint(directory);
+      return;
+    }
     try {
       storage.saveSnapshot(directory);
     } catch (PitonException e) {
