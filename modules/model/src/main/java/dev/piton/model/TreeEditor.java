@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * streamed, so memory follows the directories on the current path. Not thread-safe.
  */
 public final class TreeEditor {
-  private static final boolean REPLACES_VALUES =
-      !"whole-encoding".equals(System.getenv("PITON_EXPERIMENT"));
-
   private record EntryEdit(String name, @Nullable TreeValue value) {}
 
   /** A directory on the current path, and the file that the changes leave at the same path. */
@@ -66,7 +63,7 @@ public final class TreeEditor {
 
   /** Returns the edited directory, or null if it is empty. */
   private TreeValue.@Nullable Directory closeDirectory(OpenDirectory directory) {
-    if (REPLACES_VALUES && directory.edits().size() == 1) {
+    if (directory.edits().size() == 1) {
       EntryEdit edit = directory.edits().getFirst();
       Tree tree =
           edit.value() == null ? null : directory.tree().replaceValue(edit.name(), edit.value());

@@ -12,8 +12,7 @@ import java.util.concurrent.locks.LockSupport;
  * slow follower delays nobody. Heartbeats are never delayed. Thread-safe.
  */
 final class FlowControl {
-  private static final int MAX_UNAPPLIED_ENTRY_COUNT =
-      "no-flow-control".equals(System.getenv("PITON_EXPERIMENT")) ? Integer.MAX_VALUE : 16;
+  private static final int MAX_UNAPPLIED_ENTRY_COUNT = 16;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   /** Below the timeout of an append, after which the leader would send its entries again. */

@@ -68,19 +68,10 @@ final class Batch {
   }
 
   void proposeTo(Quorum quorum) {
-    trees.finishBatch(
-        landedTips.getLast().root(),
-        landedTips.getLast().sequence(),
-        entryLands.stream().mapToInt(land -> land.changesets().size()).sum());
+    trees.finishEditing();
     var _ =
         quorum
-            .proposeEntry(
-                new LogEntry.Advance(
-                    expectedTip,
-                    collectionCount,
-                    entryLands,
-                    fileCount <= MAX_FILE_COUNT ? trees.getObjects() : List.of()),
-                trees)
+            .proposeEntry(new LogEntry.Advance(expectedTip, collectionCount, entryLands), trees)
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }

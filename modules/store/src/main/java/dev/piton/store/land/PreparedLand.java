@@ -5,7 +5,6 @@ import dev.piton.api.Tip;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
-import dev.piton.store.storage.Experiment;
 import java.util.List;
 
 /**
@@ -33,9 +32,7 @@ record PreparedLand(
 
   /** An import is never large: nothing lands beside it. */
   boolean isLarge() {
-    return !Experiment.isEnabled("no-staging")
-        && !requiresCheckedTip
-        && countFiles() > (long) MAX_SMALL_FILE_COUNT * commits.size();
+    return !requiresCheckedTip && countFiles() > (long) MAX_SMALL_FILE_COUNT * commits.size();
   }
 
   PreparedLand withStagedEdits(Tip tip, List<StagedEdit> edits) {

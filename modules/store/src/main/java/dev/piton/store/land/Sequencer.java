@@ -13,7 +13,6 @@ import dev.piton.model.TreeSource;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
-import dev.piton.store.storage.Experiment;
 import dev.piton.store.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,8 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Sequencer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
-  private static final int MAX_BATCHES_IN_FLIGHT =
-      Experiment.isEnabled("one-batch") ? 1 : Experiment.isEnabled("five-batches") ? 5 : 3;
+  private static final int MAX_BATCHES_IN_FLIGHT = 3;
   private static final int MIN_BATCH_LIMIT = 8;
 
   /**
@@ -117,7 +115,7 @@ final class Sequencer implements AutoCloseable {
   }
 
   private void sequenceBatch() {
-    Batch batch = new Batch(tip.changeset(), DerivedTrees.createForBatch(storage));
+    Batch batch = new Batch(tip.changeset(), new DerivedTrees(storage));
     TreeSource source =
         DerivedTrees.overlayTrees(
             batchesInFlight.stream().map(Batch::getTrees).toList(), storage.objects());

@@ -14,7 +14,6 @@ import dev.piton.model.StoredObject;
 import dev.piton.store.replication.LogEntry;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
-import dev.piton.store.storage.Experiment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -105,9 +104,7 @@ public final class Uploader {
 
   /** Makes uploads favor the latency of small lands over their own rate, for a while. */
   void yieldToLands() {
-    if (!Experiment.isEnabled("no-yield")) {
-      yieldDeadline = Deadline.after(YIELD_DURATION);
-    }
+    yieldDeadline = Deadline.after(YIELD_DURATION);
   }
 
   Staging startStaging() {

@@ -8,7 +8,6 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
 import dev.piton.store.storage.DerivedTrees;
-import dev.piton.store.storage.Experiment;
 import dev.piton.store.storage.HistoryBacklog;
 import dev.piton.store.storage.MainTable;
 import dev.piton.store.storage.Storage;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * become visible in order. Only the apply thread calls it.
  */
 final class BatchPipeline {
-  private static final int MAX_BATCHES_IN_FLIGHT = Experiment.isEnabled("serial-apply") ? 1 : 4;
+  private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
   /** Requests that started at a recent tip still read the trees that these batches replaced. */
   private static final int EVICTION_DELAY_BATCH_COUNT = 32;
@@ -89,10 +88,7 @@ final class BatchPipeline {
         previous == null
             ? writeHistory(indexedSteps)
             : previous.historyWrite().thenCompose(_ -> writeHistory(indexedSteps));
-    DerivedTrees trees =
-        proposal.getTrees() != null
-            ? proposal.getTrees()
-            : advance.trees().isEmpty() ? deriveTrees(steps) : carryTrees(advance);
+    DerivedTrees trees = proposal.getTrees() != null ? proposal.getTrees() : deriveTrees(steps);
 
     Tip tip = steps.getLast().tip();
     WriteBuffer buffer = storage.createBuffer();
@@ -151,7 +147,7 @@ final class BatchPipeline {
           .prefetchTrees(
               tips.getTip().root(), steps.stream().map(step -> step.changeset().files()).toList());
     }
-    DerivedTrees trees = DerivedTrees.createForBatch(storage);
+    DerivedTrees trees = new DerivedTrees(storage);
     TreeSource source =
         DerivedTrees.overlayTrees(
             batchesInFlight.stream().map(StartedBatch::trees).toList(), storage.objects());
@@ -163,13 +159,7 @@ final class BatchPipeline {
               ? trees.applyChanges(source, parentRoot, iterateFiles(step))
               : trees.applyStagedEdit(source, parentRoot, step.stagedEdit()));
     }
-    trees.finishBatch(steps.getLast().tip().root(), steps.getLast().tip().sequence(), steps.size());
-    return trees;
-  }
-
-  private DerivedTrees carryTrees(LogEntry.Advance advance) {
-    DerivedTrees trees = new DerivedTrees(storage);
-    trees.addCarriedTrees(advance.trees());
+    trees.finishEditing();
     return trees;
   }
 

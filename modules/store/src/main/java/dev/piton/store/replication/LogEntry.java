@@ -37,13 +37,8 @@ public sealed interface LogEntry {
    *
    * @param collectionCount as in {@link Draft}; the lowest of the lands
    */
-  record Advance(
-      ChangesetId expectedTip, long collectionCount, List<Land> lands, List<StoredObject> trees)
-      implements LogEntry {
-    public Advance(ChangesetId expectedTip, long collectionCount, List<Land> lands) {
-      this(expectedTip, collectionCount, lands, List.of());
-    }
-  }
+  record Advance(ChangesetId expectedTip, long collectionCount, List<Land> lands)
+      implements LogEntry {}
 
   /** Deletes uploads if the last applied entry is {@code expectedIndex}, and otherwise nothing. */
   record Collect(long expectedIndex, List<ObjectId> uploads) implements LogEntry {}
@@ -109,9 +104,6 @@ public sealed interface LogEntry {
               .writeVarint(collect.expectedIndex())
               .writeList(collect.uploads(), (id, output) -> output.writeObjectId(id));
     }
-    if (this instanceof Advance advance && !advance.trees().isEmpty()) {
-      encoder.writeList(advance.trees(), StoredObject::writeTo);
-    }
     return encoder.toByteArray();
   }
 
@@ -133,8 +125,7 @@ public sealed interface LogEntry {
                 new Advance(
                     decoder.readChangesetId(),
                     decoder.readVarint(),
-                    decoder.readList(Land::readFrom),
-                    decoder.hasRemaining() ? readObjects(decoder) : List.of());
+                    decoder.readList(Land::readFrom));
             case 4 -> new Collect(decoder.readVarint(), decoder.readList(Decoder::readObjectId));
             default -> throw new CorruptDataException("log entry type=" + type + " is unknown");
           };

@@ -11,7 +11,6 @@ import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.model.TreeId;
 import dev.piton.store.storage.DerivedTrees;
-import dev.piton.store.storage.Experiment;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
@@ -185,10 +184,6 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   /** Does not pause applying. As after a crash, the log completes any partly written entry. */
   @Override
   public void saveSnapshot(Path directory) throws IOException {
-    if (Experiment.isEnabled("paused-snapshot") && !applyLock.isHeldByCurrentThread()) {
-      saveCheckpoint(directory);
-      return;
-    }
     try {
       storage.saveSnapshot(directory);
     } catch (PitonException e) {

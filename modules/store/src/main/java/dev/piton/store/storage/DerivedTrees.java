@@ -8,7 +8,6 @@ import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
-import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,58 +37,6 @@ public final class DerivedTrees {
   private final List<CompletableFuture<Void>> writes = new ArrayList<>();
   private List<StoredObject> unwrittenTrees = new ArrayList<>();
   private long heapBytes;
-
-  private final List<StoredObject> allObjects = new ArrayList<>();
-  private boolean omitsIntermediateTrees = false;
-
-  public List<StoredObject> getObjects() {
-    return allObjects;
-  }
-
-  public void addCarriedTrees(List<StoredObject> trees) {
-    for (StoredObject tree : trees) {
-      unwrittenTrees.add(tree);
-      if (unwrittenTrees.size() >= WRITE_TREE_COUNT) {
-        startWrite();
-      }
-    }
-    startWrite();
-  }
-
-  /** Stores the trees of {@code root} whole, and for each other tree the batch that rebuilds it. */
-  public void finishBatch(TreeId root, long lastSequence, int changesetCount) {
-    if (omitsIntermediateTrees) {
-      Set<TreeId> reachable = new HashSet<>();
-      collectReachable(root, reachable);
-      List<StoredObject> omitted =
-          unwrittenTrees.stream().filter(tree -> !reachable.contains(tree.id())).toList();
-      unwrittenTrees.removeIf(tree -> !reachable.contains(tree.id()));
-      writes.add(
-          storage.writeAhead(buffer ->
-              omitted.forEach(tree ->
-                  storage
-                      .objects()
-                      .addRecipe(buffer, tree.id(), lastSequence - changesetCount, lastSequence))));
-    }
-    finishEditing();
-  }
-
-  private void collectReachable(TreeId id, Set<TreeId> reachable) {
-    Tree tree = newTrees.get(id);
-    if (tree != null && reachable.add(id)) {
-      for (Tree.Member member : tree.members()) {
-        if (member.value() instanceof TreeValue.Directory directory) {
-          collectReachable(directory.id(), reachable);
-        }
-      }
-    }
-  }
-
-  public static DerivedTrees createForBatch(Storage storage) {
-    DerivedTrees trees = new DerivedTrees(storage);
-    trees.omitsIntermediateTrees = Experiment.isEnabled("rebuilt-trees");
-    return trees;
-  }
 
   public DerivedTrees(Storage storage) {
     this.storage = storage;
@@ -173,19 +120,14 @@ public final class DerivedTrees {
     newTrees.put((TreeId) object.id(), tree);
     unwrittenTrees.add(object);
     heapBytes += ObjectTable.estimateHeapBytes(tree);
-    if (Experiment.isEnabled("trees-in-log")) {
-      allObjects.add(object);
-    }
     if (heapBytes >= MAX_HEAP_BYTES) {
-      omitsIntermediateTrees = false;
-      allObjects.clear();
       startWrite();
       awaitWrites();
       writes.clear();
       newTrees.clear();
       replacedIds.clear();
       heapBytes = 0;
-    } else if (!omitsIntermediateTrees && unwrittenTrees.size() >= WRITE_TREE_COUNT) {
+    } else if (unwrittenTrees.size() >= WRITE_TREE_COUNT) {
       startWrite();
     }
   }

@@ -10,7 +10,6 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
-import dev.piton.model.Encoder;
 import dev.piton.model.FileList;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
@@ -19,19 +18,14 @@ import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.Tree;
-import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
 import java.io.ByteArrayOutputStream;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of this replica, verified on every read. NOT_FOUND here only means that the replica
@@ -41,11 +35,6 @@ public final class ObjectTable implements TreeSource {
   private static final long TREE_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 8;
   private static final int TREE_MEMBER_HEAP_BYTES = 256;
 
-  private final Cache<Long, Map<ObjectId, StoredObject>> rebuiltBatches =
-      Caffeine.newBuilder()
-          .maximumSize(256)
-          .expireAfterAccess(java.time.Duration.ofSeconds(1))
-          .build();
   private final Database database;
   private final Cache<TreeId, Tree> parsedTrees =
       Caffeine.newBuilder()
@@ -160,51 +149,6 @@ public final class ObjectTable implements TreeSource {
     }
   }
 
-  void addRecipe(WriteBuffer buffer, ObjectId id, long parentSequence, long lastSequence) {
-    buffer.addRecord(
-        Column.LOOKUPS,
-        id.toKey(),
-        new Encoder(20).writeVarint(parentSequence).writeVarint(lastSequence).toByteArray());
-  }
-
-  private byte @Nullable [] rebuildTree(ObjectId id) {
-    byte[] recipe = database.readValue(Column.LOOKUPS, id.toKey());
-    if (recipe == null) {
-      return null;
-    }
-    Decoder decoder = new Decoder(recipe);
-    long sequence = decoder.readVarint();
-    long lastSequence = decoder.readVarint();
-    Map<ObjectId, StoredObject> objects = rebuiltBatches.getIfPresent(lastSequence);
-    if (objects == null || !objects.containsKey(id)) {
-      objects = rebuildBatch(sequence, lastSequence);
-      rebuiltBatches.put(lastSequence, objects);
-    }
-    StoredObject object = objects.get(id);
-    return object == null ? null : object.encoded();
-  }
-
-  private Map<ObjectId, StoredObject> rebuildBatch(long sequence, long lastSequence) {
-    MainTable main = new MainTable(database);
-    Map<ObjectId, StoredObject> objects = new HashMap<>();
-    Map<ObjectId, Tree> trees = new HashMap<>();
-    TreeId root = readChangeset(main.readChangesetId(sequence)).root();
-    while (sequence < lastSequence) {
-      root =
-          TreeEditor.applyChanges(
-              treeId -> Objects.requireNonNullElseGet(trees.get(treeId), () -> readTree(treeId)),
-              root,
-              readChangeset(main.readChangesetId(++sequence))
-                  .files()
-                  .iterateFiles(this::readObject),
-              (object, tree) -> {
-                objects.put(object.id(), object);
-                trees.put(object.id(), tree);
-              });
-    }
-    return objects;
-  }
-
   void cacheTree(TreeId id, Tree tree) {
     parsedTrees.put(id, tree);
   }
@@ -216,9 +160,6 @@ public final class ObjectTable implements TreeSource {
 
   private <T> T readVerified(ObjectId id, Function<StoredObject, T> verifyingParser) {
     byte[] encoded = database.readValue(Column.OBJECTS, id.toKey());
-    if (encoded == null && id instanceof TreeId) {
-      encoded = rebuildTree(id);
-    }
     if (encoded == null) {
       throw PitonException.notFound(id.describe() + " does not exist");
     }
