@@ -145,8 +145,8 @@ final class Dispatch {
   }
 
   /**
-   * Leaving nodes that other calls have found silent is a failover. It needs no budget, and applies
-   * to long calls too.
+   * Leaving nodes that other calls have found silent or not ready is a failover. It needs no
+   * budget, and applies to long calls too.
    */
   private boolean tryAcquireHedge(Endpoint next) {
     boolean isFailover =
@@ -156,10 +156,12 @@ final class Dispatch {
   }
 
   private boolean hasFailed(Endpoint endpoint) {
-    return endpoint.isSuspect()
-        && (call.kind().isHedged
-            ? endpoint.getPool(call.kind().lane).getSilenceNanos() > Router.MIN_SILENCE_NANOS
-            : endpoint.getSilenceNanos() > STALL_TIMEOUT.toNanos());
+    if (!endpoint.isSuspect() || endpoint.hasFailedProbe()) {
+      return endpoint.isSuspect();
+    }
+    return call.kind().isHedged
+        ? endpoint.getPool(call.kind().lane).getSilenceNanos() > Router.MIN_SILENCE_NANOS
+        : endpoint.getSilenceNanos() > STALL_TIMEOUT.toNanos();
   }
 
   private void scheduleHedge() {

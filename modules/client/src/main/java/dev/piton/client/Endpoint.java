@@ -133,6 +133,11 @@ final class Endpoint {
     return isSuspect;
   }
 
+  /** Returns whether the last probe went unanswered or found the node not ready. */
+  boolean hasFailedProbe() {
+    return hasFailedProbe;
+  }
+
   Health getHealth() {
     return isSuspect ? Health.SUSPECT : returnTime.isExpired() ? Health.HEALTHY : Health.RETURNING;
   }

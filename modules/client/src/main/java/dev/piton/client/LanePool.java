@@ -1,5 +1,6 @@
 package dev.piton.client;
 
+import dev.piton.api.Deadline;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -13,12 +14,15 @@ import org.eclipse.jetty.client.Result;
 final class LanePool {
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final long MAX_REDIAL_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** Jetty keeps one connection pool per distinct tag. */
   private record PoolTag(LanePool lane, long generation) {}
 
   private final HttpClient client;
   private final Function<String, Request> requestFactory;
   private long generationCount;
+  private Deadline nextRedial = Deadline.after(Duration.ZERO);
   private volatile PoolTag currentTag = new PoolTag(this, 0);
   private volatile long lastDataNanos = System.nanoTime();
 
@@ -51,6 +55,13 @@ final class LanePool {
    * long again. Calls on the replaced connection fail, and are retried.
    */
   synchronized void redial() {
+    if (!nextRedial.isExpired()) {
+      return;
+    }
+    // A paused node accepts each connection, and has all their handshakes to do when it resumes.
+    nextRedial =
+        Deadline.after(
+            Duration.ofNanos(Math.min(getSilenceNanos() / 20, MAX_REDIAL_INTERVAL_NANOS)));
     PoolTag tag = new PoolTag(this, ++generationCount);
     long startNanos = System.nanoTime();
     createProbe(tag)
