@@ -175,7 +175,7 @@ public class HttpRepository implements Repository {
                 null));
     try (attempt) {
       attempt.setReadTimeout(FEED_STALL_TIMEOUT);
-      router.abandonIfSilent(attempt);
+      router.abandonIfQuietOnStandby(attempt);
       // Calls have moved to another node by now, and its tips would be ahead of this node's feed.
       while (!router.hasBetterEndpoint(attempt.getEndpoint())) {
         sink.accept(FeedProtocol.readEvent(attempt));

@@ -24,6 +24,8 @@ final class Router implements AutoCloseable {
   /** A suspect node that has sent nothing for this long is taken to have failed, not to be slow. */
   static final long MIN_SILENCE_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final Duration MIN_FEED_DURATION = Duration.ofSeconds(1);
+
   private final ClientOptions options;
   private final HttpTransport transport;
   private volatile List<Endpoint> endpoints = List.of();
@@ -135,6 +137,28 @@ final class Router implements AutoCloseable {
       stream.setReplaceable(
           () -> hasBetterEndpoint(endpoint) && endpoint.getSilenceNanos() > MIN_SILENCE_NANOS);
     }
+  }
+
+  /**
+   * Lets the feed fail early if it is quiet on a node that calls do not use, since no call would
+   * find that node silent. It then resumes on the node that they use.
+   */
+  void abandonIfQuietOnStandby(Attempt feed) {
+    // Bounds the reconnections if the preferred node answers probes but cannot serve the feed.
+    Deadline earliest = Deadline.after(MIN_FEED_DURATION);
+    Endpoint source = feed.getEndpoint();
+    LanePool pool = source.getPool(Call.Kind.FEED.lane);
+    if (endpoints.size() > 1) {
+      feed.setReplaceable(() ->
+          pool.getSilenceNanos() > MIN_SILENCE_NANOS
+              && (hasBetterEndpoint(source) || (earliest.isExpired() && isStandby(source))));
+    }
+  }
+
+  private boolean isStandby(Endpoint endpoint) {
+    return endpoints.stream()
+        .takeWhile(other -> !other.equals(endpoint))
+        .anyMatch(other -> other.getHealth() == Endpoint.Health.HEALTHY);
   }
 
   /** From now on, keeps a connection of {@code lane} open to every node. */

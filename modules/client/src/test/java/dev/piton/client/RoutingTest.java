@@ -34,6 +34,12 @@ class RoutingTest {
       (_, exchange) ->
           MockNode.sendAnswer(exchange, 200, Rpc.READ_MAIN.answerCodec().encode(Tip.GENESIS));
 
+  private static final MockNode.Handler OPEN_STREAM =
+      (_, exchange) -> {
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().flush();
+      };
+
   private final HttpTransport transport = new HttpTransport(null);
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(transport));
 
@@ -115,10 +121,9 @@ class RoutingTest {
   void streamEndsOnceAnotherCallHasFoundItsNodeSilent() throws Exception {
     CountDownLatch streaming = new CountDownLatch(1);
     MockNode silent =
-        startNode((_, exchange) -> {
+        startNode((body, exchange) -> {
           if (streaming.getCount() > 0) {
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().flush();
+            OPEN_STREAM.handleRequest(body, exchange);
           }
         });
     silent.isReady = false;
@@ -163,6 +168,25 @@ class RoutingTest {
 
     client.router.rankEndpoints().getFirst().getPool(Call.Lane.CONTROL).redial();
     assertThat(read.join()).isEqualTo(Tip.GENESIS);
+  }
+
+  @Test
+  void quietFeedLeavesAStandbyNode() throws IOException {
+    MockNode preferred = startNode(GENESIS_TIP);
+    preferred.isReady = false;
+    MockNode standby = startNode(OPEN_STREAM);
+    PitonClient client = connectInOrder(List.of(preferred, standby));
+    client.router.rankEndpoints().getFirst().markSuspect();
+    try (Attempt feed = client.router.openStream(Call.ofGet("/v1/feed", Call.Kind.BULK))) {
+      assertThat(feed.getEndpoint()).hasToString(standby.getUrl());
+      feed.setReadTimeout(Duration.ofHours(1));
+      client.router.abandonIfQuietOnStandby(feed);
+      preferred.isReady = true;
+      waitUntil(
+          () -> client.router.rankEndpoints().getFirst().toString().equals(preferred.getUrl()));
+
+      assertThatThrownBy(feed::read).isInstanceOf(SocketTimeoutException.class);
+    }
   }
 
   @Test
