@@ -116,6 +116,9 @@ public final class AdmissionController implements AutoCloseable {
       }
       dropped = queue.addRequest(ticket, System.nanoTime());
       queuedCount += dropped == null ? 1 : 0;
+      if (queuedCount == 1) {
+        LockSupport.unpark(dispatcher);
+      }
     }
     if (dropped != null) {
       refuseRequest(dropped, "is full, with max_queued=" + limits.maxQueued());
@@ -227,8 +230,11 @@ public final class AdmissionController implements AutoCloseable {
       Ticket request = takeNextRequest();
       if (request != null) {
         startTicket(request);
-      } else {
+      } else if (hasQueuedRequest() || budgets.stream().anyMatch(MemoryBudget::hasWaiters)) {
         LockSupport.parkNanos(nextSweepNanos - System.nanoTime());
+      } else if (!isClosed) {
+        // A sweep concerns only waiters, and the first one unparks this thread.
+        LockSupport.park();
       }
       if (System.nanoTime() - nextSweepNanos >= 0) {
         sweepRequests();

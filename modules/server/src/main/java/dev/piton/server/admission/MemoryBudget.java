@@ -114,6 +114,10 @@ final class MemoryBudget {
     return name;
   }
 
+  synchronized boolean hasWaiters() {
+    return waiterCount > 0;
+  }
+
   synchronized long getReservedBytes() {
     return reservedBytes;
   }
