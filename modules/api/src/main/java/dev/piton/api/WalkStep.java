@@ -118,14 +118,10 @@ public sealed interface WalkStep {
     }
   }
 
-  static Read of(Want want) {
-    return switch (want) {
-      case Want.Single single -> new Leaf(single.id(), -1);
-      case Want.Walk walk ->
-          walk.root() instanceof ChangesetId id
-              ? new Header(id, walk.paths(), walk.depth())
-              : Directory.ofRoot((TreeId) walk.root(), walk.paths(), walk.depth());
-    };
+  static Read of(Want.Walk walk) {
+    return walk.root() instanceof ChangesetId id
+        ? new Header(id, walk.paths(), walk.depth())
+        : Directory.ofRoot((TreeId) walk.root(), walk.paths(), walk.depth());
   }
 
   /**

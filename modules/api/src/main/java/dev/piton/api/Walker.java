@@ -45,7 +45,13 @@ public final class Walker implements Consumer<StoredObject> {
 
   public Walker(
       List<Want> wants, @Nullable Visitor visitor, Function<StoredObject, Tree> treeParser) {
-    wants.forEach(want -> steps.add(WalkStep.of(want)));
+    for (Want want : wants) {
+      if (want instanceof Want.Single single) {
+        steps.add(new WalkStep.Leaf(single.id(), -1));
+      } else if (want instanceof Want.Walk walk) {
+        steps.add(WalkStep.of(walk));
+      }
+    }
     this.visitor = visitor;
     this.treeParser = treeParser;
   }

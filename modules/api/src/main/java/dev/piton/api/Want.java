@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
-/** One part of a fetch. A client lists what it wants and never what it has. */
+/** One part of a fetch. A client lists what it wants, and never the objects that it has. */
 public sealed interface Want {
   /** How far a walk continues at a selected path. */
   enum Depth {
@@ -47,9 +47,24 @@ public sealed interface Want {
     }
   }
 
+  /**
+   * A hint, which adds nothing to the walk. After the rest of its answer, a cache may send objects
+   * under {@code paths} that {@code changeset} has and {@code base} has not, in any order.
+   */
+  record Changes(ChangesetId changeset, ChangesetId base, List<RepositoryPath> paths)
+      implements Want {
+    private static final int CODE = 5;
+  }
+
   default void writeTo(Encoder encoder) {
     switch (this) {
       case Single single -> encoder.writeObjectId(single.id()).writeByte(0);
+      case Changes changes ->
+          encoder
+              .writeObjectId(changes.changeset())
+              .writeByte(Changes.CODE)
+              .writeDigest(changes.base().digest())
+              .writeList(changes.paths(), (path, output) -> output.writePath(path));
       case Walk walk ->
           encoder
               .writeObjectId(walk.root())
@@ -82,6 +97,9 @@ public sealed interface Want {
   private static Want readWant(Decoder decoder, Function<Decoder, RepositoryPath> pathReader) {
     ObjectId id = decoder.readObjectId();
     int depthCode = decoder.readByte();
+    if (depthCode == Changes.CODE && id instanceof ChangesetId changeset) {
+      return new Changes(changeset, decoder.readChangesetId(), decoder.readList(pathReader));
+    }
     Decoder.check(depthCode <= Depth.values().length, "a want has an unknown depth");
     return depthCode == 0
         ? new Single(id)

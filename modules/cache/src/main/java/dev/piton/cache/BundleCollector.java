@@ -9,6 +9,7 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,19 @@ final class BundleCollector {
       collector.collectObjects(request, tip.changeset());
     }
     return new TipBundle(tip, List.copyOf(collector.objects.values()));
+  }
+
+  /** Returns the objects for the first {@link Want.Changes} among {@code wants}. */
+  static Collection<StoredObject> collectChanges(ObjectCache cache, List<Want> wants) {
+    BundleCollector collector = new BundleCollector(cache);
+    int requestCount = 0;
+    for (Want want : wants) {
+      if (want instanceof Want.Changes changes && ++requestCount <= TipBundle.MAX_REQUEST_COUNT) {
+        collector.collectObjects(
+            new TipBundle.Request(changes.base(), changes.paths()), changes.changeset());
+      }
+    }
+    return collector.objects.values();
   }
 
   private void collectObjects(TipBundle.Request request, ChangesetId tip) {

@@ -2,57 +2,129 @@ package dev.piton.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.TipBundle;
+import dev.piton.api.WalkStep;
 import dev.piton.api.Want;
+import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Guesses whether a host holds an earlier version of a path. If not, one upstream request brings
- * trees and content; if so, asking for the trees first avoids fetching unchanged blobs again. A
- * wrong guess costs only bytes or a round trip. Thread-safe.
+ * Guesses which version of a path a host holds. If none, one upstream request brings trees and
+ * content; otherwise it brings what has changed since that version. A wrong guess costs only bytes
+ * or a round trip. Thread-safe.
  */
 final class ColdPathPredictor {
   private static final int MAX_PATH_COUNT = 4096;
 
+  /**
+   * @param coldPaths the paths of which little is expected to be local
+   * @param changes a {@link Want.Changes} for each version at which the other paths are held
+   */
+  record Prediction(PathSelection coldPaths, List<Want> changes) {}
+
+  /** {@code sample} is a blob under the path; it is evicted at about the same time as the rest. */
+  private record Version(ChangesetId changeset, ObjectId sample) {}
+
+  /** Picks a blob for each selected directory of one fetch. Not thread-safe. */
+  static final class Samples {
+    private final Map<RepositoryPath, ObjectId> firstBlobs = new HashMap<>();
+    private @Nullable RepositoryPath unsampledPath;
+    private @Nullable ObjectId lastBlob;
+
+    void recordStep(WalkStep.Read step) {
+      if (step instanceof WalkStep.Directory directory) {
+        // Beneath a selected directory, the selection is the instance ALL.
+        if (directory.paths().isSelected() && !directory.paths().equals(PathSelection.ALL)) {
+          unsampledPath = directory.path();
+        }
+      } else if (step.id() instanceof BlobId) {
+        lastBlob = step.id();
+        if (unsampledPath != null) {
+          firstBlobs.putIfAbsent(unsampledPath, lastBlob);
+          unsampledPath = null;
+        }
+      }
+    }
+  }
+
   private final ObjectCache objects;
 
-  /**
-   * For each served path, a blob of that fetch; it is evicted at about the same time as the rest.
-   */
-  private final Cache<RepositoryPath, ObjectId> samples =
+  /** The last served version of each path. */
+  private final Cache<RepositoryPath, Version> versions =
       Caffeine.newBuilder().maximumSize(MAX_PATH_COUNT).executor(Runnable::run).build();
 
   ColdPathPredictor(ObjectCache objects) {
     this.objects = objects;
   }
 
-  PathSelection predictColdPaths(List<Want> wants) {
-    return PathSelection.of(listContentPaths(wants).filter(this::isCold).toList());
+  Prediction predictPaths(List<Want> wants) {
+    List<RepositoryPath> coldPaths = new ArrayList<>();
+    List<Want> changes = new ArrayList<>();
+    visitContentWalks(
+        wants,
+        (changeset, paths) -> {
+          Map<ChangesetId, List<RepositoryPath>> pathsByBase = new LinkedHashMap<>();
+          for (RepositoryPath path : paths) {
+            ChangesetId base = findHeldVersion(path);
+            if (base == null) {
+              coldPaths.add(path);
+            } else if (!base.equals(changeset)) {
+              pathsByBase.computeIfAbsent(base, _ -> new ArrayList<>()).add(path);
+            }
+          }
+          pathsByBase.forEach((base, heldPaths) -> {
+            if (changes.size() < TipBundle.MAX_REQUEST_COUNT) {
+              changes.add(
+                  new Want.Changes(
+                      changeset, base, new TipBundle.Request(base, heldPaths).paths()));
+            }
+          });
+        });
+    return new Prediction(PathSelection.of(coldPaths), changes);
   }
 
-  void recordFetch(List<Want> wants, ObjectId sample) {
-    listContentPaths(wants).forEach(path -> samples.put(path, sample));
-  }
-
-  private boolean isCold(RepositoryPath path) {
-    ObjectId sample = samples.getIfPresent(path);
-    if (sample != null && objects.findObject(sample) != null) {
-      return false;
+  void recordFetch(List<Want> wants, Samples samples) {
+    ObjectId lastBlob = samples.lastBlob;
+    if (lastBlob == null) {
+      return;
     }
-    return path.isRoot() || isCold(path.getParent());
+    visitContentWalks(
+        wants,
+        (changeset, paths) -> {
+          for (RepositoryPath path : paths) {
+            versions.put(
+                path, new Version(changeset, samples.firstBlobs.getOrDefault(path, lastBlob)));
+          }
+        });
   }
 
-  private static Stream<RepositoryPath> listContentPaths(List<Want> wants) {
-    return wants.stream()
-        .flatMap(want ->
-            want instanceof Want.Walk walk
-                    && walk.depth() == Want.Depth.CONTENT
-                    && walk.root() instanceof ChangesetId
-                ? walk.paths().toPaths().stream()
-                : Stream.empty());
+  /** Returns the changeset at which {@code path}, or else its nearest ancestor, was served. */
+  private @Nullable ChangesetId findHeldVersion(RepositoryPath path) {
+    Version version = versions.getIfPresent(path);
+    if (version != null && objects.hasObject(version.sample())) {
+      return version.changeset();
+    }
+    return path.isRoot() ? null : findHeldVersion(path.getParent());
+  }
+
+  private static void visitContentWalks(
+      List<Want> wants, BiConsumer<ChangesetId, List<RepositoryPath>> visitor) {
+    for (Want want : wants) {
+      if (want instanceof Want.Walk walk
+          && walk.depth() == Want.Depth.CONTENT
+          && walk.root() instanceof ChangesetId changeset) {
+        visitor.accept(changeset, walk.paths().toPaths());
+      }
+    }
   }
 }

@@ -29,7 +29,8 @@ final class Fetcher {
   /** Each ancestor of a missing object would otherwise walk up to it again. */
   private static final int MAX_SUBTREE_FAILURE_COUNT = 4;
 
-  private static final PathSelection NO_PATHS = PathSelection.of(List.of());
+  private static final ColdPathPredictor.Prediction NO_PREDICTION =
+      new ColdPathPredictor.Prediction(PathSelection.of(List.of()), List.of());
 
   private final ObjectCache objects;
   private final ObjectLoader loader;
@@ -53,6 +54,7 @@ final class Fetcher {
 
   void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     new Fetch(wants).streamAnswer(sink);
+    BundleCollector.collectChanges(objects, wants).forEach(sink);
   }
 
   /** Loads the first window of {@code want}, which bounds the cost of a wrong guess. */
@@ -78,6 +80,7 @@ final class Fetcher {
     private final Walker walker;
     private @Nullable PathSelection coldPaths;
     private @Nullable CachedObject current;
+    private final ColdPathPredictor.Samples samples = new ColdPathPredictor.Samples();
     private int subtreeFailureCount;
     private long unknownSizeBytes = INITIAL_UNKNOWN_SIZE_BYTES;
 
@@ -95,8 +98,8 @@ final class Fetcher {
         }
         streamObjects(objects::findObject, sink);
       }
-      if (predictor != null && current != null && current.object().id() instanceof BlobId sample) {
-        predictor.recordFetch(wants, sample);
+      if (predictor != null) {
+        predictor.recordFetch(wants, samples);
       }
     }
 
@@ -112,6 +115,9 @@ final class Fetcher {
           return;
         }
         current = cached;
+        if (predictor != null) {
+          samples.recordStep(step);
+        }
         walker.accept(cached.object());
         sink.accept(cached.object());
       }
@@ -139,14 +145,19 @@ final class Fetcher {
       if (!(nextId instanceof BlobId)) {
         tips.awaitFeed();
       }
+      List<Want> hints = List.of();
       if (coldPaths == null) {
-        coldPaths = predictor == null ? NO_PATHS : predictor.predictColdPaths(wants);
+        ColdPathPredictor.Prediction prediction =
+            predictor == null ? NO_PREDICTION : predictor.predictPaths(wants);
+        coldPaths = prediction.coldPaths();
+        hints = prediction.changes();
       }
       Deque<Iterator<WalkStep>> stack = new ArrayDeque<>(List.of(walker.iteratePendingSteps()));
       List<ObjectLoader.Miss> misses;
       do {
         misses = new MissScanner(objects, window, coldPaths, unknownSizeBytes).scanSteps(stack);
-        loader.loadMisses(misses, window);
+        loader.loadMisses(misses, hints, window);
+        hints = List.of();
         unknownSizeBytes = window.getMeanObjectBytes(unknownSizeBytes);
       } while (!misses.isEmpty() && !(window.isFull() && window.findObject(nextId) != null));
       return requireNonNull(window.findObject(nextId));

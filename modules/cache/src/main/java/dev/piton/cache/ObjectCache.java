@@ -2,8 +2,6 @@ package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,18 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class ObjectCache implements AutoCloseable {
   final LongAdder memoryHitCount = new LongAdder();
   final LongAdder diskHitCount = new LongAdder();
-  private final Cache<ObjectId, CachedObject> memory;
+  private final ObjectMemory memory;
   private final @Nullable DiskCache disk;
   private final Function<StoredObject, CachedObject> verifier;
 
   ObjectCache(CacheOptions options, Function<StoredObject, CachedObject> verifier) {
     this.verifier = verifier;
     memory =
-        Caffeine.newBuilder()
-            .maximumWeight(options.memoryBytes())
-            .<ObjectId, CachedObject>weigher((_, cached) -> cached.estimateHeapBytes())
-            .executor(Runnable::run)
-            .build();
+        options.tier() == Tier.HOST
+            ? new ClockMemory(options.memoryBytes())
+            : new TinyLfuMemory(options.memoryBytes());
     disk =
         options.hasDisk()
             ? new DiskCache(requireNonNull(options.diskDirectory()), options.diskBytes())
@@ -36,7 +32,7 @@ final class ObjectCache implements AutoCloseable {
   }
 
   @Nullable CachedObject findObject(ObjectId id) {
-    CachedObject cached = memory.getIfPresent(id);
+    CachedObject cached = memory.findObject(id);
     if (cached != null) {
       memoryHitCount.increment();
       return cached;
@@ -44,14 +40,19 @@ final class ObjectCache implements AutoCloseable {
     cached = disk == null ? null : disk.readObject(id);
     if (cached != null) {
       diskHitCount.increment();
-      memory.put(id, cached);
+      memory.addObject(cached);
     }
     return cached;
   }
 
   /** Looks only in memory, and counts as neither a hit nor a use. */
   @Nullable CachedObject peekObject(ObjectId id) {
-    return memory.policy().getIfPresentQuietly(id);
+    return memory.peekObject(id);
+  }
+
+  /** Does not count as a use of an object that is in memory. */
+  boolean hasObject(ObjectId id) {
+    return peekObject(id) != null || findObject(id) != null;
   }
 
   /** Returns the cached copy, or else {@code object} once it is verified. */
@@ -61,13 +62,13 @@ final class ObjectCache implements AutoCloseable {
   }
 
   void admitObject(CachedObject cached) {
-    if (memory.asMap().putIfAbsent(cached.object().id(), cached) == null && disk != null) {
+    if (memory.addObject(cached) && disk != null) {
       disk.writeObject(cached.object());
     }
   }
 
   long getMemoryBytes() {
-    return memory.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    return memory.getSizeBytes();
   }
 
   @Override

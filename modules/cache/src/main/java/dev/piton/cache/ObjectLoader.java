@@ -46,9 +46,10 @@ final class ObjectLoader {
 
   /**
    * Adds {@code misses}, whose ids are distinct, to {@code window}: the first, and the others while
-   * it has room. A miss whose load another request cancelled is left for the next call.
+   * it has room. A miss whose load another request cancelled is left for the next call. {@code
+   * hints} go with a request for a tree or a changeset, whose descendants are unknown.
    */
-  void loadMisses(List<Miss> misses, Window window) {
+  void loadMisses(List<Miss> misses, List<Want> hints, Window window) {
     if (misses.isEmpty()) {
       return;
     }
@@ -66,7 +67,7 @@ final class ObjectLoader {
           ownMisses.add(miss);
         }
       }
-      fetchMisses(ownMisses, window, owned);
+      fetchMisses(ownMisses, hints, window, owned);
     } catch (RuntimeException e) {
       owned.values().forEach(load -> SharedLoads.shareFailure(load, e));
       throw e;
@@ -86,11 +87,12 @@ final class ObjectLoader {
         unresolved.add(miss);
       }
     }
-    fetchMisses(unresolved, window, Map.of());
+    fetchMisses(unresolved, List.of(), window, Map.of());
   }
 
   private void fetchMisses(
       List<Miss> misses,
+      List<Want> hints,
       Window window,
       Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
     if (misses.isEmpty()) {
@@ -98,20 +100,26 @@ final class ObjectLoader {
     }
     missCount.add(misses.size());
     try {
-      fetchOnce(misses, window, owned);
+      fetchOnce(misses, hints, window, owned);
     } catch (CorruptDataException _) {
       // The upstream verified its copy, so the damage was in transit or in memory.
-      fetchOnce(misses, window, owned);
+      fetchOnce(misses, List.of(), window, owned);
     }
   }
 
   private void fetchOnce(
       List<Miss> misses,
+      List<Want> hints,
       Window window,
       Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
     List<Want> wants = new ArrayList<>(misses.size());
+    boolean hasOnlyBlobs = true;
     for (Miss miss : misses) {
       wants.addAll(miss.wants());
+      hasOnlyBlobs &= miss.id() instanceof BlobId;
+    }
+    if (!hasOnlyBlobs) {
+      wants.addAll(hints);
     }
     List<CachedObject> received = new ArrayList<>();
     try {

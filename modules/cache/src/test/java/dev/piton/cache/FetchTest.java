@@ -17,7 +17,9 @@ import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
 import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.PathSelection;
@@ -136,6 +138,57 @@ class FetchTest {
 
     assertThat(host.getStatus().upstreamRequests() - before.upstreamRequests()).isEqualTo(3);
     assertThat(host.getStatus().upstreamObjects() - before.upstreamObjects()).isLessThan(40);
+  }
+
+  @Test
+  void checkoutAfterChangesTakesOneRequestToARegionForPathsOfDifferentVersions() {
+    origin.landFiles(createFiles(DEEP_DIRECTORY, 300));
+    Tip first = origin.landFiles(createFiles("other", 300));
+    try (CacheRepository region = openCache(origin, Tier.REGION)) {
+      CacheRepository host = openCache(region, Tier.HOST);
+      fetchIds(host, createWalk(first, DEEP_DIRECTORY));
+      Tip second = origin.landFiles(FileEdit.writeText(DEEP_DIRECTORY + "/x0/y0/z0/f0", "new"));
+      fetchIds(host, createWalk(second, "other"));
+      Tip third = origin.landFiles(FileEdit.writeText("other/x1/y1/z1/added", "added"));
+      Want walk = createWalk(third, DEEP_DIRECTORY, "other");
+      fetchIds(region, walk);
+      CacheStatus before = host.getStatus();
+
+      assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(origin, walk));
+
+      assertThat(host.getStatus().upstreamRequests() - before.upstreamRequests()).isEqualTo(1);
+      assertThat(host.getStatus().upstreamObjects() - before.upstreamObjects()).isLessThan(60);
+    }
+  }
+
+  @Test
+  void hintsSurviveTheirEncodingAndAddNothingToTheWalk() {
+    Tip base = origin.landFiles(FileEdit.writeText("a/f", "old"));
+    Tip tip = origin.landFiles(FileEdit.writeText("a/f", "new"));
+    Want hint =
+        new Want.Changes(tip.changeset(), base.changeset(), List.of(RepositoryPath.of("a")));
+    byte[] encoded = new Encoder().writeList(List.of(hint), Want::writeTo).toByteArray();
+
+    assertThat(Decoder.decodeAll(encoded, Want::readWants)).containsExactly(hint);
+    assertThat(fetchIds(origin, hint, createWalk(tip, "a")))
+        .isEqualTo(fetchIds(origin, createWalk(tip, "a")));
+  }
+
+  @Test
+  void hostKeepsAPopularDirectoryWhileOthersPassThrough() {
+    for (int index = 0; index < 20; index++) {
+      origin.landFiles(createFiles("d" + index, 100));
+    }
+    Tip tip = origin.readMain();
+    CacheRepository host = CacheRepository.open(origin, CacheOptions.ofMemory(Tier.HOST, 300_000));
+    fetchIds(host, createWalk(tip, "d0"));
+    for (int index = 1; index < 20; index++) {
+      long fetchCount = origin.getFetchCount();
+      fetchIds(host, createWalk(tip, "d0"));
+      assertThat(origin.getFetchCount()).isEqualTo(fetchCount);
+      fetchIds(host, createWalk(tip, "d" + index));
+    }
+    assertThat(host.getStatus().memoryBytes()).isBetween(250_000L, 300_000L);
   }
 
   @Test
