@@ -10,6 +10,7 @@ import dev.piton.client.PitonClient;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
 import dev.piton.config.Role;
+import dev.piton.model.ChangesetId;
 import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.ContentDigest;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the server CPU time of a checkout by a machine that has none of its files. */
 final class ColdHostBenchmark {
@@ -76,7 +78,7 @@ final class ColdHostBenchmark {
               try (CacheRepository cache =
                   CacheRepository.open(
                       clients.get(hostIndex), CacheOptions.ofMemory(Tier.HOST, HOST_CACHE_BYTES))) {
-                job.checkDigest("piton", digestCheckout(cache, job.paths()));
+                job.checkDigest("piton", digestCheckout(cache, job.paths(), null));
               }
               return true;
             };
@@ -125,11 +127,12 @@ final class ColdHostBenchmark {
   }
 
   /** Returns the {@link ContentDigest} sum of {@code paths} at main's tip. */
-  static long digestCheckout(Repository repository, List<String> paths)
+  static long digestCheckout(
+      Repository repository, List<String> paths, @Nullable ChangesetId pinned)
       throws IOException, InterruptedException {
     TraceEvent.Read read = new TraceEvent.Read(0, 0, Operation.CHECKOUT, paths, null, null);
     return new SdkReadExecutor()
-        .runRead(new SimulatedHost(0, repository, null), repository, read, null)
+        .runRead(new SimulatedHost(0, repository, null), repository, read, pinned)
         .inspectAnswer()
         .digest();
   }

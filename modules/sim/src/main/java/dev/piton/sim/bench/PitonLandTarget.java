@@ -113,7 +113,8 @@ final class PitonLandTarget implements LandTarget {
 
   @Override
   public long digestDirectory(String path) throws IOException, InterruptedException {
-    return ColdHostBenchmark.digestCheckout(clients.getFirst(), List.of(path));
+    return ColdHostBenchmark.digestCheckout(
+        clients.getFirst(), List.of(path), readMain().changeset());
   }
 
   static String formatReceipt(Change change, LandResult.Landed landed) {
