@@ -779,7 +779,7 @@ components:
         manifest: {$ref: '#/components/schemas/OptionalId'}
     Status:
       type: object
-      required: [name, role, region, epoch, ready, leader, sequence, upstream_requests, upstream_objects, raft]
+      required: [name, role, region, epoch, ready, leader, below_disk_reserve, sequence, upstream_requests, upstream_objects, raft]
       properties:
         name: {type: string}
         role:
@@ -789,6 +789,7 @@ components:
         epoch: {type: string}
         ready: {type: boolean}
         leader: {type: boolean}
+        below_disk_reserve: {type: boolean, description: Whether a store would refuse writes as the leader.}
         sequence: {type: integer, description: The newest changeset that the node knows.}
         upstream_requests: {type: integer}
         upstream_objects: {type: integer}

@@ -84,6 +84,7 @@ final class CacheBackend implements Backend {
         config,
         status.isReady(),
         false,
+        false,
         status.sequence(),
         status.upstreamRequests(),
         status.upstreamObjects(),

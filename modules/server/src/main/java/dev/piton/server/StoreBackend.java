@@ -23,28 +23,20 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A store with its Raft replica. */
 final class StoreBackend implements Backend {
-  private static final Logger LOG = LoggerFactory.getLogger(StoreBackend.class);
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
-
   private final NodeConfig config;
   private final Store store;
   private final StorePeers peers;
   private final Path checkpointsDirectory;
+  private final LeadershipHandover handover;
 
   private StoreBackend(
       NodeConfig config, Store store, StorePeers peers, Path checkpointsDirectory) {
@@ -52,6 +44,7 @@ final class StoreBackend implements Backend {
     this.config = config;
     this.store = store;
     this.peers = peers;
+    handover = new LeadershipHandover(store, peers, this::isBelowDiskReserve);
   }
 
   static StoreBackend open(
@@ -118,6 +111,7 @@ final class StoreBackend implements Backend {
         config,
         status.isReady(),
         status.isLeader(),
+        isBelowDiskReserve(),
         status.sequence(),
         0,
         0,
@@ -208,20 +202,16 @@ final class StoreBackend implements Backend {
 
   @Override
   public void prepareShutdown() throws InterruptedException {
-    if (store.getStatus().isLeader() && !peers.getNames().isEmpty()) {
-      try {
-        store
-            .getLog()
-            .transferLeadership(null)
-            .get(HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      } catch (ExecutionException | TimeoutException e) {
-        LOG.warn("no other store took over leadership: {}", e.toString());
-      }
-    }
+    handover.transferLeadership(null);
+  }
+
+  private boolean isBelowDiskReserve() {
+    return config.dataDirectory().toFile().getUsableSpace() < config.getDiskReserveBytes();
   }
 
   @Override
   public void close() {
+    handover.close();
     store.close();
     peers.close();
   }

@@ -199,7 +199,7 @@ final class TestServer implements AutoCloseable {
     @Override
     public NodeStatus getStatus() {
       return new NodeStatus(
-          config.name(), "host", 0, config.epoch(), isReady, false, 0, 0, 0, null);
+          config.name(), "host", 0, config.epoch(), isReady, false, false, 0, 0, 0, null);
     }
 
     @Override

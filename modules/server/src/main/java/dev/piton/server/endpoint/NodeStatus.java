@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer of {@code GET /v1/status}. The counters begin at the node's start.
  *
+ * @param belowDiskReserve whether a store would refuse writes as the leader
  * @param sequence the newest changeset that the node knows
  * @param raft the replica's view of the log, on a store only
  */
@@ -17,6 +18,7 @@ public record NodeStatus(
     String epoch,
     boolean ready,
     boolean leader,
+    boolean belowDiskReserve,
     long sequence,
     long upstreamRequests,
     long upstreamObjects,
@@ -26,6 +28,7 @@ public record NodeStatus(
       NodeConfig config,
       boolean ready,
       boolean leader,
+      boolean belowDiskReserve,
       long sequence,
       long upstreamRequests,
       long upstreamObjects,
@@ -37,6 +40,7 @@ public record NodeStatus(
         config.epoch(),
         ready,
         leader,
+        belowDiskReserve,
         sequence,
         upstreamRequests,
         upstreamObjects,

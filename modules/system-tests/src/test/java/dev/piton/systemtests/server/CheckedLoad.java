@@ -24,6 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class CheckedLoad implements AutoCloseable {
   private static final String TARGET = "/v1/file?path=load";
+  private static final int SAMPLE_COUNT = 20;
   private static final Duration PAUSE = Duration.ofMillis(20);
 
   private final TestCluster cluster;
@@ -115,14 +116,18 @@ final class CheckedLoad implements AutoCloseable {
     Polling.waitUntil("more lands", () -> isStopped || changesets.size() >= expectedCount);
   }
 
-  /** Stops the load, and checks that every store has every acknowledged version. */
+  /**
+   * Stops the load, and reads the last version and a sample of earlier ones from every store. A
+   * changeset id covers its ancestors, so the last one shows that no acknowledged land is missing.
+   */
   @Override
   public void close() {
     isStopped = true;
     clients.join();
     for (TestNode store : cluster.getNodes("store")) {
       cluster.waitUntilReady(store);
-      for (int version = 0; version < changesets.size(); version++) {
+      int stride = 1 + changesets.size() / SAMPLE_COUNT;
+      for (int version = changesets.size() - 1; version >= 0; version -= stride) {
         String target = TARGET + "&rev=" + changesets.get(version);
         assertThat(
                 parseVersion(sendUntilAnswered(cluster.getApi(store), "GET", target, new byte[0])))

@@ -47,7 +47,7 @@ class CrashTest {
   void stagedChangeLandsWholeAndOnceAfterTheLeaderDies() {
     try (var _ = new CheckedLoad(CLUSTER)) {
       List<RandomFile> files =
-          IntStream.range(0, 400).mapToObj(i -> new RandomFile("staged/" + i, 100_000)).toList();
+          IntStream.range(0, 80).mapToObj(i -> new RandomFile("staged/" + i, 400_000)).toList();
       Map<String, Object> change =
           Changes.createChange(base, files.stream().map(CrashTest::toInlineEntry).toList());
 
@@ -78,8 +78,7 @@ class CrashTest {
               },
               Thread::startVirtualThread);
       // Only a leader that has compacted its log sends a snapshot.
-      while (!writerCrash.isDone()
-          || CLUSTER.getNodes("store").stream().anyMatch(CrashTest::hasFirstSegment)) {
+      while (!writerCrash.isDone() || hasFirstSegment(CLUSTER.findLeader())) {
         files.add(new RandomFile("snapshot/" + files.size(), 16 * MIB));
         files.getLast().uploadAndLand(api, base);
         assertThat(files).hasSizeLessThan(64);

@@ -1,7 +1,8 @@
 package dev.piton.systemtests.server;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.piton.config.DataDirectory;
@@ -11,6 +12,7 @@ import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -99,7 +101,7 @@ class DiskFaultTest {
   }
 
   @Test
-  void followerWithFullDiskStopsServingAndResumesWhenSpaceReturns() throws IOException {
+  void storeHandsOverAtItsReserveStopsWhenFullAndResumesWhenSpaceReturns() throws IOException {
     try (TestCluster cluster = TestCluster.startSmall()) {
       TestNode store = cluster.getNodes("store").getFirst();
       Path disk = store.dataDirectory();
@@ -111,8 +113,14 @@ class DiskFaultTest {
       try (var load = new CheckedLoad(cluster)) {
         cluster.startNode(store);
         cluster.waitUntilReady(store);
+        cluster.createCommand("store", "handover", store.name()).runSuccessfully();
 
-        assertThatIOException().isThrownBy(() -> fillDisk(disk.resolve("filler")));
+        fillDisk(disk.resolve("filler"), 4 << 20); // The reserve is 2%, or 5 MiB.
+        cluster.waitForLogMessage(store, "below its reserve; handing leadership");
+        load.waitForLands();
+        assertThat(cluster.findLeader()).isNotEqualTo(store);
+
+        fillDisk(disk.resolve("filler"), 0);
         cluster.waitForLogMessage(store, "is full; waiting");
         load.waitForLands();
         Files.delete(disk.resolve("filler"));
@@ -125,11 +133,15 @@ class DiskFaultTest {
     }
   }
 
-  private static void fillDisk(Path file) throws IOException {
-    try (OutputStream output = Files.newOutputStream(file)) {
-      for (int index = 0; index < 256; index++) {
-        output.write(new byte[1 << 20]);
+  private static void fillDisk(Path file, long freeBytes) throws IOException {
+    FileStore disk = Files.getFileStore(file.getParent());
+    try (OutputStream output = Files.newOutputStream(file, CREATE, APPEND)) {
+      for (long excess; (excess = disk.getUsableSpace() - freeBytes) > 0; ) {
+        output.write(new byte[(int) Math.min(excess, 1 << 20)]);
       }
+    } catch (IOException e) {
+      // The store took the last page first.
+      assertThat(disk.getUsableSpace()).as(e.toString()).isLessThan(1 << 20);
     }
   }
 
