@@ -122,6 +122,22 @@ class ReplicationTest {
   }
 
   @Test
+  void commitsAlthoughRoundTripsExceedTheElectionTimeout() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      cluster.startAll();
+      cluster.setLinkDelay(TestCluster.ELECTION_TIMEOUT.toMillis() * 6 / 10);
+
+      TestCluster.waitUntil(
+          "five commits under one leader",
+          () -> {
+            TestNode leader = cluster.waitForLeader();
+            return IntStream.range(0, 5)
+                .allMatch(_ -> TestCluster.succeeds(leader.proposeValue("value")));
+          });
+    }
+  }
+
+  @Test
   void failedApplyStopsTheReplica() throws Exception {
     try (var cluster = new TestCluster(directory, 1)) {
       TestNode node = cluster.startAll();

@@ -25,6 +25,7 @@ final class RaftNodeOptions extends NodeOptions {
   final TransportClient client;
   final CommitNotifier commitNotifier;
   final Elections elections;
+  final ElectionTimeout electionTimeout;
 
   /** Set by {@link RaftRpcClient} while the node starts. */
   volatile @Nullable ReplicatorGroup replicatorGroup;
@@ -36,6 +37,7 @@ final class RaftNodeOptions extends NodeOptions {
       CommitNotifier commitNotifier,
       Elections elections) {
     this.elections = elections;
+    electionTimeout = new ElectionTimeout(options.electionTimeout());
     this.client = client;
     this.commitNotifier = commitNotifier;
     setInitialConf(
@@ -46,7 +48,6 @@ final class RaftNodeOptions extends NodeOptions {
     setSnapshotIntervalSecs(0); // RaftStateMachine triggers snapshots by log bytes.
     setRpcInstallSnapshotTimeout(Integer.MAX_VALUE); // Heartbeats on its connection detect failure.
     setElectionPriority(ElectionPriority.NotElected); // Until the recovery gate opens.
-    setElectionTimeoutMs(Math.toIntExact(options.electionTimeout().toMillis()));
     setCatchupMargin(64);
     setDisableCli(true);
     setTimerPoolSize(2);
@@ -61,6 +62,12 @@ final class RaftNodeOptions extends NodeOptions {
     // has its whole log since its snapshot, so this must exceed snapshotThresholdBytes.
     raft.setMaxLogsInMemoryBytes(
         Math.max(2 * options.snapshotThresholdBytes(), MIN_MEMORY_LOG_BYTES));
+  }
+
+  /** SOFAJRaft reads it at each check for silence. Its timers keep the period of the start. */
+  @Override
+  public int getElectionTimeoutMs() {
+    return electionTimeout.getMillis();
   }
 
   /**

@@ -170,6 +170,7 @@ public final class Replica implements ReplicatedLog {
       if (!lifecycle.isStopped()) {
         startSnapshotIfDue();
         backlog.checkBacklog();
+        nodeOptions.electionTimeout.recordTerm(storage.term.getTerm(), System.nanoTime());
         StalledReplicators.resumeReplicators(requireNonNull(nodeOptions.replicatorGroup));
       }
     } catch (RuntimeException | Error e) {
