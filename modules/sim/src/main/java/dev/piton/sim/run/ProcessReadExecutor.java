@@ -43,7 +43,7 @@ import tools.jackson.databind.JsonNode;
 public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   private static final int EXIT_ERROR = 1;
   private static final int EXIT_UNAVAILABLE = 4;
-  private static final long MAX_INSPECTION_DELAY_MICROS = 5_000_000;
+  private static final long MAX_INSPECTION_DELAY_MICROS = 20_000_000;
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final String METADATA_DIRECTORY = ".piton";
 

@@ -204,8 +204,16 @@ public final class Checkout {
   }
 
   private Base stageFiles(Directory staging) {
-    try (StagingSink sink = new StagingSink(staging)) {
-      Base base = download.fetchFiles(sink, progress);
+    try (CheckoutQueue.Permit permit = CheckoutQueue.SHARED.acquirePermit();
+        StagingSink sink = new StagingSink(staging)) {
+      Base base =
+          download.fetchFiles(
+              sink,
+              (fileCount, totalFileCount, sizeBytes) -> {
+                permit.recordProgress(fileCount, sizeBytes);
+                progress.reportProgress(fileCount, totalFileCount, sizeBytes);
+              },
+              permit::close);
       sink.writeState(WorkspaceState.of(base, download.getPaths(), sink.getGeneration()));
       WorkspaceException.checkNotInterrupted();
       return base;

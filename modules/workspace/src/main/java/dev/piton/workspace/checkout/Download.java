@@ -87,7 +87,7 @@ public final class Download implements AutoCloseable {
   public static Base downloadFiles(
       Repository repository, Revision revision, List<RepositoryPath> paths, FileSink sink) {
     try (Download download = new Download(repository, revision, paths)) {
-      return download.fetchFiles(sink, (_, _, _) -> {});
+      return download.fetchFiles(sink, (_, _, _) -> {}, () -> {});
     }
   }
 
@@ -95,7 +95,8 @@ public final class Download implements AutoCloseable {
     return paths;
   }
 
-  Base fetchFiles(FileSink sink, Progress progress) {
+  /** {@code onSpeculated} runs when only the wait for main and the corrections remain. */
+  Base fetchFiles(FileSink sink, Progress progress, Runnable onSpeculated) {
     if (mainTip == null) {
       return walkFiles(revision.resolveId(repository), sink, progress).requireBase();
     }
@@ -104,6 +105,7 @@ public final class Download implements AutoCloseable {
       Tip recent = knownTip != null || mainTip.isDone() ? knownTip : repository.readRecentTip();
       if (recent != null && !mainTip.isDone()) {
         Walk speculative = walkFiles(recent.changeset(), sink, progress);
+        onSpeculated.run();
         if (correctFiles(speculative, awaitBundle(), sink)) {
           return new Base(awaitMain().changeset(), awaitMain().sequence());
         }
