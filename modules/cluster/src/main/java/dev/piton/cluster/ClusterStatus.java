@@ -1,11 +1,16 @@
 package dev.piton.cluster;
 
+import dev.piton.api.Scope;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.Role;
 import dev.piton.security.KeyStores;
+import dev.piton.security.TlsContexts;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,11 +19,13 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The observed state of a local cluster.
+ * The observed state of a local cluster or a deployment.
  *
  * @param problems one line for each thing that an operator should act on; empty if healthy
  */
@@ -43,14 +50,33 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       @Nullable Long sequence,
       List<String> problems) {}
 
-  /** Probes all nodes concurrently, so silent nodes cost one timeout in all. */
+  /** Reads the state of the local cluster or the deployment in {@code directory}. */
+  public static ClusterStatus read(Path directory) throws IOException {
+    if (!Files.exists(Inventory.getFile(directory))) {
+      return LocalCluster.open(directory).readStatus();
+    }
+    ClusterAuthority authority = ClusterAuthority.open(directory);
+    String token =
+        authority
+            .readTokenIssuer()
+            .issueToken("cluster-status", Scope.READ, Instant.now().plus(Duration.ofHours(1)));
+    SSLSocketFactory sockets =
+        TlsContexts.createClientContext(authority.getCaCertificate()).getSocketFactory();
+    return probeNodes(
+        Inventory.read(directory).nodes(), node -> probeDeployedNode(node, token, sockets));
+  }
+
   static ClusterStatus read(ClusterFile cluster) {
+    return probeNodes(cluster.nodes(), node -> probeLocalNode(node, cluster.token()));
+  }
+
+  /** Probes all nodes concurrently, so silent nodes cost one timeout in all. */
+  private static <T> ClusterStatus probeNodes(List<T> targets, Function<T, NodeStatus> probe) {
     List<NodeStatus> nodes;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<CompletableFuture<NodeStatus>> probes =
-          cluster.nodes().stream()
-              .map(
-                  n -> CompletableFuture.supplyAsync(() -> probeNode(n, cluster.token()), executor))
+          targets.stream()
+              .map(target -> CompletableFuture.supplyAsync(() -> probe.apply(target), executor))
               .toList();
       nodes = probes.stream().map(CompletableFuture::join).toList();
     }
@@ -77,63 +103,95 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
             stores.size() / 2 + 1);
   }
 
-  private static NodeStatus probeNode(LocalNode node, String token) {
+  private static NodeStatus probeLocalNode(LocalNode node, String token) {
     ProcessState processState = node.readProcessState();
-    String state = processState.name().toLowerCase(Locale.ROOT);
-    List<String> problems = new ArrayList<>();
-    boolean isLeader = false;
-    Long sequence = null;
+    Observation observation = new Observation();
+    observation.state = processState.name().toLowerCase(Locale.ROOT);
     switch (processState) {
-      case STOPPED -> problems.add("stopped; see " + node.logFile());
-      case PAUSED -> problems.add("paused; resume it with `kill -CONT " + node.pid() + "`");
-      case RUNNING -> {
-        try {
-          JsonNode status = NodeProbe.readStatus(node, token);
-          isLeader = status.path("leader").asBoolean(false);
-          sequence = status.path("sequence").asLong(0);
-          state = status.path("ready").asBoolean(false) ? "ready" : "not-ready";
-          if (!state.equals("ready")) {
-            problems.add("not ready; see " + node.logFile());
-          }
-        } catch (IOException e) {
-          state = "unresponsive";
-          problems.add("GET /v1/status failed: " + e.getMessage());
-        }
-      }
+      case STOPPED -> observation.problems.add("stopped; see " + node.logFile());
+      case PAUSED ->
+          observation.problems.add("paused; resume it with `kill -CONT " + node.pid() + "`");
+      case RUNNING -> observation.probeNode(node.url(), token, null, node.logFile().toString());
     }
-    problems.addAll(findFileProblems(node));
-    return new NodeStatus(
-        node.name(),
-        node.role().getWireName(),
-        node.region(),
-        state,
-        processState == ProcessState.STOPPED ? null : node.pid(),
-        node.url().toString(),
-        isLeader,
-        sequence,
-        problems);
+    observation.problems.addAll(findFileProblems(node));
+    return observation.toStatus(
+        new Inventory.Entry(node.name(), node.role().getWireName(), node.region(), node.url()),
+        processState == ProcessState.STOPPED ? null : node.pid());
+  }
+
+  private static NodeStatus probeDeployedNode(
+      Inventory.Entry node, String token, SSLSocketFactory sockets) {
+    Observation observation = new Observation();
+    observation.probeNode(node.url(), token, sockets, "its log");
+    return observation.toStatus(node, null);
   }
 
   private static List<String> findFileProblems(LocalNode node) {
     List<String> problems = new ArrayList<>();
     try {
       NodeConfig config = NodeConfigFile.read(node.configFile());
-      long freeBytes = node.dataDirectory().toFile().getUsableSpace();
-      if (node.role() == Role.STORE
-          && node.dataDirectory().toFile().exists()
-          && freeBytes < config.getDiskReserveBytes()) {
-        problems.add(
-            "refuses writes: %d MiB of disk are free, below the reserve of %d MiB"
-                .formatted(freeBytes >> 20, config.getDiskReserveBytes() >> 20));
-      }
       Instant expiry =
           KeyStores.readCertificate(config.keys().keyStore()).getNotAfter().toInstant();
-      if (expiry.isBefore(Instant.now().plus(EXPIRY_WARNING))) {
+      if (isNearExpiry(expiry)) {
         problems.add("its certificate expires at " + expiry + "; `piton cluster up` renews it");
       }
     } catch (ConfigException e) {
       problems.add(String.valueOf(e.getMessage()));
     }
     return problems;
+  }
+
+  private static boolean isNearExpiry(Instant expiry) {
+    return expiry.isBefore(Instant.now().plus(EXPIRY_WARNING));
+  }
+
+  /** What is known of one node so far. */
+  private static final class Observation {
+    private final List<String> problems = new ArrayList<>();
+    private String state = "unresponsive";
+    private boolean isLeader;
+    private @Nullable Long sequence;
+
+    void probeNode(URI url, String token, @Nullable SSLSocketFactory sockets, String logName) {
+      NodeProbe.Answer answer;
+      try {
+        answer = NodeProbe.readStatus(url, token, sockets);
+      } catch (IOException e) {
+        state = "unresponsive";
+        problems.add("GET /v1/status failed: " + e.getMessage());
+        return;
+      }
+      JsonNode status = answer.status();
+      isLeader = status.path("leader").asBoolean(false);
+      sequence = status.path("sequence").asLong(0);
+      state = status.path("ready").asBoolean(false) ? "ready" : "not-ready";
+      if (!state.equals("ready")) {
+        JsonNode awaitedStores = status.at("/raft/awaited_peer_ids");
+        problems.add(
+            awaitedStores.isEmpty()
+                ? "not ready; see " + logName
+                : "not ready; its recovery waits for stores=" + awaitedStores);
+      }
+      if (status.path("disk_low").asBoolean(false)) {
+        problems.add("refuses writes: its free disk space is below the reserve");
+      }
+      Instant expiry = answer.certificateExpiry();
+      if (expiry != null && isNearExpiry(expiry)) {
+        problems.add("its certificate expires at " + expiry + "; `piton deploy` renews it");
+      }
+    }
+
+    NodeStatus toStatus(Inventory.Entry node, @Nullable Long pid) {
+      return new NodeStatus(
+          node.name(),
+          node.role(),
+          node.region(),
+          state,
+          pid,
+          node.url().toString(),
+          isLeader,
+          sequence,
+          problems);
+    }
   }
 }

@@ -65,6 +65,7 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
       for (NodeSpec node : file.topology().nodes()) {
         updates.add(writeNode(file, node, NodeDirectory.of(directory, node.name()), provisioner));
       }
+      Inventory.of(file.topology()).write(directory);
       return new Deployment(updates, findRemovedNodes(directory, file.topology()));
     }
   }

@@ -5,12 +5,17 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Single requests to one node's loopback listener, without retries or failover. */
+/** Single requests to one node, without retries or failover. */
 final class NodeProbe {
   private static final int TIMEOUT_MILLIS = (int) Duration.ofSeconds(3).toMillis();
 
@@ -29,11 +34,28 @@ final class NodeProbe {
     }
   }
 
-  static JsonNode readStatus(LocalNode node, String token) throws IOException {
-    HttpURLConnection connection = openConnection(node.url().resolve("/v1/status"));
+  /**
+   * @param certificateExpiry null without TLS
+   */
+  record Answer(JsonNode status, @Nullable Instant certificateExpiry) {}
+
+  /**
+   * @param sockets null for plain HTTP
+   */
+  static Answer readStatus(URI url, String token, @Nullable SSLSocketFactory sockets)
+      throws IOException {
+    HttpURLConnection connection = openConnection(url.resolve("/v1/status"));
     connection.setRequestProperty("Authorization", "Bearer " + token);
-    try (InputStream body = connection.getInputStream()) {
-      return JsonMapper.shared().readTree(body);
+    try {
+      Instant expiry = null;
+      if (connection instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(sockets);
+        https.connect();
+        expiry = ((X509Certificate) https.getServerCertificates()[0]).getNotAfter().toInstant();
+      }
+      try (InputStream body = connection.getInputStream()) {
+        return new Answer(JsonMapper.shared().readTree(body), expiry);
+      }
     } catch (JacksonException e) {
       throw new IOException("the response is not JSON", e);
     } finally {

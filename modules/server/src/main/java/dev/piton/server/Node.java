@@ -73,7 +73,9 @@ public final class Node {
       }
     } catch (InterruptedException e) {
       LOG.info("interrupted before the node had started or drained");
-    }
+} catch (IOException e) {
+if (!(e.getCause() instanceof InterruptedException)) { throw e; }
+LOG.info("interrupted before the node had started"); }
     LOG.info("stopped");
   }
 

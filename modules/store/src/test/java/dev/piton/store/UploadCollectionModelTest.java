@@ -128,6 +128,9 @@ class UploadCollectionModelTest {
       case 0, 1, 2, 3, 4, 5 -> {
         uploadBlob(leader, requireNonNull(CONTENTS.get(name)));
         listParts(name).forEach(part -> uploadTimes.put(part, step));
+        if (random.nextInt(8) == 0) {
+          referToUpload(leader, name, step);
+        }
       }
       case 6 -> referToUpload(leader, name, step);
       case 7 -> referToContent(leader, name, step);
@@ -193,7 +196,8 @@ class UploadCollectionModelTest {
     Store leader = cluster.getLeader();
     LandRequest request =
         createRequest(leader.readMain().changeset(), writeUpload("f" + step, computeId(name)));
-    Instant cutoff = stepStarts.get(step);
+    uploadBlob(leader, requireNonNull(CONTENTS.get(name)));
+    Instant cutoff = advanceClock();
     cluster.holdProposals();
     CompletableFuture<Integer> collection =
         CompletableFuture.supplyAsync(

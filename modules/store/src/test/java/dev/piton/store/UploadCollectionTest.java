@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Blobs;
 import dev.piton.api.LandResult;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
@@ -90,6 +91,21 @@ class UploadCollectionTest extends ClusterTestBase {
 
     assertThat(collection.join()).isZero();
     assertThat(store.findBlob(blob).sizeBytes()).isEqualTo(CONTENT.length);
+  }
+
+  @Test
+  void keepsChunksThatCollectedBlobSharesWithLandedOne() {
+    byte[] landedContent = new byte[Manifest.CHUNK_BYTES + 1];
+    BlobId abandoned = uploadBlob(store, new byte[Manifest.CHUNK_BYTES + 2]);
+    BlobId landed = uploadBlob(store, landedContent);
+    Lands.landOnTip(store, writeUpload("f", landed));
+    Instant cutoff = advanceClock();
+
+    assertThat(collectUploads(store, cutoff)).as("the manifest").isEqualTo(1);
+    assertThat(collectUploads(store, cutoff)).as("its last chunk").isEqualTo(1);
+    assertThat(collectUploads(store, cutoff)).isZero();
+    assertFailsWith(ErrorCode.NOT_FOUND, () -> store.findBlob(abandoned));
+    assertThat(Blobs.readBytes(store, store.findBlob(landed))).isEqualTo(landedContent);
   }
 
   @Test

@@ -15,14 +15,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "status", description = "Show every node's state, and what is wrong.")
 final class ClusterStatusCommand implements Subcommand {
-  @Parameters(paramLabel = "DIR", description = "The cluster's directory.")
+  @Parameters(paramLabel = "DIR", description = "The directory of a local cluster or a deployment.")
   private Path directory;
 
   @Mixin private JsonOption json;
 
   @Override
   public void run(Invocation invocation) throws Exception {
-    printStatus(LocalCluster.open(directory).readStatus(), json, invocation.out());
+    printStatus(ClusterStatus.read(directory), json, invocation.out());
   }
 
   static void printStatus(ClusterStatus status, JsonOption json, Output output) {

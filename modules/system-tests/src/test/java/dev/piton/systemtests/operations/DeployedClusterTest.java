@@ -93,6 +93,13 @@ class DeployedClusterTest {
             .withVariable("PITON_CA_FILE", deployment.resolve("authority/ca.pem"))
             .runSuccessfully();
     assertThat(file.getStdout()).isEqualTo("2");
+
+    Polling.waitUntil(
+        "no problems", () -> runPiton("cluster", "status", deployment).contains("No problems."));
+    nodes.getFirst().close();
+    assertThat(runPiton("cluster", "status", deployment))
+        .contains("no leader", "store: GET /v1/status failed")
+        .doesNotContain("host: ");
   }
 
   private String formatNode(String role, NodeConfig ports) {
