@@ -53,8 +53,8 @@ can fail, I removed guards:
 |---|---|
 | All four conditions of the state machine | 4 of the 5 race tests fail |
 | Only the condition on lands | The model test **passed**: its racing land rarely named a blob that was garbage. It now uploads that blob first, and fails |
-| The chunk links | The model test fails |
+| The chunk links | The model test **passed** here too, since it rarely landed an uploaded large blob. It now does, and fails |
 | The list of drafts | The model test fails |
 
 The schedule itself was checked once with three real stores, restarted under `libfaketime` 8 days ahead. The first pass
-deleted a small blob and a manifest, the next one the three chunks, and a landed blob of the same age stayed.
+deleted a small blob and a manifest, the next one the three chunks, and a landed blob of the same age stayed on all three.

@@ -130,6 +130,14 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     List<String> problems = new ArrayList<>();
     try {
       NodeConfig config = NodeConfigFile.read(node.configFile());
+      long freeBytes = node.dataDirectory().toFile().getUsableSpace();
+      if (node.role() == Role.STORE
+          && node.dataDirectory().toFile().exists()
+          && freeBytes < config.getDiskReserveBytes()) {
+        problems.add(
+            "refuses writes: %d MiB of disk are free, below the reserve of %d MiB"
+                .formatted(freeBytes >> 20, config.getDiskReserveBytes() >> 20));
+      }
       Instant expiry =
           KeyStores.readCertificate(config.keys().keyStore()).getNotAfter().toInstant();
       if (isNearExpiry(expiry)) {
@@ -172,9 +180,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
                 ? "not ready; see " + logName
                 : "not ready; its recovery waits for stores=" + awaitedStores);
       }
-      if (status.path("disk_low").asBoolean(false)) {
-        problems.add("refuses writes: its free disk space is below the reserve");
-      }
+
       Instant expiry = answer.certificateExpiry();
       if (expiry != null && isNearExpiry(expiry)) {
         problems.add("its certificate expires at " + expiry + "; `piton deploy` renews it");

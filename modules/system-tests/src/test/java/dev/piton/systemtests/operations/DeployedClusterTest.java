@@ -96,7 +96,7 @@ class DeployedClusterTest {
 
     Polling.waitUntil(
         "no problems", () -> runPiton("cluster", "status", deployment).contains("No problems."));
-    nodes.getFirst().close();
+    nodes.removeFirst().close();
     assertThat(runPiton("cluster", "status", deployment))
         .contains("no leader", "store: GET /v1/status failed")
         .doesNotContain("host: ");
