@@ -130,14 +130,6 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     List<String> problems = new ArrayList<>();
     try {
       NodeConfig config = NodeConfigFile.read(node.configFile());
-      long freeBytes = node.dataDirectory().toFile().getUsableSpace();
-      if (node.role() == Role.STORE
-          && node.dataDirectory().toFile().exists()
-          && freeBytes < config.getDiskReserveBytes()) {
-        problems.add(
-            "refuses writes: %d MiB of disk are free, below the reserve of %d MiB"
-                .formatted(freeBytes >> 20, config.getDiskReserveBytes() >> 20));
-      }
       Instant expiry =
           KeyStores.readCertificate(config.keys().keyStore()).getNotAfter().toInstant();
       if (isNearExpiry(expiry)) {
@@ -181,6 +173,9 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
                 : "not ready; its recovery waits for stores=" + awaitedStores);
       }
 
+      if (status.path("below_disk_reserve").asBoolean(false)) {
+        problems.add("its free disk space is below the reserve, at which a leader refuses writes");
+      }
       Instant expiry = answer.certificateExpiry();
       if (expiry != null && isNearExpiry(expiry)) {
         problems.add("its certificate expires at " + expiry + "; `piton deploy` renews it");
