@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionController implements AutoCloseable {
   private static final long SWEEP_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long PAUSE_POLL_NANOS = 500_000;
+
   private static final ThreadFactory VIRTUAL_THREADS = Thread.ofVirtual().name("request").factory();
   private static final ThreadFactory PLATFORM_THREADS =
       Thread.ofPlatform().name("query").daemon().factory();
@@ -223,23 +225,41 @@ public final class AdmissionController implements AutoCloseable {
   }
 
   private void dispatchRequests() {
+    SchedulerBacklog backlog = new SchedulerBacklog();
     long nextSweepNanos = System.nanoTime();
     // A queued request may have a parked thread, so each gets its decision even after a close.
     while (!isClosed || hasQueuedRequest()) {
-      budgets.forEach(MemoryBudget::grantWaiters);
-      Ticket request = takeNextRequest();
-      if (request != null) {
-        startTicket(request);
-      } else if (hasQueuedRequest() || budgets.stream().anyMatch(MemoryBudget::hasWaiters)) {
-        LockSupport.parkNanos(nextSweepNanos - System.nanoTime());
-      } else if (!isClosed) {
+      if (!hasQueuedRequest() && budgets.stream().noneMatch(MemoryBudget::hasWaiters)) {
         // A sweep concerns only waiters, and the first one unparks this thread.
-        LockSupport.park();
+        if (!isClosed) {
+          LockSupport.park();
+        }
+      } else if (backlog.shouldPause(countWakingThreads())) {
+        LockSupport.parkNanos(PAUSE_POLL_NANOS);
+      } else {
+        budgets.forEach(MemoryBudget::grantWaiters);
+        Ticket request = takeNextRequest();
+        if (request != null) {
+          startTicket(request);
+        } else {
+          LockSupport.parkNanos(nextSweepNanos - System.nanoTime());
+        }
       }
       if (System.nanoTime() - nextSweepNanos >= 0) {
         sweepRequests();
         nextSweepNanos = System.nanoTime() + SWEEP_INTERVAL_NANOS;
       }
+    }
+  }
+
+  /** Returns the number of threads that admission has made runnable and that have not run yet. */
+  private int countWakingThreads() {
+    int wakingCount = 0;
+    for (MemoryBudget budget : budgets) {
+      wakingCount += budget.getWakingCount();
+    }
+    synchronized (this) {
+      return wakingCount + startingCount;
     }
   }
 

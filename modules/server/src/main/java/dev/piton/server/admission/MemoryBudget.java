@@ -135,6 +135,11 @@ final class MemoryBudget {
     }
   }
 
+  /** Returns the number of waiters that have their grant and have not run yet. */
+  synchronized int getWakingCount() {
+    return wakingCount;
+  }
+
   /** Wakes the waiters that fit, as far as the start window allows. Called by the dispatcher. */
   synchronized void grantWaiters() {
     while (waiterCount > 0 && wakingCount < limits.startWindow()) {

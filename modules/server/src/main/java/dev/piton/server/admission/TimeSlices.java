@@ -1,16 +1,14 @@
 package dev.piton.server.admission;
 
 import dev.piton.api.Deadline;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
  * Gives one long answer a lower priority than every other virtual thread. Those are not preempted,
- * and a write to a fast reader never blocks. {@link Thread#yield} does not help: it requeues the
- * thread on its carrier, which takes no new work until its own queue is empty. Not thread-safe.
+ * and a write to a fast reader never blocks. {@link Thread#yield} does not help; see {@link
+ * SchedulerBacklog}. Not thread-safe.
  */
 final class TimeSlices {
   private static final Duration SLICE = Duration.ofMillis(2);
@@ -19,9 +17,6 @@ final class TimeSlices {
 
   /** Guarantees progress on a saturated node, well within the tier below's stall timeout. */
   private static final Duration MAX_PAUSE = Duration.ofMillis(200);
-
-  private static final VirtualThreadSchedulerMXBean SCHEDULER =
-      ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
   private Deadline sliceEnd = Deadline.after(SLICE);
 
@@ -32,7 +27,7 @@ final class TimeSlices {
     }
     Deadline pauseEnd = Deadline.after(MAX_PAUSE);
     for (long backoffNanos = MIN_BACKOFF_NANOS;
-        SCHEDULER.getQueuedVirtualThreadCount() > 0 && !pauseEnd.isExpired();
+        SchedulerBacklog.countThreads() > 0 && !pauseEnd.isExpired();
         backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS)) {
       LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
     }
