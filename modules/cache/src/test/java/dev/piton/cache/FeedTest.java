@@ -7,6 +7,7 @@ import static dev.piton.cache.CacheFixtures.fetchIds;
 import static dev.piton.cache.CacheFixtures.openCache;
 import static dev.piton.cache.CacheFixtures.runConcurrently;
 import static dev.piton.cache.CacheFixtures.waitUntil;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +30,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,29 @@ class FeedTest {
       }
     }
     assertThat(blameCount).hasValue(1);
+  }
+
+  @Test
+  void stampedeOnAChangedFileComputesItsBlameOnceInEachCache() throws InterruptedException {
+    String content = IntStream.range(0, 20_000).mapToObj(index -> index + "\n").collect(joining());
+    region.readBlame(landAndWait(FileEdit.writeText(FILE.toString(), content)).changeset(), FILE);
+    ChangesetId tip =
+        landAndWait(FileEdit.writeText(FILE.toString(), "new\n" + content)).changeset();
+    List<CacheRepository> hosts = runConcurrently(10, _ -> openCache(region, Tier.HOST));
+
+    List<Blame> hostAnswers =
+        runConcurrently(500, index -> hosts.get(index % 10).readBlame(tip, FILE));
+    List<Blame> centralAnswers = runConcurrently(500, _ -> central.readBlame(tip, FILE));
+
+    // Each computation creates a new instance.
+    for (List<Blame> answers : List.of(hostAnswers, centralAnswers)) {
+      assertThat(answers.getFirst()).isEqualTo(computeBlame(tip, FILE));
+      assertThat(answers).allSatisfy(answer -> assertThat(answer).isSameAs(answers.getFirst()));
+    }
+    assertThat(hosts).extracting(host -> host.getStatus().upstreamRequests()).containsOnly(1L);
+    assertThat(blameCount)
+        .as("blames that reached the origin, before the change included")
+        .hasValue(1);
   }
 
   @Test
