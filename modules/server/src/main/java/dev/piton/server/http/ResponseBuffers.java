@@ -8,7 +8,8 @@ import java.util.concurrent.LinkedBlockingDeque;
  * in the processor's cache. Thread-safe.
  */
 final class ResponseBuffers {
-  static final int BUFFER_BYTES = ClientChannel.PROGRESS_BYTES;
+  /** With its framing, a write fits in four TLS records and in one TCP segment of 64 KiB. */
+  static final int BUFFER_BYTES = ClientChannel.PROGRESS_BYTES - 512;
 
   private static final BlockingDeque<byte[]> FREE_BUFFERS =
       new LinkedBlockingDeque<>(4 * Runtime.getRuntime().availableProcessors());
