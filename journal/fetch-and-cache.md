@@ -27,6 +27,8 @@ relied on the cache would not be sure to progress.
 The chosen row's counts are asserted in `FetchTest`; the other rows follow from the same two code paths. The trade-off has
 not yet been timed under realistic traffic.
 
+A hint has since replaced the three requests: see [the miss path of a host cache](host-miss-path.md).
+
 ## Failures
 
 - **Single flight leaked.** With 500 concurrent cold checkouts of one directory, more than twice the walk's objects came from
