@@ -60,17 +60,23 @@ public final class SnapshotDownload {
     // No other snapshot is published during a download, so the latest one stays.
     StoredSnapshot local = store.peekLatest();
     Set<SnapshotFile> localFiles = local == null ? Set.of() : new HashSet<>(local.manifest.files());
+    // A long download is followed by another, for what the leader's log has dropped meanwhile. If
+    // that one also read the whole state, the log could move on again each time.
+    boolean isLocalVerified = local != null && local.getPosition().index() == store.downloadedIndex;
     Path filesDirectory = Files.createDirectory(store.resetStaging());
     for (int fileIndex = 0; fileIndex < manifest.files().size(); fileIndex++) {
       checkCancellation();
       SnapshotFile file = manifest.files().get(fileIndex);
       Path source =
-          local != null && localFiles.contains(file) && file.matchesContent(local.resolveFile(file))
+          local != null
+                  && localFiles.contains(file)
+                  && (isLocalVerified || file.matchesContent(local.resolveFile(file)))
               ? local.resolveFile(file)
               : downloadFile(fileIndex, file);
       Files.createLink(filesDirectory.resolve(file.name()), source);
     }
     store.publishStaging(manifest);
+    store.downloadedIndex = manifest.position().index();
   }
 
   private Path resolveDownload(SnapshotFile file) {

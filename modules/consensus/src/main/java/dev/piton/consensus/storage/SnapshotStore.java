@@ -34,6 +34,9 @@ public final class SnapshotStore implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("raft-snapshot-deletion").factory());
 
+  /** The last snapshot that this process downloaded, and thereby read in full; -1 for none. */
+  volatile long downloadedIndex = -1;
+
   private volatile @Nullable StoredSnapshot latest;
 
   SnapshotStore(Path directory) throws IOException {
