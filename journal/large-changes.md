@@ -23,3 +23,15 @@ was not kept, so the cause is inferred from the code. Two buffers were bounded b
 take about 2 MB: a cache's fetch window could verify all 2 GiB before it sent a byte, and the server's 64 KiB response buffer could stay
 silent for longer than the tier below waits. A window now counts an object as at least an eighth of its uncompressed size, and a response
 buffer is sent at the first write after 250 ms.
+
+## The 2 GiB read, reproduced
+
+The fix above was incomplete. A window was a sixteenth of the cache's memory, so it grew with the machine, and the tests use
+small heaps. With 24 GiB heaps, a host and a region cache each read a new 2 GiB file while the region warmed it; the machine was shared.
+
+| Window | Load average | Three files, each read whole at both nodes | Longest silence of a successful read |
+|---|---|---|---|
+| By memory | 58 to 183 | Both reads of the first got a 503, "timeout while waiting for an upstream fetch" | 2.4 to 7.0 s |
+| At most 32 MiB | 338 to 359 | All 200, with the right hash | 1.3 to 1.5 s; 6.2 and 10.1 s for the first, on cold JVMs |
+
+The host had joined loads that waited for the central cache to fill its window.

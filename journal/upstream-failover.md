@@ -23,3 +23,52 @@ data from that node meanwhile, closes its connections.
 Raising the client's request header limit to 1 MiB, for requests with many paths, looked free. Jetty allocates that buffer
 for every HTTP/2 request, and the size was above its pool's limit, so each request allocated 1 MiB of direct memory. The first
 simulation with 1,000 hosts showed it.
+
+## Second round: the tail during a fault
+
+On real machines the slowest checkout took 2.0 s after a region cache died, and 1.5 s after a follower did. Simulations gave
+the causes below. The changes were not measured apart.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The hedge delay was twice a mean, which one slow answer raises for seconds at 5 calls a second | Reasoned | 1.5 times the median of 15, at least 100 ms |
+| A call that found the hedge budget empty never left a silent node | Read in the code | It asks again. Leaving a node known to be silent is free |
+| The feed waited 2.5 s on a silent central cache, and every new tip missed meanwhile | Region misses rose for 3 s after a pause | It leaves once calls have found the node silent, over a warm connection |
+| The feed stayed on a standby, which no call would find silent | Slow reads ended 1.4 s after a follower paused, when a probe noticed (inferred) | A quiet feed returns to the preferred node |
+| The only central cache, killed for 3 s, caused errors for 13 s | It took 6 s to start, and then had up to 256 old reads of main from each region cache on a cold JVM. Readers waited only 0.5 s by then | Reads of main slow down while unanswered, and each reader has its whole deadline |
+| After a partition, TCP's backoff kept a region cut off for another 1.5 to 2.7 s | Real machines | Central and region caches redial |
+
+Checkout p99 in ms, over all regions, from a fault until 5 s after its end. `piton sim run`, 3 stores, 15 hosts at 5 jobs/s each, 10
+merges/s, 80 ms between regions. The machine was shared, at a load average of 75 to 155, and a window has about 400 checkouts.
+The first two columns ran at the same time. A pair at a load average of 420 measured only the machine.
+
+| Fault | Before | All but the standby feed | Final |
+|---|---|---|---|
+| Region cache paused | 292 | 296 | 287 |
+| Region cache cut off | 199 | 216 | 219 |
+| Region cache killed | 139 | 147 | 116 |
+| Central cache paused | 830, 278 | 464, 183 | 427, 111 |
+| Central cache cut off | 259 | 237 | 220 |
+| Central cache killed | 184 | 167 | 407 |
+| Follower paused or cut off | 203 | 801 | 235, 131, 187 |
+
+The median-based delay shows no gain here. The two values above 300 ms in the last column are the first fault of the run, when the miss
+path is not compiled yet, and a window in which the machine was slow without any fault; neither cause was confirmed.
+
+With a proxy that never delivers on a connection that saw the partition, the first read of main came 0.57 to 0.75 s after each of
+four heals. On real machines it came 1.2 to 1.7 s after a cut of 6 s; the difference is unexplained. Hosts do not redial, since a
+paused region cache would resume to thousands of handshakes.
+
+### What failed
+
+- Free failover from any suspect node: when both nodes were merely slow, one lucky hedge made 157 of 200 calls repeat. The node
+  must now also be silent, or have failed a probe.
+- Earlier hedges exposed an old fault: a land that was forbidden while its hedge was in flight came back as `unknown`. The
+  hedge's answer is now awaited, for up to 3 s.
+
+## A fleet's cold start
+
+1,000 hosts in one process started together against 6 region caches, at a load average near 110. Each cache served 1,581 to
+1,771 requests, and 1 to 5% more were abandoned hedges. A cache should see about 760 connections, with the warm-up hosts, and
+saw about 2,000. Handshakes queued for longer than the 3 s probe timeout, and each timeout closed the connection and started
+another. A connection that has never answered now gets 20 s, and the same start made 740 to 757 connections to each cache.

@@ -219,9 +219,9 @@ final class Endpoint {
   /** Monitoring replaces the other lanes' connections itself, and closing would end its redials. */
   private void closeSilentConnections() {
     if (options.monitorsConnections()) {
-      getPool(Call.Lane.BULK).closeConnections();
+      getPool(Call.Lane.BULK).closeSilentConnections();
     } else {
-      closeConnections();
+      pools.values().forEach(LanePool::closeSilentConnections);
     }
   }
 

@@ -16,6 +16,8 @@ final class LanePool {
 
   private static final long MAX_REDIAL_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
+
   /** Jetty keeps one connection pool per distinct tag. */
   private record PoolTag(LanePool lane, long generation) {}
 
@@ -24,7 +26,8 @@ final class LanePool {
   private long generationCount;
   private Deadline nextRedial = Deadline.after(Duration.ZERO);
   private volatile PoolTag currentTag = new PoolTag(this, 0);
-  private volatile long lastDataNanos = System.nanoTime();
+  private volatile long resetNanos = System.nanoTime();
+  private volatile long lastDataNanos = resetNanos;
 
   /** {@code requestFactory} takes the path and the encoded query. */
   LanePool(HttpClient client, Function<String, Request> requestFactory) {
@@ -80,6 +83,18 @@ final class LanePool {
     currentTag = candidate;
     recordData();
     return replaced;
+  }
+
+  /**
+   * Closes connections that have gone silent. Those that never answered get longer: when a whole
+   * fleet starts, handshakes queue, and starting them again only lengthens that queue.
+   */
+  void closeSilentConnections() {
+    long ageNanos = System.nanoTime() - resetNanos;
+    if (lastDataNanos - resetNanos > 0 || ageNanos > HANDSHAKE_TIMEOUT.toNanos()) {
+      resetNanos = System.nanoTime();
+      closeConnections();
+    }
   }
 
   void closeConnections() {
