@@ -55,4 +55,6 @@ command. The repository had 300 MB of random bytes, and the backup passed throug
 - Each store loaded RocksDB twice: once from its data directory, a workaround against leaked temporary files, and once from
   a temporary file all the same (seen in `/proc/PID/maps`). Killed test stores had left 169 files of 17 MB in 20 minutes. The
   distribution now has the library unpacked.
+- A store ignored SIGTERM during its start in 4 of 5 tries: the interrupt that asks it to stop was lost, presumably in a library,
+  and it served until the shutdown hook gave up a minute later. It now checks for a shutdown before it waits. 7 of 7 tries then exited 0.
 - [Verification](store-verification.md) and [the collection of uploads](upload-collection.md) have their own entries.

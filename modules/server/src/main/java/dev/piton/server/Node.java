@@ -73,9 +73,12 @@ public final class Node {
       }
     } catch (InterruptedException e) {
       LOG.info("interrupted before the node had started or drained");
-} catch (IOException e) {
-if (!(e.getCause() instanceof InterruptedException)) { throw e; }
-LOG.info("interrupted before the node had started"); }
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof InterruptedException)) {
+        throw e;
+      }
+      LOG.info("interrupted before the node had started");
+    }
     LOG.info("stopped");
   }
 
@@ -146,12 +149,24 @@ LOG.info("interrupted before the node had started"); }
 
   private Throwable waitForFailure(Backend backend, CompletableFuture<Throwable> failure)
       throws ExecutionException, InterruptedException {
+    if (isJvmShuttingDown()) {
+      throw new InterruptedException("a library consumed the interrupt while the node started");
+    }
     while (true) {
       try {
         return failure.get(RELOAD_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         reloadPeers(backend);
       }
+    }
+  }
+
+  private static boolean isJvmShuttingDown() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+      return false;
+    } catch (IllegalStateException shutdownInProgress) {
+      return true;
     }
   }
 

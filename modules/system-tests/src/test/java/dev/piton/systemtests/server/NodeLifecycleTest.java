@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.model.Digest;
 import dev.piton.systemtests.harness.CommandResult;
+import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
@@ -80,6 +81,21 @@ class NodeLifecycleTest {
     assertThat(result.getStdout()).contains(store.name() + ": column=objects");
     assertThat(cluster.createCommand("verify", "absent").run().assertExitCode(1).stderr())
         .contains("is not in the configuration");
+  }
+
+  @Test
+  void storeStopsAfterSigtermDuringItsStart() {
+    TestNode store = cluster.findLeader();
+    Path log = cluster.getDirectory().resolve("logs/" + store.name() + ".log");
+    cluster.stopNode(store, Signal.KILL);
+    cluster.startNode(store);
+    Path maps = Path.of("/proc/" + cluster.getProcess(store).pid() + "/maps");
+    Polling.waitUntil(
+        "the database to open", () -> Files.readString(maps).contains("librocksdbjni"));
+
+    cluster.stopNode(store, Signal.TERM);
+
+    assertThat(log).content().contains("\"message\":\"stopped\"");
   }
 
   @Test
