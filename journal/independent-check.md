@@ -34,7 +34,7 @@ resume time in the report and count as 0, so the column for 3 stores is too good
 **Three stores missed the 5 s failover bound after 8 of 34 leader faults.** A store often took over 10 s to restart, so
 faults overlapped, and the recovery gate then waits for all three, as designed. That does not explain everything: once,
 at the highest machine load, all three gates were open for 28 s before there was a leader, and once for 8 s. The
-election backoff, up to 16 s, is the suspect; it was not confirmed. In 8 restarts of all stores of an idle cluster there
+election backoff, up to 16 s, is the suspect; it was not confirmed (journal/failover.md has the causes). In 8 restarts of all stores of an idle cluster there
 was a leader as soon as all answered.
 
 ## Planted bugs

@@ -62,7 +62,19 @@ term N.
 | 5 | 2 | 1 | fixed candidates and restarting node | 24.7 million | safe |
 | 5 | 2 | 2 | the roles and timing of the vouching counterexample | 146 million | **incomplete**: no violation when stopped after 1,000 s |
 
-The two 15-minute runs need 9 GB, and are not in `spec/check`.
+The incomplete run spent its states on fences of nodes that never run for leader, and on fence terms that
+no candidate could tell apart. Without those (`FIXED_CANDIDATES`), every counterexample is still found, and:
+
+| Voters | Terms | Restarts | Restriction | States | Result |
+|---|---|---|---|---|---|
+| 5 | 2 | 1 | fixed candidates; any node restarts | 12.8 million | safe |
+| 5 | 2 | 2 | the roles and timing of the vouching counterexample | 43.7 million | safe |
+| 5 | 2 | 2 | fixed candidates; two other nodes restart at any time | 196 million | **incomplete** at 7 GB, no violation |
+
+Pruning the states in which no violation can follow did not complete the last row either (229 million
+states at 8 GB, with a second restart of the same node allowed too), so it is not in the model.
+
+The two 15-minute runs need 9 GB, and are not in `spec/check`. The next table predates the reduction.
 
 | Rule removed | Voters | States until the counterexample |
 |---|---|---|
