@@ -48,3 +48,30 @@ Half of the Git mirror's time cannot be had here by writing files faster alone: 
 
 Commit `d9589ed` ran alternately with these and looked 10% better in most rows. So did `tar` and Git in its runs, so as ratios
 nothing changed.
+
+## The remaining rows
+
+The baseline had no command for these, so each first value is from the commit named. The machine was idle unless the row says otherwise.
+
+| Row | First value | Commit | Roofline | Top bottleneck |
+|---|---|---|---|---|
+| Highest rate of the peak trace with a checkout p99 within 250 ms | 1,501 jobs/s, at a p99 of 119 ms | `7ed41cd` | About 2,500 for 32 cores, at that trial's 12.4 ms of CPU a job | The hosts' process, with 10.9 of 18.7 busy cores, in a stampede |
+| Checkout p99 while a region cache dies; a follower | 199 and 111 ms; 118 and 136 ms. 60 hosts, scale 0.1, shared machine | `1f7f121` | One round trip, 80 ms | Not profiled. A killed process resets its connections, so no timeout is involved |
+| Lands and reads resume after a leader fault | Within 1.4 s, 12 faults, shared machine | `b66c170` | One election, about 0.6 s | The election timeout and its random delay |
+| Times a new object leaves the stores | Once: 13 objects, with one central cache | `bec0cdb` | Once for each central cache | At the floor |
+| Upstream requests for a cold file; a cold checkout | 1 at every depth to 15; 1, counted in `FetchTest` | `bec0cdb` | 1 | At the floor. A read of main is a second request |
+| Compare-and-swap attempts per land | 1 | `bec0cdb` | 1 | At the floor |
+| Tip checkout p99 at 500 merges/s, against 0.5 | 1.74 ×: 171, 152 and 172 ms against 98, 96 and 101 | `bec0cdb` | 1 × | See below |
+| Latency at 3 million files, against the 1/100 repository | Medians of 0.92 × to 1.79 × | `7ed41cd` | About 1 ×: paths are 2 levels deeper | Cold checkouts; see [repository-size.md](repository-size.md) |
+
+Holding the land rate for 5 minutes is in [sequencer.md](sequencer.md).
+
+**The rate search.** `sim run --max-rate-p99 250` on a trace of 20 s gave, in order, p99s of 147 ms at 526 jobs/s, 123 at 764, 207 at 1,121,
+333 at 1,621, 104 at 1,361 and 119 at 1,501. They are not monotonic: later trials have warmer JVMs and host caches, and in this run the
+virtual machine's CPUs waited 496 s for the host's. The result is one search, and may understate the machine.
+
+**The merge rate.** One run alternates three segments of each rate under the `busy` reads. At 500 merges a second 41% conflict, and about
+290 land. At `7ed41cd` hosts 80 ms away had 123, 120 and 133 ms against 93, 96 and 97: 1.29 ×. Hosts in the stores' region had 42 ms
+against 23, so they miss the target as a ratio. Between the two commits, the answer to a read of main began to carry the changed objects,
+which saves up to three requests after it; many other changes came with that one, and the first run's figure includes all regions.
+What remains is probably queueing for a CPU, since the merges raise the machine's load from 4 cores to 21, of which the five stores take 8.

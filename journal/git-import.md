@@ -54,3 +54,30 @@ near-duplicate test files.
 
 By default JGit runs `git` to find the system configuration, and writes probe files to measure timestamp resolution.
 An import should only read. `JgitEnvironment` turns both off; `strace` shows no child process and no probe file.
+
+## At 3 million files
+
+The first import of 3 million files and 1 million commits needed no fix to be correct. One request is in flight at a time, so a
+batch's check, sequencing and applying add up. Two profiles of 10 s of the store, on the shared machine, showed random reads
+in two of them:
+
+| Stage | CPU | Cause | Change |
+|---|---|---|---|
+| Checking that each blob exists, during the first commits of 500 files | 3.5 s, on one thread | A database read for each file | The commits of a batch are checked in parallel |
+| Sequencing, during commits of up to 3 files | 6.0 s, of which 3.8 s read trees | The tip's trees do not fit the cache | The leader and each follower prefetch a batch's trees in parallel |
+
+Neither change was timed by itself: the idle machine had room for one import of this size. With both, at `7ed41cd`, into 3 stores
+on the idle machine, one run each:
+
+| Repository | Time | Commits/s | |
+|---|---|---|---|
+| 3 million files of 100 bytes, 1 million commits of up to 3 files | 375 s | 2,666 | About 14,000 file versions a second |
+| Scale 1, with real file sizes, cold JVMs | 12.5 s | 799 | 108 MB/s before compression; 680 commits/s at `d9589ed` |
+
+Without its tree reads the sequencer takes about 0.11 ms for a small commit, so its limit is near 9,000 a second, and the import
+reaches 30% of that. Two requests in flight would overlap the stages, but a request names its expected tip by an id that only the
+store can compute. That protocol change was not made, for a job that runs once. At scale 1 the limit is different: the import
+took about 330 CPU seconds over all processes, JIT compilation and blame included, which is 10 s of 32 cores.
+
+**90 GB.** A hundred times the scale 1 import is 21 minutes. Its 12 million file versions at the large repository's rate take
+14 minutes. The two overlap in part, so the estimate is 20 to 35 minutes. It has not been run.

@@ -88,3 +88,13 @@ failover does not break a watch on a host, so faults alone would seldom cause a 
 Six runs of the `faults` trace (seeds 1 to 6, 6 hosts, two runs with host processes; shared machine, load up to 176) had 110
 faults, 3,355 stacks, 12,579 checkouts of drafts, 2,641 completed watches and 82,789 events. They found no violation. That the
 validators can fail is shown only on scripted histories, in `DraftAndWatchCheckerTest`.
+
+## A thousand histories
+
+The first pass kept, for each history, the steps of the highest sequence seen. With 1,000 hosts and 50 merges a second nearly every
+job is such a step, so memory grew with the reads. The second pass now reads each history twice and keeps only its steps. That was
+found by reading; the old version was not measured at this size.
+
+`FleetHistoryTest` with `-Dpiton.fleet.seconds=600 -Dpiton.fleet.scale=1` writes 1,000 histories of the peak trace with right answers:
+3.33 million jobs and 30,000 merges. `piton sim check` passed them in 185 s in a 1 GiB heap, on the shared machine at a load average above 100.
+The repository has one commit and no merge conflicts, so real blames and conflicts cost somewhat more.

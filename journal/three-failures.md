@@ -76,3 +76,9 @@ The page is inline SVG written by the simulator, with no chart library and no sc
 passes through one escaping function. An error counts as infinite latency, which no axis can hold, so time plots show
 the p99 of answered jobs, leave a gap where nothing was answered, and plot errors separately. The first screenshot showed
 a tier changing color between plots, because a tier without a value gave up its color index; it now keeps it.
+
+## On an idle machine
+
+At `bec0cdb` with the defaults, the stampede's p99 was 1,188 ms naive and 106 ms with Piton, against 2,260 and 419 on the shared
+machine. Piton's store requests rose from 326 to 860. Presumably reads of main form smaller batches when nothing waits for a
+CPU. The naive race landed 105 a second instead of 7, but still starved 40 of 60 writers. The run with no delay was not repeated.
