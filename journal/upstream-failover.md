@@ -55,6 +55,10 @@ The first two columns ran at the same time. A pair at a load average of 420 meas
 The median-based delay shows no gain here. The two values above 300 ms in the last column are the first fault of the run, when the miss
 path is not compiled yet, and a window in which the machine was slow without any fault; neither cause was confirmed.
 
+With the only central cache killed for 3 s, the same trace had 1,849 errors and recovered after 12.9 s before, and no error and 7.4 s
+after. Part of that is the machine: the restart took 5.7 s in the first run and 2.2 s in the second, both without an AOT cache. With
+1,000 cold hosts and no warm-up, at a load average of up to 150, a kill of 2 s still stopped reads for 11 s and failed 251 jobs.
+
 With a proxy that never delivers on a connection that saw the partition, the first read of main came 0.57 to 0.75 s after each of
 four heals. On real machines it came 1.2 to 1.7 s after a cut of 6 s; the difference is unexplained. Hosts do not redial, since a
 paused region cache would resume to thousands of handshakes.
