@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class ColdPathPredictor {
   private static final int MAX_PATH_COUNT = 4096;
 
+  /** Hints repeat paths, which must not take a large fetch past the limits of a request. */
+  private static final int MAX_HINTED_PATH_COUNT = 256;
+
   /**
    * @param coldPaths the paths of which little is expected to be local
    * @param changes a {@link Want.Changes} for each version at which the other paths are held
@@ -73,12 +76,13 @@ final class ColdPathPredictor {
     visitContentWalks(
         wants,
         (changeset, paths) -> {
+          boolean isHinted = wants.size() == 1 && paths.size() <= MAX_HINTED_PATH_COUNT;
           Map<ChangesetId, List<RepositoryPath>> pathsByBase = new LinkedHashMap<>();
           for (RepositoryPath path : paths) {
             ChangesetId base = findHeldVersion(path);
             if (base == null) {
               coldPaths.add(path);
-            } else if (!base.equals(changeset)) {
+            } else if (isHinted && !base.equals(changeset)) {
               pathsByBase.computeIfAbsent(base, _ -> new ArrayList<>()).add(path);
             }
           }
