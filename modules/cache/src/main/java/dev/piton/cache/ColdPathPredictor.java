@@ -29,6 +29,9 @@ final class ColdPathPredictor {
   /** Hints repeat paths, which must not take a large fetch past the limits of a request. */
   private static final int MAX_HINTED_PATH_COUNT = 256;
 
+  /** Each step copies and hashes the path, so a full search is quadratic in the path's depth. */
+  private static final int MAX_ANCESTOR_COUNT = 32;
+
   /**
    * @param coldPaths the paths of which little is expected to be local
    * @param changes a {@link Want.Changes} for each version at which the other paths are held
@@ -79,7 +82,7 @@ final class ColdPathPredictor {
           boolean isHinted = wants.size() == 1 && paths.size() <= MAX_HINTED_PATH_COUNT;
           Map<ChangesetId, List<RepositoryPath>> pathsByBase = new LinkedHashMap<>();
           for (RepositoryPath path : paths) {
-            ChangesetId base = findHeldVersion(path);
+            ChangesetId base = findHeldVersion(path, MAX_ANCESTOR_COUNT);
             if (base == null) {
               coldPaths.add(path);
             } else if (isHinted && !base.equals(changeset)) {
@@ -113,12 +116,14 @@ final class ColdPathPredictor {
   }
 
   /** Returns the changeset at which {@code path}, or else its nearest ancestor, was served. */
-  private @Nullable ChangesetId findHeldVersion(RepositoryPath path) {
+  private @Nullable ChangesetId findHeldVersion(RepositoryPath path, int ancestorCount) {
     Version version = versions.getIfPresent(path);
     if (version != null && objects.hasObject(version.sample())) {
       return version.changeset();
     }
-    return path.isRoot() ? null : findHeldVersion(path.getParent());
+    return path.isRoot() || ancestorCount == 0
+        ? null
+        : findHeldVersion(path.getParent(), ancestorCount - 1);
   }
 
   private static void visitContentWalks(
