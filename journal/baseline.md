@@ -64,7 +64,7 @@ The baseline had no command for these, so each first value is from the commit na
 | Tip checkout p99 at 500 merges/s, against 0.5 | 1.74 ×: 171, 152 and 172 ms against 98, 96 and 101 | `bec0cdb` | 1 × | See below |
 | Latency at 3 million files, against the 1/100 repository | Medians of 0.92 × to 1.79 × | `7ed41cd` | About 1 ×: paths are 2 levels deeper | Cold checkouts; see [repository-size.md](repository-size.md) |
 
-Holding the land rate for 5 minutes is in [sequencer.md](sequencer.md).
+The baseline's land rate was held for 8 s, not 5 minutes; [Performance](../docs/performance.md) has the longest hold that was measured.
 
 **The rate search.** `sim run --max-rate-p99 250` on a trace of 20 s gave, in order, p99s of 147 ms at 526 jobs/s, 123 at 764, 207 at 1,121,
 333 at 1,621, 104 at 1,361 and 119 at 1,501. They are not monotonic: later trials have warmer JVMs and host caches, and in this run the

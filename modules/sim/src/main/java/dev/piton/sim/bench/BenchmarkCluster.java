@@ -6,6 +6,7 @@ import dev.piton.config.Role;
 import dev.piton.sim.SimJson;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
+import dev.piton.sim.local.ClusterProcesses;
 import dev.piton.sim.run.NodeMonitor;
 import java.io.IOException;
 import java.net.URI;
@@ -141,31 +142,14 @@ final class BenchmarkCluster implements AutoCloseable {
     List<LocalNode> nodes = openCluster().getNodes();
     long deadlineNanos = System.nanoTime() + IDLE_TIMEOUT.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
-      double startSeconds = readCpuSeconds(nodes);
+      double startSeconds = ClusterProcesses.readCpuSeconds(nodes);
       Thread.sleep(IDLE_INTERVAL);
-      if (readCpuSeconds(nodes) - startSeconds < IDLE_CORES * IDLE_INTERVAL.toMillis() / 1000) {
+      if (ClusterProcesses.readCpuSeconds(nodes) - startSeconds
+          < IDLE_CORES * IDLE_INTERVAL.toMillis() / 1000) {
         return true;
       }
     }
     return false;
-  }
-
-  /** Returns the user and system time of all threads of {@code nodes}, from the kernel. */
-  static double readCpuSeconds(List<LocalNode> nodes) throws IOException {
-    double seconds = 0;
-    for (LocalNode node : nodes) {
-      Duration cpuTime =
-          node.findProcess()
-              .flatMap(process -> process.info().totalCpuDuration())
-              .orElseThrow(() ->
-                  new IOException(
-                      "node="
-                          + node.name()
-                          + " has exited; --keep keeps log_file="
-                          + node.logFile()));
-      seconds += cpuTime.toNanos() / 1e9;
-    }
-    return seconds;
   }
 
   private Commands createCommands(String urls) throws IOException {

@@ -14,6 +14,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.ContentDigest;
+import dev.piton.sim.local.ClusterProcesses;
 import dev.piton.sim.run.SdkReadExecutor;
 import dev.piton.sim.run.SimulatedHost;
 import dev.piton.sim.trace.Operation;
@@ -94,9 +95,9 @@ final class ColdHostBenchmark {
   private static Figure measurePhase(
       String method, List<LocalNode> nodes, Duration duration, ClosedLoop.Step step)
       throws IOException, InterruptedException {
-    double startCpuSeconds = BenchmarkCluster.readCpuSeconds(nodes);
+    double startCpuSeconds = ClusterProcesses.readCpuSeconds(nodes);
     ClosedLoop loop = ClosedLoop.runWorkers(HOST_COUNT, duration, step);
-    double cpuSeconds = BenchmarkCluster.readCpuSeconds(nodes) - startCpuSeconds;
+    double cpuSeconds = ClusterProcesses.readCpuSeconds(nodes) - startCpuSeconds;
     Map<String, Double> details = loop.latencies().getDetails();
     details.put("checkouts_per_second", loop.getRatePerSecond());
     details.put("server_cores", cpuSeconds / loop.seconds());

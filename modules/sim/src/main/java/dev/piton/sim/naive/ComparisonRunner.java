@@ -1,6 +1,6 @@
 package dev.piton.sim.naive;
 
-import dev.piton.model.PitonException;
+import dev.piton.sim.OptionRanges;
 import dev.piton.sim.local.EmptyCluster;
 import dev.piton.sim.naive.Comparison.Row;
 import dev.piton.sim.naive.Experiment.Design;
@@ -20,11 +20,11 @@ public record ComparisonRunner(
   private static final int MAX_HOSTS_PER_REGION = 50;
 
   public ComparisonRunner {
-    checkRange("stampede_jobs", jobCount, 1, 10_000);
-    checkRange("writers", writerCount, 1, 1000);
-    checkRange("write_duration_seconds", writeSeconds, 1, 60);
-    checkRange("rounds", roundCount, 1, 100);
-    checkRange("round_trip_ms", roundTripMillis, 0, 500);
+    OptionRanges.checkRange("stampede_jobs", jobCount, 1, 10_000);
+    OptionRanges.checkRange("writers", writerCount, 1, 1000);
+    OptionRanges.checkRange("write_duration_seconds", writeSeconds, 1, 60);
+    OptionRanges.checkRange("rounds", roundCount, 1, 100);
+    OptionRanges.checkRange("round_trip_ms", roundTripMillis, 0, 500);
   }
 
   /** Starts a cluster in {@code directory}, and stops it before returning. */
@@ -74,12 +74,5 @@ public record ComparisonRunner(
       }
     }
     return List.copyOf(rows.values());
-  }
-
-  private static void checkRange(String name, int value, int min, int max) {
-    if (value < min || value > max) {
-      throw PitonException.invalidRequest(
-          "%s=%d must be from %d to %d".formatted(name, value, min, max));
-    }
   }
 }

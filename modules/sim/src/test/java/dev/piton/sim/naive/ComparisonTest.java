@@ -42,6 +42,6 @@ class ComparisonTest {
   @Test
   void refusesAnOptionOutOfRange() {
     assertThatThrownBy(() -> new ComparisonRunner(1, 0, 1, 1, 0))
-        .hasMessage("writers=0 must be from 1 to 1000");
+        .hasMessage("writers=0 is not between 1 and 1000");
   }
 }
