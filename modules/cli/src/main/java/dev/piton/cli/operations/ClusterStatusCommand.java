@@ -7,7 +7,6 @@ import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.cluster.ClusterStatus;
 import dev.piton.cluster.ClusterStatus.NodeStatus;
-import dev.piton.cluster.LocalCluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -33,7 +33,11 @@ final class ReplayCommand implements Subcommand {
       description = "The node that runs on this machine.")
   String node;
 
-  @Option(names = "--trace", paramLabel = "FILE", required = true, description = "The whole trace.")
+  @Option(
+      names = "--trace",
+      paramLabel = "PATH",
+      required = true,
+      description = "The whole trace, or the output of `piton sim split`.")
   Path trace;
 
   @Option(

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       GenerateCommand.class,
       RunCommand.class,
+      SplitCommand.class,
       ReplayCommand.class,
       CompareCommand.class,
       CheckCommand.class,

@@ -45,12 +45,13 @@ final class DeployedHosts {
                 .add(config.name()));
   }
 
-  NodeConfig getNode(String name) {
-    NodeConfig config = nodes.get(name);
-    if (config == null) {
-      throw PitonException.invalidRequest("node=" + name + " is not one of " + nodes.keySet());
+  static NodeConfig readNode(Path deployment, String name) {
+    Path file = deployment.resolve("nodes").resolve(name).resolve("node.toml");
+    if (!Files.exists(file)) {
+      throw PitonException.invalidRequest(
+          "node=" + name + " is not in the deployment: " + file + " is absent");
     }
-    return config;
+    return NodeConfigFile.read(file);
   }
 
   String getNodeName(int traceHost) {

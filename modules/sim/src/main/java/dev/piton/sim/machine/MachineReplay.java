@@ -22,7 +22,6 @@ import dev.piton.sim.run.SimulatedHost;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.TraceEvent;
-import dev.piton.sim.trace.TraceSummary;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -57,28 +56,27 @@ public final class MachineReplay {
   private static final double CLOCK_TICKS_PER_SECOND = 100;
 
   private final MachineOptions options;
-  private final DeployedHosts deployment;
+
   private final NodeConfig config;
   private final List<TraceEvent.Job> jobs = new ArrayList<>();
-  private final TraceSummary summary;
+  private final List<TraceEvent.Fault> faults = new ArrayList<>();
+  private final TraceShares.Totals totals;
   private final long startMicros;
 
   private MachineReplay(MachineOptions options) throws IOException {
     this.options = options;
-    deployment = new DeployedHosts(options.deployment());
-    config = deployment.getNode(options.node());
+    config = DeployedHosts.readNode(options.deployment(), options.node());
     startMicros = RunClock.toMicros(options.start());
-    // The share is held in memory, so that parsing other machines' jobs takes nothing from the
-    // replay.
-    summary =
-        TraceSummary.of(
-            options.trace(),
-            event -> {
-              if (event instanceof TraceEvent.Job job
-                  && deployment.getNodeName(job.host()).equals(config.name())) {
-                jobs.add(job);
-              }
-            });
+    // The share is held in memory, so that parsing takes nothing from the replay.
+    TraceShares.Share share =
+        TraceShares.readShare(options.deployment(), options.trace(), config.name());
+    totals = share.totals();
+    for (TraceEvent event : share.events()) {
+      switch (event) {
+        case TraceEvent.Job job -> jobs.add(job);
+        case TraceEvent.Fault fault -> faults.add(fault);
+      }
+    }
   }
 
   /** Returns the number of jobs that this machine ran. */
@@ -91,7 +89,7 @@ public final class MachineReplay {
         CounterSampler _ =
             new CounterSampler(machine.listCounterSources(), history, machine.startMicros)) {
       Map<String, String> setup = new LinkedHashMap<>();
-      setup.put("cluster", "deployed nodes: " + machine.deployment.describeNodes());
+      setup.put("cluster", "deployed nodes: " + machine.totals.cluster());
       if (!machine.jobs.isEmpty()) {
         machine.runJobs(history);
         setup.put(
@@ -109,15 +107,15 @@ public final class MachineReplay {
       history.writeRecord(
           new End(
               machine.startMicros,
-              machine.summary.getDurationMicros(),
-              machine.summary.getJobCount(),
+              machine.totals.durationMicros(),
+              machine.totals.jobCount(),
               setup));
     }
     return machine.jobs.size();
   }
 
   private long getEndMicros() {
-    return startMicros + summary.getDurationMicros();
+    return startMicros + totals.durationMicros();
   }
 
   private void runJobs(HistoryWriter history) throws IOException, InterruptedException {
@@ -146,14 +144,14 @@ public final class MachineReplay {
           List.of(new SimulatedHost(-1, client, url), new SimulatedHost(-2, client, url)),
           Duration.ofNanos(warmUpMicros * 1000));
       RunClock.sleepUntil(startMicros - 1_500_000);
-      runner.prepareHosts(hosts.values(), summary.getMaxLag());
+      runner.prepareHosts(hosts.values(), totals.maxLag());
       try (Replay replay = new Replay(runner, startMicros, MAX_JOB_COUNT)) {
         for (TraceEvent.Job job : jobs) {
           replay.startJob(requireNonNull(hosts.get(job.host())), job);
         }
         replay.drain();
       }
-      if (deployment.getNodeName(summary.getFirstJobHost()).equals(config.name())) {
+      if (totals.auditor().equals(config.name())) {
         recordFaultMarks(history);
         RunClock.sleepUntil(getEndMicros() + AUDIT_DELAY_MICROS);
         MainAudit.auditMain(client, history, firstSequence);
@@ -163,7 +161,7 @@ public final class MachineReplay {
 
   /** The operator carries out the trace's faults; the history only marks when they were due. */
   private void recordFaultMarks(HistoryWriter history) {
-    for (TraceEvent.Fault fault : summary.getFaults()) {
+    for (TraceEvent.Fault fault : faults) {
       long dueMicros = startMicros + fault.atMicros();
       history.writeRecord(
           new Fault(

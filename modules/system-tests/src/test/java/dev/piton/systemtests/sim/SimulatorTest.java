@@ -221,6 +221,11 @@ class SimulatorTest {
     Path histories = Files.createDirectory(scratch.getPath().resolve("histories"));
     try (TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 3, "--hosts", 1)) {
       cluster.createCommand("import", repository).runSuccessfully();
+      Path trace = scratch.getPath().resolve("busy.jsonl");
+      Path shares = scratch.getPath().resolve("shares");
+      createCommand(
+              "sim", "split", shares, "--deployment", cluster.getDirectory(), "--trace", trace)
+          .runSuccessfully();
       long start = Instant.now().getEpochSecond() + 30;
       List<RunningCommand> replays =
           Stream.of("host-0", "host-1", "host-2")
@@ -234,7 +239,7 @@ class SimulatorTest {
                           "--node",
                           node,
                           "--trace",
-                          scratch.getPath().resolve("busy.jsonl"),
+                          node.equals("host-1") ? trace : shares,
                           "--start",
                           start,
                           "--warm-up",

@@ -1,0 +1,102 @@
+package dev.piton.sim.machine;
+
+import dev.piton.model.PitonException;
+import dev.piton.sim.SimJson;
+import dev.piton.sim.trace.TraceEvent;
+import dev.piton.sim.trace.TraceReader;
+import dev.piton.sim.trace.TraceSummary;
+import dev.piton.sim.trace.TraceWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Divides a trace among a deployment's hosts. A one-core host parses about 2 MB a second, so a
+ * fleet's trace is split beforehand, into a directory with one trace for each node.
+ */
+public final class TraceShares {
+  private static final String TOTALS_FILE = "totals.json";
+
+  /**
+   * What every machine must know of the whole run.
+   *
+   * @param auditor the node that records the faults and reads main back
+   */
+  record Totals(long durationMicros, long jobCount, int maxLag, String auditor, String cluster) {
+    static Totals of(TraceSummary summary, DeployedHosts hosts) {
+      return new Totals(
+          summary.getDurationMicros(),
+          summary.getJobCount(),
+          summary.getMaxLag(),
+          hosts.getNodeName(summary.getFirstJobHost()),
+          hosts.describeNodes());
+    }
+
+    String getNodeName(TraceEvent event, DeployedHosts hosts) {
+      return event instanceof TraceEvent.Job job ? hosts.getNodeName(job.host()) : auditor;
+    }
+  }
+
+  record Share(Totals totals, List<TraceEvent> events) {}
+
+  private TraceShares() {}
+
+  /** Writes the shares into {@code directory}, which is absent or empty. Returns their number. */
+  public static int splitTrace(Path deployment, Path trace, Path directory) throws IOException {
+    DeployedHosts hosts = new DeployedHosts(deployment);
+    Totals totals = Totals.of(TraceSummary.of(trace), hosts);
+    String[] existingNames = Files.createDirectories(directory).toFile().list();
+    if (existingNames == null || existingNames.length > 0) {
+      throw PitonException.invalidRequest("directory=" + directory + " is not empty");
+    }
+    Map<String, TraceWriter> writers = new HashMap<>();
+    try (TraceReader reader = new TraceReader(trace)) {
+      for (TraceEvent event = reader.readEvent(); event != null; event = reader.readEvent()) {
+        String node = totals.getNodeName(event, hosts);
+        TraceWriter writer = writers.get(node);
+        if (writer == null) {
+          writer = new TraceWriter(getShareFile(directory, node));
+          writers.put(node, writer);
+        }
+        writer.writeEvent(event);
+      }
+    } finally {
+      for (TraceWriter writer : writers.values()) {
+        writer.close();
+      }
+    }
+    SimJson.MAPPER.writeValue(directory.resolve(TOTALS_FILE), totals);
+    return writers.size();
+  }
+
+  /** {@code trace} is a whole trace, or the output of {@link #splitTrace}. */
+  static Share readShare(Path deployment, Path trace, String node) throws IOException {
+    List<TraceEvent> events = new ArrayList<>();
+    if (Files.isDirectory(trace)) {
+      Totals totals =
+          SimJson.MAPPER.readValue(Files.readAllBytes(trace.resolve(TOTALS_FILE)), Totals.class);
+      if (Files.exists(getShareFile(trace, node))) {
+        TraceSummary.of(getShareFile(trace, node), events::add);
+      }
+      return new Share(totals, events);
+    }
+    DeployedHosts hosts = new DeployedHosts(deployment);
+    Consumer<TraceEvent> collector =
+        event -> {
+          if (!(event instanceof TraceEvent.Job job)
+              || hosts.getNodeName(job.host()).equals(node)) {
+            events.add(event);
+          }
+        };
+    return new Share(Totals.of(TraceSummary.of(trace, collector), hosts), events);
+  }
+
+  private static Path getShareFile(Path directory, String node) {
+    return directory.resolve(node + ".jsonl");
+  }
+}
