@@ -64,6 +64,18 @@ reads of main. Compilers are included.
 The node got at most 3 cores of the shared machine, so scaling to 12 is not shown. No lock stood out in the CPU profile. A read of main
 that shares nothing, at 700 a second, takes 0.85 ms, a third of it in waking threads.
 
+## The whole benchmark
+
+`piton sim bench --sections cold --duration 30`, with G1 in every JVM, for two builds at the same time at a load average of 120. It ran
+once, and both reached only 400 checkouts/s, so neither node had finished compiling.
+
+| Build | Cold checkouts per CPU second | In the first 3 s |
+|---|---|---|
+| `1f240f8`, before | 381 | Not measured |
+| `531a944`, with other work of the same hour | 519 | 48 |
+
+Three alternating runs on an idle machine are still missing.
+
 ## Distance to the roofline
 
 In the profile with 1,000 connections, AES-GCM and copies are 12%. The rest is socket writes at 18%, reading and admitting requests at
