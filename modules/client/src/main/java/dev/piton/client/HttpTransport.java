@@ -53,6 +53,15 @@ public final class HttpTransport implements AutoCloseable {
     }
   }
 
+  /**
+   * A connector without a factory creates one, whose start loads the JDK's trust store. This one
+   * loads nothing, so a TLS connection through it fails.
+   */
+  private static final class UnusedTlsFactory extends SslContextFactory.Client {
+    @Override
+    protected void doStart() {}
+  }
+
   private final @Nullable SSLContext sslContext;
   private @Nullable HttpClient plainClient;
   private @Nullable HttpClient tlsClient;
@@ -67,12 +76,14 @@ public final class HttpTransport implements AutoCloseable {
       tlsClient = tlsClient != null ? tlsClient : startTlsClient();
       return tlsClient;
     }
-    plainClient =
-        plainClient != null
-            ? plainClient
-            : startClient(
-                new HttpClientTransportOverHTTP(createConnector(1)), MAX_PLAIN_CONNECTIONS);
+    plainClient = plainClient != null ? plainClient : startPlainClient();
     return plainClient;
+  }
+
+  private static HttpClient startPlainClient() {
+    ClientConnector connector = createConnector(1);
+    connector.setSslContextFactory(new UnusedTlsFactory());
+    return startClient(new HttpClientTransportOverHTTP(connector), MAX_PLAIN_CONNECTIONS);
   }
 
   private HttpClient startTlsClient() {
