@@ -102,6 +102,10 @@ final class FakeCluster implements AutoCloseable {
     return pendingEntries.size();
   }
 
+  synchronized byte[] getLastPendingEntry() {
+    return pendingEntries.getLast().data();
+  }
+
   synchronized List<byte[]> getCommittedEntries() {
     return List.copyOf(committedEntries);
   }

@@ -10,15 +10,22 @@ import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.store.Lands.readFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.Scope;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
+import dev.piton.model.RepositoryPath;
 import dev.piton.store.replication.LogEntry;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +93,34 @@ class LargeLandTest extends ClusterTestBase {
         List.of(createRequest(GENESIS, createFiles("d/other", 100))));
 
     assertLastLandIsStaged(2);
+    assertTreesMatchFiles();
+  }
+
+  /** A client can learn the base from a follower that has applied it before the leader. */
+  @Test
+  void landsOnBaseThatLeaderAppliesDuringPreparation() throws Exception {
+    var _ = startHeldLand(createRequest(GENESIS, writeText("old", "old")));
+    var advance = (LogEntry.Advance) LogEntry.decode(cluster.getLastPendingEntry());
+    ChangesetId base = (ChangesetId) advance.lands().getFirst().changesets().getFirst().id();
+    List<FileEdit> files = new ArrayList<>(List.of(createFiles("large", 300)));
+    files.add(FileEdit.deleteFile("old"));
+    // The scope is checked between the reads of the tip and of the base, and this one is slow.
+    List<RepositoryPath> landPaths =
+        new ArrayList<>(Collections.nCopies(500_000, RepositoryPath.of("other")));
+    landPaths.add(RepositoryPath.ROOT);
+    Caller caller = new Caller("subject", new Scope(landPaths, false), "");
+    FutureTask<LandResult> land =
+        new FutureTask<>(
+            () -> store.land(caller, createRequest(base, files.toArray(FileEdit[]::new))));
+    Thread thread = Thread.ofPlatform().start(land);
+    Lands.waitUntil(() ->
+        land.isDone()
+            || Stream.of(thread.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("checkCanLand")));
+
+    cluster.releaseProposals();
+
+    assertThat(land.get()).isEqualTo(new LandResult.Landed(store.readMain().changeset(), 2));
     assertTreesMatchFiles();
   }
 

@@ -87,19 +87,19 @@ final class LeaderLander implements AutoCloseable {
     boolean isStateCurrent = false;
     do {
       long collectionCount = quorum.getCollectionCount();
-      LandPreparer.Verdict verdict;
+      LandPreparer.Verdict verdict = null;
+      PreparedLand land = null;
       try {
         verdict = evaluateRequest(caller, request, key, fingerprint, attempt);
+        if (verdict instanceof LandPreparer.Accepted(PreparedLand accepted)) {
+          // Staging can fail on stale state too: the checked tip may precede the land's base.
+          land = stageIfLarge(accepted, key, attempt);
+        }
       } catch (PitonException e) {
         if (isStateCurrent || e.getCode().isTransient()) {
           throw e;
         }
-        verdict = null;
       }
-      PreparedLand land =
-          verdict instanceof LandPreparer.Accepted(PreparedLand accepted)
-              ? stageIfLarge(accepted, key, attempt)
-              : null;
       if (land != null) {
         QueuedLand queued =
             new QueuedLand(key, fingerprint, collectionCount, land, new CompletableFuture<>());
