@@ -109,8 +109,8 @@ public final class Benchmark {
   private void compareCheckouts(List<CheckoutJob> jobs) throws IOException, InterruptedException {
     startSection("checkout_process");
     setup.put("checkout_jobs", describeJobs(jobs));
-    CheckoutBenchmark.Method piton =
-        CheckoutBenchmark.createPitonMethod(options.executable(), cluster.createHostCommands());
+    List<CheckoutBenchmark.Method> piton =
+        CheckoutBenchmark.createPitonMethods(options.executable(), cluster.createHostCommands());
     comparisons.add(
         new CheckoutBenchmark(options.jobDirectory())
             .compareMethods(piton, origin, jobs, options.sampleCount()));

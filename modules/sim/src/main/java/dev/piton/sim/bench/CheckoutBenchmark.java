@@ -43,11 +43,15 @@ final class CheckoutBenchmark {
       git checkout -q main
       """;
 
-  /** {@code isExact} is false if the method also writes files outside the job's directories. */
+  /**
+   * {@code isExact} is false if the method also writes files outside the job's directories. {@code
+   * targetPath} receives the files, and is relative to the command's empty working directory.
+   */
   record Method(
       String name,
       Commands commands,
       boolean isExact,
+      String targetPath,
       Function<CheckoutJob, List<String>> commandFactory) {}
 
   private final Path jobDirectory;
@@ -57,19 +61,23 @@ final class CheckoutBenchmark {
     this.jobDirectory = jobDirectory;
   }
 
-  /** Returns Piton's median against its peers'. The methods take turns on the same jobs. */
-  Comparison compareMethods(Method piton, GitOrigin origin, List<CheckoutJob> jobs, int sampleCount)
+  /**
+   * Returns the median of the first of {@code pitonMethods} against the others' and its peers'. The
+   * methods take turns on the same jobs.
+   */
+  Comparison compareMethods(
+      List<Method> pitonMethods, GitOrigin origin, List<CheckoutJob> jobs, int sampleCount)
       throws IOException, InterruptedException {
-    List<Method> methods =
+    List<Method> methods = new ArrayList<>(pitonMethods);
+    methods.addAll(
         List.of(
-            piton,
             createMirrorMethod(origin),
             createSparseCloneMethod(origin, "git-upload-pack"),
-            createTarMethod(origin, jobs));
+            createTarMethod(origin, jobs)));
     for (int index = 0;
         index < Math.max(jobs.size(), WARM_UP_CHECKOUTS_PER_SAMPLE * sampleCount);
         index++) {
-      for (Method method : index < Math.min(jobs.size(), sampleCount) ? methods : List.of(piton)) {
+      for (Method method : index < Math.min(jobs.size(), sampleCount) ? methods : pitonMethods) {
         timeCheckout(method, jobs.get(index % jobs.size()));
       }
     }
@@ -95,9 +103,13 @@ final class CheckoutBenchmark {
 
   /** Returns the duration in nanoseconds, after checking the files. */
   long timeCheckout(Method method, CheckoutJob job) throws IOException, InterruptedException {
-    Path output = Files.createTempDirectory(jobDirectory, method.name());
+    Path workingDirectory = Files.createTempDirectory(jobDirectory, method.name());
     long durationNanos =
-        method.commands().runCommand(output, method.commandFactory().apply(job)).durationNanos();
+        method
+            .commands()
+            .runCommand(workingDirectory, method.commandFactory().apply(job))
+            .durationNanos();
+    Path output = workingDirectory.resolve(method.targetPath());
     ContentDigest digest = new ContentDigest();
     for (String prefix :
         method.isExact() ? List.of("") : job.paths().stream().map(path -> path + "/").toList()) {
@@ -107,12 +119,23 @@ final class CheckoutBenchmark {
     return durationNanos;
   }
 
-  static Method createPitonMethod(Path executable, Commands commands) {
+  /** Returns the checkout that creates its directory, and the one into the working directory. */
+  static List<Method> createPitonMethods(Path executable, Commands commands) {
+    return List.of(
+        createPitonMethod("piton", "job", executable, commands),
+        createPitonMethod("piton_in_place", ".", executable, commands));
+  }
+
+  private static Method createPitonMethod(
+      String name, String targetPath, Path executable, Commands commands) {
     return new Method(
-        "piton",
+        name,
         commands,
         true,
-        job -> Commands.buildCommand(job.paths(), executable.toString(), "checkout", "--", "."));
+        targetPath,
+        job ->
+            Commands.buildCommand(
+                job.paths(), executable.toString(), "checkout", "--", targetPath));
   }
 
   static Method createSparseCloneMethod(GitOrigin origin, String uploadPackCommand) {
@@ -120,6 +143,7 @@ final class CheckoutBenchmark {
         "git_sparse_clone",
         origin.commands(),
         false,
+        ".",
         job ->
             Commands.buildCommand(
                 job.paths(),
@@ -137,6 +161,7 @@ final class CheckoutBenchmark {
         "git_mirror",
         origin.commands(),
         true,
+        ".",
         job ->
             Commands.buildCommand(
                 job.paths(), "sh", "-c", MIRROR_SCRIPT, "sh", mirror.directory().toString()));
@@ -167,6 +192,7 @@ final class CheckoutBenchmark {
         "tar",
         origin.commands(),
         true,
+        ".",
         job -> List.of("tar", "xf", requireNonNull(archives.get(job))));
   }
 }

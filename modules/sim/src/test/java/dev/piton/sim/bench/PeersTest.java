@@ -44,7 +44,8 @@ class PeersTest {
     CheckoutBenchmark checkouts = new CheckoutBenchmark(workDirectory);
 
     Comparison comparison =
-        checkouts.compareMethods(CheckoutBenchmark.createTarMethod(origin, jobs), origin, jobs, 1);
+        checkouts.compareMethods(
+            List.of(CheckoutBenchmark.createTarMethod(origin, jobs)), origin, jobs, 1);
 
     assertThat(comparison.figures())
         .extracting(Figure::method)
@@ -67,6 +68,7 @@ class PeersTest {
             "faulty",
             origin.commands(),
             true,
+            ".",
             job ->
                 Commands.buildCommand(
                     tar.commandFactory().apply(job), "sh", "-c", "\"$@\" && touch extra", "sh"));
