@@ -1,6 +1,7 @@
 package dev.piton.store.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -9,7 +10,6 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
-import dev.piton.model.Decoder;
 import dev.piton.model.FileList;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
@@ -107,12 +107,9 @@ public final class ObjectTable implements TreeSource {
 
   public BlobRef findBlob(BlobId id) {
     byte[] upload = database.readValue(Column.LOOKUPS, Keys.encodeUpload(id));
-    if (upload == null) {
-      return BlobRef.of(readObject(id));
-    }
-    Decoder decoder = new Decoder(upload);
-    decoder.readVarint();
-    return BlobRef.readFrom(decoder);
+    return upload == null
+        ? BlobRef.of(readObject(id))
+        : requireNonNull(UploadTable.Upload.decode(id, upload).blob());
   }
 
   /** Returns the content of {@code text}, whose size the limits of a change bound. */
