@@ -28,8 +28,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -224,6 +230,52 @@ class FailoverTest {
     PitonClient client = connect(slow.getUrl(), fast.getUrl());
 
     assertErrorCode(() -> client.land(CALLER, LAND), ErrorCode.FORBIDDEN);
+  }
+
+  /** A node that received the land and did not refuse it may have landed it. */
+  @Test
+  void landIsNeverRefusedUnlessEveryNodeThatReceivedItRefused() throws Exception {
+    List<MockNode.Handler> refusals =
+        Stream.of(
+                ErrorCode.OVERLOADED,
+                ErrorCode.UNAVAILABLE,
+                ErrorCode.UNAUTHENTICATED,
+                ErrorCode.FORBIDDEN)
+            .map(code -> refuseWith(code, "no"))
+            .toList();
+    List<MockNode.Handler> handlers = new ArrayList<>(refusals);
+    handlers.addAll(List.of(SILENT, DISCONNECT, refuseWith(ErrorCode.UNAVAILABLE, "unknown")));
+    Random random = new Random(1);
+    List<Future<?>> lands = new ArrayList<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(10)) {
+      for (int caseIndex = 0; caseIndex < 40; caseIndex++) {
+        AtomicBoolean mayHaveLanded = new AtomicBoolean();
+        String[] urls = new String[3];
+        for (int index = 0; index < urls.length; index++) {
+          MockNode.Handler handler = handlers.get(random.nextInt(handlers.size()));
+          long delayNanos = random.nextBoolean() ? 0 : random.nextLong(400_000_000);
+          MockNode node =
+              startNode((body, exchange) -> {
+                mayHaveLanded.compareAndSet(false, !refusals.contains(handler));
+                LockSupport.parkNanos(delayNanos);
+                handler.handleRequest(body, exchange);
+              });
+          urls[index] = node.getUrl();
+        }
+        PitonClient client = connect(Duration.ofMillis(700), urls);
+        lands.add(
+            executor.submit(() -> {
+              try {
+                assertThat(client.land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
+              } catch (PitonException refusal) {
+                assertThat(mayHaveLanded).as(refusal.getMessage()).isFalse();
+              }
+            }));
+      }
+    }
+    for (Future<?> land : lands) {
+      land.get();
+    }
   }
 
   @Test

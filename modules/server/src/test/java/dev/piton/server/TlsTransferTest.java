@@ -7,6 +7,7 @@ import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Scope;
+import dev.piton.api.Want;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
@@ -24,11 +25,14 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,10 +59,8 @@ class TlsTransferTest {
 
   @Test
   void concurrentTransfersAroundRecordAndBufferSizesArriveIntact() throws Exception {
-    ClientOptions options =
-        ClientOptions.of("https://" + server.config.listeners().tls(), server.token);
     try (HttpTransport transport = new HttpTransport(tls);
-        PitonClient client = new PitonClient(options, transport);
+        PitonClient client = createClient(transport);
         ExecutorService executor = Executors.newFixedThreadPool(4)) {
       List<Future<?>> transfers = new ArrayList<>();
       for (int boundaryBytes : List.of(4 << 10, 16 << 10, 64 << 10, 128 << 10, 1 << 20)) {
@@ -94,6 +96,51 @@ class TlsTransferTest {
       byte[] body = Arrays.copyOfRange(answer, answer.length - content.length, answer.length);
       assertThat(Digest.compute(body)).isEqualTo(Digest.compute(content));
     }
+  }
+
+  /** An abandoned answer may leave a write of a pooled buffer pending. */
+  @Test
+  void answersArriveIntactBesideAbandonedOnes() throws Exception {
+    try (HttpTransport transport = new HttpTransport(tls);
+        PitonClient client = createClient(transport);
+        ExecutorService executor = Executors.newFixedThreadPool(4)) {
+      List<Future<?>> readers = new ArrayList<>();
+      for (int readerIndex = 0; readerIndex < 4; readerIndex++) {
+        byte[] content = createContent(20_000 + readerIndex);
+        BlobId id = new BlobId(Digest.compute(content));
+        repository.putBlob(InMemoryRepository.ADMIN, id, new ByteArrayInputStream(content));
+        readers.add(executor.submit(() -> fetchAndAbandon(client, id)));
+      }
+      for (Future<?> reader : readers) {
+        reader.get();
+      }
+    }
+  }
+
+  /** Verifies each object against its id, and abandons about half of the answers. */
+  private static void fetchAndAbandon(PitonClient client, BlobId id) {
+    Random random = new Random(id.digest().word0());
+    for (int fetchIndex = 0; fetchIndex < 40; fetchIndex++) {
+      AtomicInteger remainingCount = new AtomicInteger(1 + random.nextInt(200));
+      try {
+        client.fetch(
+            Collections.nCopies(100, new Want.Single(id)),
+            object -> {
+              assertThat(object.id()).isEqualTo(id);
+              assertThat(Digest.compute(object.decode())).isEqualTo(id.digest());
+              if (remainingCount.decrementAndGet() == 0) {
+                throw new CancellationException();
+              }
+            });
+      } catch (CancellationException _) {
+        // The sink has abandoned the answer.
+      }
+    }
+  }
+
+  private PitonClient createClient(HttpTransport transport) {
+    return new PitonClient(
+        ClientOptions.of("https://" + server.config.listeners().tls(), server.token), transport);
   }
 
   private void checkRoundTrip(PitonClient client, byte[] content) {

@@ -39,6 +39,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs large and small lands, drafts, uploads and collections at once on real Raft, while stores
- * restart and load snapshots. Then checks each answer against main, and verifies each replica.
+ * restart, save snapshots and transfer leadership. Then checks each answer against main, and
+ * verifies each replica.
  */
 @Timeout(300)
 class MixedWriteFaultTest {
@@ -68,6 +70,7 @@ class MixedWriteFaultTest {
   private final Queue<HistoryAnswer> answers = new ConcurrentLinkedQueue<>();
   private final AtomicInteger landedCount = new AtomicInteger();
   private final AtomicInteger collectedCount = new AtomicInteger();
+  private final AtomicLong acknowledgedSequence = new AtomicLong();
   private volatile boolean isStopped;
 
   @Test
@@ -87,7 +90,10 @@ class MixedWriteFaultTest {
           awaitLands();
           cluster.startStore(nodeId);
           waitUntil(() -> cluster.getStore(nodeId).getStatus().isReady());
+          // The restarted store may still be behind. A refused transfer is also a valid outcome.
+          var _ = cluster.getStore(cluster.awaitLeaderId()).getLog().transferLeadership(nodeId);
         }
+        awaitLands();
         waitUntil(() -> collectedCount.get() > 0);
       } finally {
         isStopped = true;
@@ -115,6 +121,8 @@ class MixedWriteFaultTest {
     for (int stepIndex = 0; !isStopped; stepIndex++) {
       try {
         Store store = cluster.getStore("store-" + random.nextInt(3));
+        long expectedSequence = acknowledgedSequence.get();
+        assertThat(store.readMain().sequence()).isGreaterThanOrEqualTo(expectedSequence);
         landChange(store, random, writerIndex + "-" + stepIndex);
         recordHistory(store, random);
         if (random.nextInt(3) == 0) {
@@ -158,7 +166,10 @@ class MixedWriteFaultTest {
     } finally {
       attempts.add(new Attempt(change, baseSequence, result));
     }
-    landedCount.addAndGet(result instanceof LandResult.Landed ? 1 : 0);
+    if (result instanceof LandResult.Landed landed) {
+      landedCount.incrementAndGet();
+      acknowledgedSequence.accumulateAndGet(landed.sequence(), Math::max);
+    }
   }
 
   private void recordHistory(Store store, Random random) {
