@@ -26,6 +26,8 @@ land rates (1,584 to 1,858 a second) not at all.
 
 At 4.8 KB per single-file land, 40,000 lands a day add 0.2 GB a day, plus their content beyond 1 KB.
 
+[land-rate.md](land-rate.md#trade-offs) has the land rates of all three on a quiet machine.
+
 ## Layout
 
 - No write-ahead log: the Raft log already is one. RocksDB's atomic flush keeps the column families consistent with

@@ -70,4 +70,4 @@ Followers are not yet held to the leader's rate. In a 60 s run with 256 writers 
 second, p99 399 ms), the two followers ended 4,883 and 8,022 changesets behind, and after a 100 s run a follower's read of
 main timed out. RocksDB logged no write stall in that run. A commit needs only a follower's log, and a follower derives
 and writes one entry at a time, at about the sequencer's cost. The cure to try is for a follower to delay its
-acknowledgements while it has many unapplied entries.
+acknowledgements while it has many unapplied entries. [land-rate.md](land-rate.md) continues from here.

@@ -28,12 +28,27 @@ entries of about 1 MB, without stopping small lands.
 | 500,000 new files | 10.3 s | | 1 GB | 66 |
 | Import of 3 million files in one commit | 36 s | | 3 GB | 76 |
 
-## What is not solved
+## Taking large changes off the serial path
 
-Only preparation runs beside small lands. Editing the trees in the sequencer and writing the history at apply are
-serial, and stall small lands for about 7 µs per file. Precomputing the trees on the request's thread and grafting them
-would remove the first part on the leader. The second needs history records that do not contain the sequence, so that
-they can be staged, which is a change of format.
+In the runs above only preparation ran beside small lands. Editing the trees in the sequencer, deriving them again on each
+follower and writing the history at apply were serial, at about 7 µs per file.
+
+| Serial work | Options | Built |
+|---|---|---|
+| Editing trees | Graft subtrees three ways; or apply the *other* lands to the large change's trees | The second. The two sets of files commute, or they would conflict, so `TreeDiff` and `TreeEditor` already do it. Rounds on the request's thread shrink the gap, as in live migration |
+| Deriving them on followers | Carry the last trees in the entry; or name two roots and let each replica apply the gap | Two roots. The entry's size stays fixed, and the final root is still checked |
+| Checking 150,000 paths against recent touches | Hash lookups for each path; or a binary search of its sorted paths for each recent touch | Whichever list is shorter is iterated. The gap's *diff* cannot serve, since a touch that was reverted must still conflict |
+| History records, whose keys hold the sequence | Stage them under an indirection, which every later read pays for; or write them after main has moved | Afterwards. Meanwhile a query compares the changeset's two roots, which gives exactly its touches |
+| 4 MiB of uploads ahead of a small land, up to 15,000 objects | A priority queue cannot reorder a log; a smaller window | About one entry, while small lands arrive |
+
+A late write of a path's last touch must not overwrite a later changeset's, so it uses RocksDB's `max` merge operator. The
+sequencer edits directly if the gap has more files than the change, so two large changes cannot starve each other.
+
+The first measurement showed a stall that none of this addressed: beside a 100 MB binary, the small lands' p99 was 136 ms,
+against 115 before. Each 128 MiB of log takes a snapshot, which paused applying for a flush so that it held whole
+entries. Only a backup needs that, so Raft's snapshots no longer pause.
+
+The figures are in [land-rate.md](land-rate.md#large-changes).
 
 ## A failure found on the way
 
