@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param diskDirectory null for a cache in memory only
  */
 public record CacheOptions(
-    Tier tier, long memoryBytes, @Nullable Path diskDirectory, long diskBytes) {
+    Tier tier, long memoryBytes, @Nullable Path diskDirectory, long diskBytes, Variant variant) {
+  public CacheOptions(Tier tier, long memoryBytes, @Nullable Path diskDirectory, long diskBytes) {
+    this(tier, memoryBytes, diskDirectory, diskBytes, Variant.DEFAULT);
+  }
+
   public static CacheOptions ofMemory(Tier tier, long memoryBytes) {
     return new CacheOptions(tier, memoryBytes, null, 0);
   }

@@ -41,6 +41,7 @@ final class FeedFollower implements Runnable {
   private final RecentHistory history;
   private final TipWarmer warmer;
   private final @Nullable FeedRelay relay;
+  private final Variant variant;
   private @Nullable Tip position;
   private Tip tipAtLastHeartbeat = Tip.GENESIS;
   private long backoffMillis = 1;
@@ -51,7 +52,9 @@ final class FeedFollower implements Runnable {
       TipTracker tips,
       RecentHistory history,
       TipWarmer warmer,
-      @Nullable FeedRelay relay) {
+      @Nullable FeedRelay relay,
+      Variant variant) {
+    this.variant = variant;
     this.upstream = upstream;
     this.objects = objects;
     this.tips = tips;
@@ -63,7 +66,7 @@ final class FeedFollower implements Runnable {
   @Override
   public void run() {
     try {
-      while (true) {
+      while (position == null || !variant.isFeedStopped(position.sequence())) {
         followFeed();
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
         backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 4 * backoffMillis);
@@ -106,6 +109,9 @@ final class FeedFollower implements Runnable {
     }
     tips.setFedTip(position);
     backoffMillis = 1;
+    if (variant.isFeedStopped(requireNonNull(position).sequence())) {
+      throw new IllegalStateException("the feed is off in variant=" + variant);
+    }
   }
 
   /**
@@ -156,6 +162,7 @@ final class FeedFollower implements Runnable {
     position = tip;
     for (FileChange file : files) {
       if (file.value() instanceof TreeValue.File value
+          && variant.isOwner(value.blob().getFirstObject())
           && objects.peekObject(value.blob().getFirstObject()) == null) {
         warmer.requestPath(file.path());
       }
@@ -181,6 +188,8 @@ final class FeedFollower implements Runnable {
 
   private void admitObject(StoredObject object) {
     upstream.recordObject(object);
-    objects.admitObject(objects.verifyObject(object));
+    if (variant.isOwner(object.id())) {
+      objects.admitObject(objects.verifyObject(object));
+    }
   }
 }
