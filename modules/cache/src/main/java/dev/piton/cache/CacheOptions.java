@@ -11,11 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskDirectory null for a cache in memory only
  */
 public record CacheOptions(
-    Tier tier, long memoryBytes, @Nullable Path diskDirectory, long diskBytes, Variant variant) {
-  public CacheOptions(Tier tier, long memoryBytes, @Nullable Path diskDirectory, long diskBytes) {
-    this(tier, memoryBytes, diskDirectory, diskBytes, Variant.DEFAULT);
-  }
-
+    Tier tier, long memoryBytes, @Nullable Path diskDirectory, long diskBytes) {
   public static CacheOptions ofMemory(Tier tier, long memoryBytes) {
     return new CacheOptions(tier, memoryBytes, null, 0);
   }

@@ -52,7 +52,6 @@ public final class CacheRepository implements Repository, AutoCloseable {
   private record FeedState(
       RecentHistory history, BlameTracker blames, TipWarmer warmer, @Nullable FeedRelay relay) {}
 
-  private final Variant variant;
   private final Upstream upstream;
   private final TipTracker tips = new TipTracker();
   private final ObjectCache objects;
@@ -73,7 +72,6 @@ public final class CacheRepository implements Repository, AutoCloseable {
       Repository upstreamRepository,
       CacheOptions options,
       Function<StoredObject, CachedObject> verifier) {
-    variant = options.variant();
     long memoryBytes = options.memoryBytes();
     upstream = new Upstream(upstreamRepository);
     objects = new ObjectCache(options, verifier);
@@ -126,8 +124,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
               cache.tips,
               feed.history(),
               feed.warmer(),
-              feed.relay(),
-              cache.variant);
+              feed.relay());
       cache.threads.add(Thread.ofPlatform().name("feed-follower").daemon().start(follower));
       cache.threads.add(Thread.ofPlatform().name("tip-warmer").daemon().start(feed.warmer()));
     }
@@ -158,10 +155,9 @@ public final class CacheRepository implements Repository, AutoCloseable {
   /** A host passes the requests upstream. The other tiers get the new objects from the feed. */
   @Override
   public TipBundle readMainBundle(List<TipBundle.Request> requests) {
-    Future<Tip> read =
-        mainReader.startRead(feed == null || variant.hasName("bundle") ? requests : List.of());
+    Future<Tip> read = mainReader.startRead(feed == null ? requests : List.of());
     for (TipBundle.Request request : requests) {
-      if (feed != null && request.base() == null && !variant.hasName("shard")) {
+      if (feed != null && request.base() == null) {
         startPrefetch(new ReadHint.Files(PathSelection.of(request.paths()), Want.Depth.CONTENT));
       }
     }

@@ -69,10 +69,7 @@ final class ColdPathPredictor {
   private final Cache<RepositoryPath, Version> versions =
       Caffeine.newBuilder().maximumSize(MAX_PATH_COUNT).executor(Runnable::run).build();
 
-  private final Variant variant;
-
-  ColdPathPredictor(ObjectCache objects, Variant variant) {
-    this.variant = variant;
+  ColdPathPredictor(ObjectCache objects) {
     this.objects = objects;
   }
 
@@ -85,14 +82,7 @@ final class ColdPathPredictor {
           boolean isHinted = wants.size() == 1 && paths.size() <= MAX_HINTED_PATH_COUNT;
           Map<ChangesetId, List<RepositoryPath>> pathsByBase = new LinkedHashMap<>();
           for (RepositoryPath path : paths) {
-            if (variant.hasName("never")) {
-              continue;
-            }
-            ChangesetId base =
-                variant.hasName("always") ? null : findHeldVersion(path, MAX_ANCESTOR_COUNT);
-            if (base == null && variant.hasName("shard")) {
-              continue;
-            }
+            ChangesetId base = findHeldVersion(path, MAX_ANCESTOR_COUNT);
             if (base == null) {
               coldPaths.add(path);
             } else if (isHinted && !base.equals(changeset)) {

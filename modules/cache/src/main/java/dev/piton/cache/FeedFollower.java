@@ -41,7 +41,6 @@ final class FeedFollower implements Runnable {
   private final RecentHistory history;
   private final TipWarmer warmer;
   private final @Nullable FeedRelay relay;
-  private final Variant variant;
   private @Nullable Tip position;
   private Tip tipAtLastHeartbeat = Tip.GENESIS;
   private long backoffMillis = 1;
@@ -52,9 +51,7 @@ final class FeedFollower implements Runnable {
       TipTracker tips,
       RecentHistory history,
       TipWarmer warmer,
-      @Nullable FeedRelay relay,
-      Variant variant) {
-    this.variant = variant;
+      @Nullable FeedRelay relay) {
     this.upstream = upstream;
     this.objects = objects;
     this.tips = tips;
@@ -66,7 +63,7 @@ final class FeedFollower implements Runnable {
   @Override
   public void run() {
     try {
-      while (position == null || !variant.isFeedStopped(position.sequence())) {
+      while (true) {
         followFeed();
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
         backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 4 * backoffMillis);
@@ -109,9 +106,6 @@ final class FeedFollower implements Runnable {
     }
     tips.setFedTip(position);
     backoffMillis = 1;
-    if (variant.isFeedStopped(requireNonNull(position).sequence())) {
-      throw new IllegalStateException("the feed is off in variant=" + variant);
-    }
   }
 
   /**
@@ -162,7 +156,6 @@ final class FeedFollower implements Runnable {
     position = tip;
     for (FileChange file : files) {
       if (file.value() instanceof TreeValue.File value
-          && variant.isOwner(value.blob().getFirstObject())
           && objects.peekObject(value.blob().getFirstObject()) == null) {
         warmer.requestPath(file.path());
       }
@@ -188,8 +181,6 @@ final class FeedFollower implements Runnable {
 
   private void admitObject(StoredObject object) {
     upstream.recordObject(object);
-    if (variant.isOwner(object.id())) {
-      objects.admitObject(objects.verifyObject(object));
-    }
+    objects.admitObject(objects.verifyObject(object));
   }
 }

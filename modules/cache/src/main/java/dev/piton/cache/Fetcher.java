@@ -44,8 +44,7 @@ final class Fetcher {
     this.loader = loader;
     this.tips = tips;
     // The other tiers hold the whole tip, so nothing is cold there.
-    this.predictor =
-        options.tier() == Tier.HOST ? new ColdPathPredictor(objects, options.variant()) : null;
+    this.predictor = options.tier() == Tier.HOST ? new ColdPathPredictor(objects) : null;
     // A host rarely serves one subtree twice within an answer's lifetime.
     this.subtrees =
         options.tier() == Tier.HOST ? null : new SubtreeCache(objects, options.memoryBytes() / 8);

@@ -120,7 +120,7 @@ final class MainReader {
     try {
       List<TipBundle.Request> requests = closeBatch(number, batch);
       long startNanos = System.nanoTime();
-      tip = requests.isEmpty() ? upstream.beginMainRead().readMain() : readBundle(requests);
+      tip = requests.isEmpty() ? upstream.beginRequest().readMain() : readBundle(requests);
       long latencyNanos = System.nanoTime() - startNanos;
       meanLatencyNanos.updateAndGet(mean -> mean + (latencyNanos - mean) / 8);
 
@@ -137,7 +137,7 @@ final class MainReader {
   }
 
   private Tip readBundle(List<TipBundle.Request> requests) {
-    TipBundle bundle = upstream.beginMainRead().readMainBundle(requests);
+    TipBundle bundle = upstream.beginRequest().readMainBundle(requests);
     try {
       for (StoredObject object : bundle.objects()) {
         upstream.recordObject(object);

@@ -4,11 +4,7 @@ import dev.piton.api.Want;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.Tree;
-import dev.piton.model.TreeId;
-import dev.piton.model.TreeValue;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,14 +28,12 @@ final class TipWarmer implements Runnable {
   private final Fetcher fetcher;
   private final TipTracker tips;
   private final long capacityBytes;
-  private final Variant variant;
   private final Set<RepositoryPath> requestedPaths = new HashSet<>();
   private volatile boolean hasWarmedTip;
 
   TipWarmer(Fetcher fetcher, TipTracker tips, CacheOptions options) {
     this.fetcher = fetcher;
     this.tips = tips;
-    this.variant = options.variant();
     this.capacityBytes =
         Math.max(options.memoryBytes(), options.hasDisk() ? options.diskBytes() : 0) * 3 / 4;
   }
@@ -86,38 +80,13 @@ final class TipWarmer implements Runnable {
     return paths;
   }
 
-  private List<Want> planWants(List<RepositoryPath> paths) {
-    boolean isSharded = variant.hasName("shard");
-    List<Want> wants =
-        List.of(
-            new Want.Walk(
-                tips.getNewestTip().changeset(),
-                PathSelection.of(paths),
-                isSharded ? Want.Depth.TREES : Want.Depth.CONTENT));
-    if (!isSharded) {
-      return wants;
-    }
-    List<Want> blobs = new ArrayList<>();
-    fetcher.fetch(
-        wants,
-        object -> {
-          if (object.id() instanceof TreeId) {
-            for (Tree.Member member : Tree.decode(object).members()) {
-              if (member.value() instanceof TreeValue.File file
-                  && variant.isOwner(file.blob().getFirstObject())) {
-                blobs.add(new Want.Single(file.blob().getFirstObject()));
-              }
-            }
-          }
-        });
-    return blobs;
-  }
-
   private void warmPaths(List<RepositoryPath> paths) {
     AtomicLong sizeBytes = new AtomicLong();
     try {
       fetcher.fetch(
-          planWants(paths),
+          List.of(
+              new Want.Walk(
+                  tips.getNewestTip().changeset(), PathSelection.of(paths), Want.Depth.CONTENT)),
           object -> {
             if (sizeBytes.addAndGet(object.encoded().length) > capacityBytes) {
               throw new CapacityReachedException();

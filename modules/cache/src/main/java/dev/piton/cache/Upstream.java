@@ -23,12 +23,6 @@ final class Upstream {
     return repository;
   }
 
-  /** Reads of main are the same in every variant, so they are not counted. */
-  Repository beginMainRead() {
-    RequestContext.getCurrent().beginUpstreamWork();
-    return repository;
-  }
-
   void recordObject(StoredObject object) {
     objectCount.increment();
     objectBytes.add(object.encoded().length);

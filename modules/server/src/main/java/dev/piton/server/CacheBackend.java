@@ -6,7 +6,6 @@ import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.CacheStatus;
 import dev.piton.cache.Tier;
-import dev.piton.cache.Variant;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
@@ -46,19 +45,6 @@ final class CacheBackend implements Backend {
     CacheOptions options =
         new CacheOptions(
             tier, config.getCacheMemoryBytes(), stateDirectory, config.getCacheDiskBytes());
-    if (tier == Tier.REGION) {
-      Variant variant =
-          Variant.ofRegion(
-              config.region(),
-              Integer.parseInt(config.name().substring("region-".length())) % Variant.SHARD_COUNT);
-      options =
-          new CacheOptions(
-              tier,
-              variant.hasName("small") ? 160 << 20 : 512 << 20,
-              variant.hasName("disk") ? stateDirectory : null,
-              options.diskBytes(),
-              variant);
-    }
     return new CacheBackend(config, upstream, CacheRepository.open(upstream, options));
   }
 

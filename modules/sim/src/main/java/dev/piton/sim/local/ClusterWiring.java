@@ -22,9 +22,7 @@ import java.util.stream.Collectors;
 record ClusterWiring(
     LocalCluster cluster, SimulatedNetwork network, List<TraceEvent.Fault> faults) {
   static Endpoint toEndpoint(LocalNode node) {
-    // All three regions are remote, so that each can run another variant under equal conditions.
-    return new Endpoint(
-        node.name(), node.role() == Role.STORE || node.role() == Role.CENTRAL ? 3 : node.region());
+    return new Endpoint(node.name(), node.region());
   }
 
   /** Host processes are numbered region by region, but trace hosts round-robin. */
@@ -76,7 +74,7 @@ record ClusterWiring(
   }
 
   private NodeConfig.StorePeer routePeer(Endpoint from, NodeConfig.StorePeer peer) {
-    Endpoint to = new Endpoint(peer.name(), 3);
+    Endpoint to = new Endpoint(peer.name(), 0);
     HostPort raftAddress =
         new HostPort(peer.raftAddress().host(), routePort(from, to, peer.raftAddress().port()));
     return new NodeConfig.StorePeer(peer.name(), raftAddress, routeUrl(from, to, peer.url()));

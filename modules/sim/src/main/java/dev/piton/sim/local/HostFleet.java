@@ -71,7 +71,7 @@ final class HostFleet implements AutoCloseable {
             ClientOptions.RetryPolicy.UNANSWERED,
             RequestContext.TIMEOUT);
     return new PackedHost(
-        number, () -> new PitonClient(options, transport), cacheBytes, objectPool, transport);
+        number, () -> new PitonClient(options, transport), cacheBytes, objectPool);
   }
 
   SimulatedHost getHost(int number) {
@@ -86,12 +86,10 @@ final class HostFleet implements AutoCloseable {
     return packedHosts.values();
   }
 
-  Map<String, Double> readPackedCounters(int region) {
+  Map<String, Double> readPackedCounters() {
     Map<String, Double> totals = new HashMap<>();
     for (PackedHost host : packedHosts.values()) {
-      if (host.getHost().getNumber() % 3 == region) {
-        host.addCounters(totals);
-      }
+      host.addCounters(totals);
     }
     return totals;
   }

@@ -274,13 +274,9 @@ public final class LocalSimulation {
               node.getName(), node.node().role().getWireName(), node.getMonitor()::readCounters));
     }
     if (!options.useProcesses()) {
-      for (int region : List.of(0, 1, 2)) {
-        sources.add(
-            new CounterSampler.Source(
-                "packed-hosts-" + region,
-                Role.HOST.getWireName(),
-                () -> fleet.readPackedCounters(region)));
-      }
+      sources.add(
+          new CounterSampler.Source(
+              "packed-hosts", Role.HOST.getWireName(), fleet::readPackedCounters));
     }
     sources.add(
         new CounterSampler.Source("simulator", "simulator", MachineResources::readOwnCounters));

@@ -5,10 +5,7 @@ import dev.piton.cache.CacheRepository;
 import dev.piton.cache.CacheStatus;
 import dev.piton.cache.SharedObjectPool;
 import dev.piton.cache.Tier;
-import dev.piton.cache.Variant;
-import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
-import dev.piton.client.ShardedClient;
 import dev.piton.sim.history.Counters;
 import dev.piton.sim.run.SimulatedHost;
 import dev.piton.sim.trace.TraceEvent;
@@ -23,22 +20,13 @@ import java.util.function.Supplier;
 final class PackedHost implements FaultSubject, AutoCloseable {
   private final Supplier<PitonClient> connector;
   private final long cacheBytes;
-  private final HttpTransport transport;
-  private final Variant variant;
   private final SharedObjectPool pool;
   private final SimulatedHost host;
   private final Map<String, Double> endedCounters = new HashMap<>();
   private PitonClient upstream;
   private CacheRepository cache;
 
-  PackedHost(
-      int number,
-      Supplier<PitonClient> connector,
-      long cacheBytes,
-      SharedObjectPool pool,
-      HttpTransport transport) {
-    this.transport = transport;
-    variant = Variant.ofRegion(Math.floorMod(number, 3), 0);
+  PackedHost(int number, Supplier<PitonClient> connector, long cacheBytes, SharedObjectPool pool) {
     this.pool = pool;
     this.connector = connector;
     this.cacheBytes = cacheBytes;
@@ -62,7 +50,6 @@ final class PackedHost implements FaultSubject, AutoCloseable {
     totals.merge(Counters.OBJECT_HITS, (double) status.memoryHits(), Double::sum);
     totals.merge(Counters.OBJECT_MISSES, (double) status.misses(), Double::sum);
     totals.merge(Counters.UPSTREAM_REQUESTS, (double) status.upstreamRequests(), Double::sum);
-    totals.merge("upstream_bytes", (double) status.upstreamBytes(), Double::sum);
     totals.merge(Counters.UPSTREAM_OBJECTS, (double) status.upstreamObjects(), Double::sum);
   }
 
@@ -95,12 +82,7 @@ final class PackedHost implements FaultSubject, AutoCloseable {
   }
 
   private CacheRepository openCache() {
-    return CacheRepository.open(
-        variant.hasName("shard")
-            ? new ShardedClient(upstream, transport, Variant::computeShardIndex)
-            : upstream,
-        new CacheOptions(Tier.HOST, cacheBytes, null, 0, variant),
-        pool);
+    return CacheRepository.open(upstream, CacheOptions.ofMemory(Tier.HOST, cacheBytes), pool);
   }
 
   @Override
