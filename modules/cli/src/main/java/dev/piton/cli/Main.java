@@ -42,8 +42,10 @@ public final class Main {
     Thread commandThread = Thread.currentThread();
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> cancelCommand(commandThread, exitCode), "cancel"));
-    try {
-      exitCode.complete(new CommandRunner().runCommand(List.of(arguments), createInvocation()));
+    // The JVM's exit would wait 300 ms for a client's selector thread, which is in a native call.
+    try (ClientPool clients = new ClientPool()) {
+      exitCode.complete(
+          new CommandRunner().runCommand(List.of(arguments), createInvocation(clients)));
     } catch (Error e) {
       commandThread.getUncaughtExceptionHandler().uncaughtException(commandThread, e);
       exitCode.complete(1);
@@ -81,7 +83,7 @@ public final class Main {
     }
   }
 
-  private static Invocation createInvocation() {
+  private static Invocation createInvocation(ClientPool clients) {
     return new Invocation(
         Path.of("").toAbsolutePath(),
         System.getenv(),
@@ -92,7 +94,7 @@ public final class Main {
         new Output(
             new FileOutputStream(FileDescriptor.err), Boolean.getBoolean("piton.stderr.terminal")),
         getHome(),
-        new ClientPool());
+        clients);
   }
 
   private static Path getHome() {

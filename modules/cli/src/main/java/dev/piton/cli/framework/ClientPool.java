@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Shares clients, and so their connections, among the commands of one JVM that have the same URLs,
  * token and trust. Beyond a bound, the least recently used idle client is closed. Thread-safe.
  */
-public final class ClientPool {
+public final class ClientPool implements AutoCloseable {
   private static final int MAX_CLIENT_COUNT = 256;
 
   /** The modification time makes a replaced file take effect. */
@@ -70,6 +70,15 @@ public final class ClientPool {
         closeTransportIfUnused(candidate.trust);
       }
     }
+  }
+
+  /** Closes every client, whether or not a command still uses it. */
+  @Override
+  public synchronized void close() {
+    leases.values().forEach(lease -> lease.client.close());
+    leases.clear();
+    transports.values().forEach(HttpTransport::close);
+    transports.clear();
   }
 
   private HttpTransport getTransport(@Nullable Trust trust) {
