@@ -24,8 +24,8 @@ relied on the cache would not be sure to progress.
 | Always trees first, then missing blobs | 3 requests | 3 requests, under 40 objects for one edit in 300 files |
 | **Guess by path** (`ColdPathPredictor`) | 1 request | 3 requests, under 40 objects |
 
-The chosen row's counts are asserted in `FetchTest`; the other rows follow from the same two code paths. The trade-off has
-not yet been timed under realistic traffic.
+The chosen row's counts are asserted in `FetchTest`; the other rows follow from the same two code paths. All three are
+compared under realistic traffic in [subtree-request.md](subtree-request.md).
 
 A hint has since replaced the three requests: see [the miss path of a host cache](host-miss-path.md).
 

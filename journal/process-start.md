@@ -71,8 +71,8 @@ thresholds only make the compiler compete with the command.
 What then remained of 1.1 s in one log (load average 55): JVM 150 ms, picocli 160, Logback 150, Jetty with the default trust
 store 190, the foreign function linker 130, zstd 100, and SHA-256 before its compilation about 150. `Preloading` moves the
 last three to other cores; the machine was too loaded to measure that gain by itself. Short commands also run without
-Logback: 1749, 1279 and 1222 ms against 1718, 1536 and 1354 ms, alternating at load average 80. Still open: Jetty loads the
-trust store even for plain HTTP, about 110 ms.
+Logback: 1749, 1279 and 1222 ms against 1718, 1536 and 1354 ms, alternating at load average 80. Jetty also loaded the
+trust store for plain HTTP, about 110 ms; [interfaces.md](interfaces.md#the-first-command) has that fix and four more.
 
 Warm, a checkout of those 300 files took 12 to 19 ms around its sixtieth run, and `tar x` 15 ms a minute later (load average
 58). At load average 96 they took 26 and 17 ms.

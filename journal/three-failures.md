@@ -13,7 +13,7 @@ such as "13 objects per stampede" means little without the count of the design t
 | Naive clients in the simulator, against the same real stores | Chosen. `require_unchanged` on the root already is a compare-and-swap on the tip, and `Walker.answerFetch` over `readObject` already is one request per directory |
 | Replaying generated traces with naive hosts | Not built: each design needs its own import and warm-up, and other traffic mixes into the counts |
 
-The cost of the choice is that the feed and single flight are measured only together, not each by itself.
+The cost of the choice is that the feed and single flight are measured only together here; [feed-push.md](feed-push.md) separates them.
 
 The naive cache is shared by a region and holds the previous tip. With no cache, each job would fetch 30 objects (the
 changeset, 9 trees and 20 files), which nobody would deploy. The stores' counters include the feed even in a naive round,
