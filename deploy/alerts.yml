@@ -79,6 +79,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} is below its disk reserve, and refuses writes."
+      - alert: PitonClockSkew
+        expr: abs(piton_clock_skew_seconds) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.node }} differs from the other stores' by {{ $value | humanizeDuration }}."
       - alert: PitonCertificateExpiring
         expr: piton_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

@@ -176,6 +176,12 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       if (status.path("below_disk_reserve").asBoolean(false)) {
         problems.add("its free disk space is below the reserve, at which a leader refuses writes");
       }
+      long skewMillis = status.at("/raft/clock_skew_millis").asLong(0);
+      if (skewMillis != 0) {
+        problems.add(
+            "its clock differs from a majority of the stores by %+d s"
+                .formatted(skewMillis / 1000));
+      }
       Instant expiry = answer.certificateExpiry();
       if (expiry != null && isNearExpiry(expiry)) {
         problems.add("its certificate expires at " + expiry + "; `piton deploy` renews it");

@@ -1,5 +1,6 @@
 package dev.piton.consensus;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * A replica's view of the log.
  *
  * @param awaitedPeerIds the voters whose answer the recovery gate still needs
+ * @param clockSkewMillis the result of {@link ReplicatedLog#findClockSkew}, or null if it is empty
+ * @param lagMillis how long the oldest committed entry has waited for the local log write or apply
+ * @param peakLagMillis the maximum of {@code lagMillis} over the last 10 s
  */
 public record LogStatus(
     Role role,
@@ -17,7 +21,12 @@ public record LogStatus(
     long appliedIndex,
     long snapshotIndex,
     List<Voter> voters,
-    List<String> awaitedPeerIds) {
+    List<String> awaitedPeerIds,
+    @Nullable Long clockSkewMillis,
+    long lagMillis,
+    long peakLagMillis) {
+  /** Two clocks agree if they differ by at most this. */
+  public static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(10);
 
   /** What the replica is doing. */
   public enum Role {

@@ -3,6 +3,8 @@ package dev.piton.consensus;
 import dev.piton.consensus.replica.Replica;
 import dev.piton.consensus.storage.ReplicaStorage;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +66,18 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** Returns the node id of the leader as far as this replica knows. It is only a routing hint. */
   Optional<String> getLeaderId();
+
+  /**
+   * Returns how far the local wall clock is ahead of one that a majority of the voters agree with,
+   * within {@link LogStatus#MAX_CLOCK_SKEW}. It is zero if the local clock is that close, and empty
+   * if the voters that answered recently contain no such majority. Contacts no peer.
+   */
+  Optional<Duration> findClockSkew();
+
+  /** Returns the local time, corrected by {@link #findClockSkew}. */
+  default Optional<Instant> findMajorityTime() {
+    return findClockSkew().map(skew -> Instant.now().minus(skew));
+  }
 
   /** Returns the replica's state, for metrics and operators. */
   LogStatus getStatus();

@@ -56,6 +56,26 @@ class ApplyBacklogTest {
     }
   }
 
+  @Test
+  void leaderWithStalledApplyReportsItsLagAndCanTransferLeadership() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      TestNode leader = cluster.startAll();
+      TestNode follower = cluster.listOthers(leader).getFirst();
+      leader.machine.applyPermission = new CompletableFuture<>();
+      var _ = leader.proposeValue("first");
+
+      waitUntil("the leader's lag", () -> leader.log.getStatus().lagMillis() >= 1000);
+      assertThat(follower.log.getStatus().lagMillis()).isZero();
+      leader.log.transferLeadership(follower.id).join();
+
+      assertThat(TestCluster.waitForLeader(List.of(follower))).isSameAs(follower);
+      assertThat(readValues(follower)).containsExactly("first");
+      leader.machine.applyPermission.complete(null);
+      waitUntil("the end of the lag", () -> leader.log.getStatus().lagMillis() == 0);
+      assertThat(leader.log.getStatus().peakLagMillis()).isGreaterThanOrEqualTo(1000);
+    }
+  }
+
   private static boolean hasLogOf(TestNode follower, TestNode leader) {
     return follower.log.getStatus().lastLogIndex() == leader.log.getStatus().lastLogIndex();
   }

@@ -2,6 +2,7 @@ package dev.piton.consensus;
 
 import dev.piton.consensus.ConsensusException.Reason;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +87,23 @@ public final class InMemoryReplicatedLog implements ReplicatedLog {
     long index = appliedIndex;
     List<Voter> voters = List.of(new Voter(nodeId, "127.0.0.1", 1));
     return new LogStatus(
-        role, term, getLeaderId().orElse(null), index, index, index, 0, voters, List.of());
+        role,
+        term,
+        getLeaderId().orElse(null),
+        index,
+        index,
+        index,
+        0,
+        voters,
+        List.of(),
+        0L,
+        0,
+        0);
+  }
+
+  @Override
+  public Optional<Duration> findClockSkew() {
+    return Optional.of(Duration.ZERO);
   }
 
   @Override

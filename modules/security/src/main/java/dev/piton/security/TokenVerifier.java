@@ -4,10 +4,12 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Caller;
 import dev.piton.config.ReloadingFile;
+import dev.piton.model.PitonException;
 import dev.piton.security.TokenKeys.VerifiedToken;
 import java.nio.file.Path;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Verifies tokens offline against a key set file, which it reloads when the file changes. A token's
@@ -18,18 +20,25 @@ public final class TokenVerifier {
   private static final long MAX_CACHED_CHARACTERS = 8 << 20;
 
   private final ReloadingFile<CachingKeys> keys;
-  private final InstantSource clock;
+  private final Supplier<Optional<Instant>> clock;
 
   public TokenVerifier(Path tokenKeysFile) {
-    this(tokenKeysFile, InstantSource.system());
+    this(tokenKeysFile, () -> Optional.of(Instant.now()));
   }
 
-  public TokenVerifier(Path tokenKeysFile, InstantSource clock) {
+  /**
+   * {@code clock} returns nothing while the time is in doubt. The local clock then applies, but is
+   * no proof of an expiry.
+   */
+  public TokenVerifier(Path tokenKeysFile, Supplier<Optional<Instant>> clock) {
     this.keys = new ReloadingFile<>(tokenKeysFile, file -> new CachingKeys(TokenKeys.read(file)));
     this.clock = clock;
   }
 
-  /** Throws UNAUTHENTICATED for a malformed, altered, expired or revoked token. */
+  /**
+   * Throws UNAUTHENTICATED for a malformed, altered, expired or revoked token, and UNAVAILABLE if
+   * its expiry is in doubt.
+   */
   public Caller verify(String token) {
     VerifiedToken verified =
         keys.getValue()
@@ -39,8 +48,13 @@ public final class TokenVerifier {
             .orElseThrow(() ->
                 TokenKeys.createRefusal(
                     "the token's signing key is revoked or belongs to another cluster"));
-    if (!clock.instant().isBefore(verified.expiry())) {
-      throw TokenKeys.createRefusal("the token expired at " + verified.expiry());
+    Optional<Instant> time = clock.get();
+    if (!time.orElseGet(Instant::now).isBefore(verified.expiry())) {
+      throw time.isPresent()
+          ? TokenKeys.createRefusal("the token expired at " + verified.expiry())
+          : PitonException.unavailable(
+              "the token has expiry=%s, which has passed by this node's clock, but no majority of the stores confirms that clock"
+                  .formatted(verified.expiry()));
     }
     return verified.caller();
   }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,7 +36,8 @@ class TokenVerifierTest {
 
   @BeforeEach
   void createVerifier() throws IOException {
-    verifier = new TokenVerifier(publishKeys(issuer.formatPublicKeys()), () -> now);
+    verifier =
+        new TokenVerifier(publishKeys(issuer.formatPublicKeys()), () -> Optional.ofNullable(now));
   }
 
   @Test
@@ -54,6 +56,18 @@ class TokenVerifierTest {
     verifier.verify(token);
     now = EXPIRY;
     assertRefused(token);
+  }
+
+  @Test
+  void unconfirmedClockAcceptsCurrentTokenAndCannotProveAnExpiry() {
+    now = null;
+    String current = issuer.issueToken("ci", Scope.READ, Instant.now().plusSeconds(3600));
+    String expired = issuer.issueToken("ci", Scope.READ, Instant.now().minusSeconds(3600));
+
+    assertThat(verifier.verify(current).scope()).isEqualTo(Scope.READ);
+    assertThatThrownBy(() -> verifier.verify(expired))
+        .isInstanceOfSatisfying(
+            PitonException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
   @Test

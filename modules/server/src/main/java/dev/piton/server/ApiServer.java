@@ -41,7 +41,8 @@ final class ApiServer implements AutoCloseable {
   ApiServer(NodeConfig config, SSLContext tlsContext, Backend backend, AdmissionLimits limits)
       throws IOException {
     Authenticator authenticator =
-        new Authenticator(new TokenVerifier(config.keys().tokenKeys()), config.epoch());
+        new Authenticator(
+            new TokenVerifier(config.keys().tokenKeys(), backend::findTime), config.epoch());
     registry
         .config()
         .commonTags(

@@ -5,7 +5,9 @@ import dev.piton.config.NodeConfig;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** What differs between a store and a cache. Thread-safe. */
 interface Backend extends AutoCloseable {
@@ -13,6 +15,11 @@ interface Backend extends AutoCloseable {
 
   /** Contacts no other node. */
   NodeStatus getStatus();
+
+  /** Returns the time by which tokens expire, or nothing while it is in doubt. */
+  default Optional<Instant> findTime() {
+    return Optional.of(Instant.now());
+  }
 
   /** Returns the operations that only this role has. */
   default List<Route> getRoutes() {

@@ -1,33 +1,42 @@
 package dev.piton.server;
 
+import dev.piton.api.Deadline;
+import dev.piton.consensus.LogStatus;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.store.Store;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves leadership away from a store that is stopping, or that refuses every write because its disk
- * is below the reserve. Thread-safe.
+ * Moves leadership away from a store that is stopping, or that has a {@link HandoverReason}.
+ * Thread-safe.
  */
 final class LeadershipHandover implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeadershipHandover.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
+  /** Limits the rotation if the work of leading is what makes each store lag. */
+  private static final Duration MIN_LAG_HANDOVER_INTERVAL = Duration.ofSeconds(30);
+
   private final Store store;
   private final StorePeers peers;
-  private final Thread diskMonitor;
+  private final Thread monitor;
 
-  LeadershipHandover(Store store, StorePeers peers, BooleanSupplier isBelowDiskReserve) {
+  /** Only {@link #monitor} uses it. */
+  private Deadline nextLagHandover = Deadline.after(Duration.ZERO);
+
+  LeadershipHandover(Store store, StorePeers peers, Supplier<NodeStatus> statusSource) {
     this.store = store;
     this.peers = peers;
-    diskMonitor = Thread.startVirtualThread(() -> monitorDisk(isBelowDiskReserve));
+    monitor = Thread.startVirtualThread(() -> monitorStatus(statusSource));
   }
 
   /** Does nothing unless this store leads. A null {@code storeName} lets Raft choose. */
@@ -41,12 +50,14 @@ final class LeadershipHandover implements AutoCloseable {
     }
   }
 
-  private void monitorDisk(BooleanSupplier isBelowDiskReserve) {
+  private void monitorStatus(Supplier<NodeStatus> statusSource) {
     try {
       while (true) {
         Thread.sleep(CHECK_INTERVAL);
-        if (store.getStatus().isLeader() && isBelowDiskReserve.getAsBoolean()) {
-          transferToStoreWithSpace();
+        NodeStatus status = statusSource.get();
+        HandoverReason reason = HandoverReason.findReason(status).orElse(null);
+        if (reason != null && isLeader()) {
+          transferToSuccessor(status, reason);
         }
       }
     } catch (InterruptedException e) {
@@ -54,17 +65,36 @@ final class LeadershipHandover implements AutoCloseable {
     }
   }
 
-  private void transferToStoreWithSpace() throws InterruptedException {
-    for (NodeStatus peer : peers.readStatuses(peers.getNames())) {
-      if (peer.ready() && !peer.belowDiskReserve() && store.getStatus().isLeader()) {
-        LOG.warn("the disk is below its reserve; handing leadership to store={}", peer.name());
-        transferLeadership(peer.name());
+  private void transferToSuccessor(NodeStatus status, HandoverReason reason)
+      throws InterruptedException {
+    boolean isLagging = reason == HandoverReason.COMMIT_LAG;
+    if (isLagging && !nextLagHandover.isExpired()) {
+      return;
+    }
+    List<NodeStatus> peerStatuses = peers.readStatuses(peers.getNames());
+    if (reason == HandoverReason.CLOCK_SKEW && peerStatuses.isEmpty()) {
+      // By such a clock the peers' certificates may be invalid, so only open connections work.
+      LOG.warn("{}; handing leadership to any store", reason.getDescription());
+      transferLeadership(null);
+    }
+    for (String name : reason.selectSuccessors(status, peerStatuses)) {
+      if (isLeader()) {
+        LOG.warn("{}; handing leadership to store={}", reason.getDescription(), name);
+        transferLeadership(name);
+        if (isLagging) {
+          nextLagHandover = Deadline.after(MIN_LAG_HANDOVER_INTERVAL);
+        }
       }
     }
   }
 
+  /** Asks the log, since a stalled state machine learns late that it no longer leads. */
+  private boolean isLeader() {
+    return store.getLog().getStatus().role() == LogStatus.Role.LEADER;
+  }
+
   @Override
   public void close() {
-    diskMonitor.interrupt();
+    monitor.interrupt();
   }
 }

@@ -23,9 +23,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -44,7 +46,7 @@ final class StoreBackend implements Backend {
     this.config = config;
     this.store = store;
     this.peers = peers;
-    handover = new LeadershipHandover(store, peers, this::isBelowDiskReserve);
+    handover = new LeadershipHandover(store, peers, this::getStatus);
   }
 
   static StoreBackend open(
@@ -119,6 +121,11 @@ final class StoreBackend implements Backend {
   }
 
   @Override
+  public Optional<Instant> findTime() {
+    return store.getLog().findMajorityTime();
+  }
+
+  @Override
   public List<Route> getRoutes() {
     List<Route> routes =
         new ArrayList<>(MembershipEndpoints.createStoreRoutes(config, store, peers));
@@ -182,6 +189,14 @@ final class StoreBackend implements Backend {
         "raft.voters",
         "Voters in the replica's configuration",
         () -> log.getStatus().voters().size());
+    meters.addGauge(
+        "raft.lag.seconds",
+        "The longest that a committed entry waited for the local log write or apply, in the last 10 s",
+        () -> log.getStatus().peakLagMillis() / 1e3);
+    meters.addGauge(
+        "clock.skew.seconds",
+        "How far the clock is ahead of a majority of the stores; 0 if they agree, NaN if unknown",
+        () -> log.findClockSkew().map(skew -> skew.toMillis() / 1e3).orElse(Double.NaN));
     meters.addGauge(
         "disk.reserve.bytes",
         "The free space below which the store refuses writes",

@@ -68,9 +68,11 @@ final class UploadCollector implements AutoCloseable {
       try {
         Deadline.after(STEP_INTERVAL).sleepUntilExpired();
         uploads.updateBlobCompaction();
+        Instant now = quorum.findMajorityTime().orElse(null);
         if (quorum.isLeader()
+            && now != null
             && nextScan.isExpired()
-            && collectUploads(Instant.now().minus(RETENTION)) == 0) {
+            && collectUploads(now.minus(RETENTION)) == 0) {
           nextScan = Deadline.after(SCAN_INTERVAL);
         }
       } catch (PitonException e) {

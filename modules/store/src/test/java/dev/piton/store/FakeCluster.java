@@ -12,6 +12,7 @@ import dev.piton.consensus.Voter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -244,7 +245,13 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public LogStatus getStatus() {
       LogStatus.Role role = index == leaderIndex ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
-      return new LogStatus(role, 0, getLeaderId().orElseThrow(), 0, 0, 0, 0, List.of(), List.of());
+      return new LogStatus(
+          role, 0, getLeaderId().orElseThrow(), 0, 0, 0, 0, List.of(), List.of(), 0L, 0, 0);
+    }
+
+    @Override
+    public Optional<Duration> findClockSkew() {
+      return Optional.of(Duration.ZERO);
     }
 
     @Override

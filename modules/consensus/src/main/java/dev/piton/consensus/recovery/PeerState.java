@@ -11,6 +11,7 @@ import java.io.IOException;
  * @param lastPosition the last synced entry; on a leader, the last entry that it may have sent
  * @param recovered whether the replica's gate is open
  * @param leader whether the replica leads {@code term}
+ * @param timeMillis the replica's wall clock
  */
 public record PeerState(
     long term,
@@ -18,7 +19,8 @@ public record PeerState(
     long appliedIndex,
     Membership membership,
     boolean recovered,
-    boolean leader) {
+    boolean leader,
+    long timeMillis) {
   public byte[] encode() {
     return Binary.encode(output -> {
       output.writeLong(term);
@@ -29,6 +31,7 @@ public record PeerState(
       Binary.writeList(output, membership.oldVoterIds(), output::writeUTF);
       output.writeBoolean(recovered);
       output.writeBoolean(leader);
+      output.writeLong(timeMillis);
     });
   }
 
@@ -41,6 +44,7 @@ public record PeerState(
         new Membership(
             Binary.readList(input, input::readUTF), Binary.readList(input, input::readUTF)),
         input.readBoolean(),
-        input.readBoolean());
+        input.readBoolean(),
+        input.readLong());
   }
 }

@@ -20,9 +20,11 @@ final class Prober {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final TransportClient client;
+  private final PeerClocks clocks;
   private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
 
-  Prober(TransportClient client) {
+  Prober(TransportClient client, PeerClocks clocks) {
+    this.clocks = clocks;
     this.client = client;
   }
 
@@ -32,6 +34,7 @@ final class Prober {
   CompletableFuture<PeerState> probePeer(String peerId, Set<String> responderIds) {
     byte[] request =
         Binary.encode(output -> Binary.writeList(output, responderIds, output::writeUTF));
+    long startNanos = System.nanoTime();
     return client
         .callPeer(peerId, MessageType.PROBE, request, TIMEOUT)
         .whenComplete((_, error) -> {
@@ -41,7 +44,11 @@ final class Prober {
             LOG.info("Raft peerId={} is unreachable: {}", peerId, error.getMessage());
           }
         })
-        .thenApply(Prober::decodeResponse);
+        .thenApply(response -> {
+          PeerState state = decodeResponse(response);
+          clocks.recordSample(peerId, state.timeMillis(), startNanos, System.nanoTime());
+          return state;
+        });
   }
 
   static Set<String> decodeRequest(byte[] request) throws IOException {

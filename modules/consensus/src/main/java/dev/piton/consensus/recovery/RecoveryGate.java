@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -36,12 +37,16 @@ public final class RecoveryGate {
   private static final Duration CLOSED_INTERVAL = Duration.ofMillis(50);
   private static final Duration OPEN_INTERVAL = Duration.ofMillis(250);
 
-  /** Probes keep connections between followers warm, so that an election needs no handshake. */
+  /**
+   * Probes sample the peers' clocks, and keep connections warm so that an election needs no
+   * handshake.
+   */
   private static final int KEEPALIVE_INTERVAL_COUNT = 8;
 
   private final ReplicatedLogOptions options;
   private final List<String> configuredVoterIds;
   private final GatedReplica replica;
+  private final PeerClocks clocks;
   private final Prober prober;
   private final VoteFence fence = new VoteFence();
   private final Set<String> knownPeerIds = new TreeSet<>();
@@ -56,7 +61,8 @@ public final class RecoveryGate {
     this.options = options;
     this.configuredVoterIds = options.voters().stream().map(Voter::nodeId).toList();
     this.replica = replica;
-    this.prober = new Prober(client);
+    this.clocks = new PeerClocks(options.nodeId());
+    this.prober = new Prober(client, clocks);
     knownPeerIds.addAll(configuredVoterIds);
   }
 
@@ -93,6 +99,11 @@ public final class RecoveryGate {
   /** Returns the state of {@code peerId}, without any effect on it. */
   public CompletableFuture<PeerState> probePeer(String peerId) {
     return prober.probePeer(peerId, Set.of());
+  }
+
+  /** Compares the local clock with those that {@code voterIds} reported in their last probes. */
+  public Optional<Duration> findClockSkew(List<String> voterIds) {
+    return clocks.findSkew(voterIds, System.currentTimeMillis(), System.nanoTime());
   }
 
   /** Opens the gate, then maintains the vote fence until {@link #stop}. */

@@ -72,9 +72,27 @@ final class RaftNode implements GatedReplica {
       LogPosition position = LogPosition.max(sent, storage.getLastPosition());
       if (leader == isLeader() && term == storage.term.getTerm()) {
         return new PeerState(
-            term, position, getAppliedIndex(), storage.getMembership(), recovered, leader);
+            term,
+            position,
+            getAppliedIndex(),
+            storage.getMembership(),
+            recovered,
+            leader,
+            System.currentTimeMillis());
       }
     }
+  }
+
+  /** Does nothing once the node has stopped. */
+  void recordProgress(CommitLag lag) {
+    long commitIndex;
+    try {
+      commitIndex = node.getLastCommittedIndex();
+    } catch (IllegalStateException e) {
+      return;
+    }
+    long completedIndex = Math.min(getAppliedIndex(), storage.getLastPosition().index());
+    lag.recordProgress(commitIndex, completedIndex, System.nanoTime());
   }
 
   private long getAppliedIndex() {

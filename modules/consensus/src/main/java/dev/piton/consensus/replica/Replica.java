@@ -50,6 +50,7 @@ public final class Replica implements ReplicatedLog {
   private final RaftNodeOptions nodeOptions;
   private final RecoveryGate gate;
   private final ApplyBacklog backlog;
+  private final CommitLag lag = new CommitLag();
   private final Proposals proposals;
   private final Reads reads;
   private final Administration administration;
@@ -170,6 +171,7 @@ public final class Replica implements ReplicatedLog {
       if (!lifecycle.isStopped()) {
         startSnapshotIfDue();
         backlog.checkBacklog();
+        raftNode.recordProgress(lag);
         nodeOptions.electionTimeout.recordTerm(storage.term.getTerm(), System.nanoTime());
         StalledReplicators.resumeReplicators(requireNonNull(nodeOptions.replicatorGroup));
       }
@@ -243,7 +245,15 @@ public final class Replica implements ReplicatedLog {
         appliedIndex,
         storage.getSnapshotPosition().index(),
         voters,
-        gate.getAwaitedPeerIds());
+        gate.getAwaitedPeerIds(),
+        findClockSkew().map(Duration::toMillis).orElse(null),
+        lag.getLagMillis(),
+        lag.getPeakLagMillis());
+  }
+
+  @Override
+  public Optional<Duration> findClockSkew() {
+    return gate.findClockSkew(storage.getMembership().voterIds());
   }
 
   /** Without a leader nothing can be applied, so a replica with an open gate is not behind. */

@@ -17,8 +17,6 @@ import dev.piton.store.replication.LogEntry;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.Storage;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 
@@ -73,7 +71,7 @@ public final class DraftWriter {
         new Description(
             change.author(),
             caller.subject(),
-            OffsetDateTime.now(ZoneOffset.UTC),
+            quorum.readTime(),
             Text.create(change.message(), staging),
             null,
             null,

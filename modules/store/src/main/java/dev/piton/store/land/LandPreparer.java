@@ -23,11 +23,11 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
+import dev.piton.store.replication.Quorum;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.PathHistory;
 import dev.piton.store.storage.Storage;
 import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -52,10 +52,12 @@ final class LandPreparer {
 
   private final ObjectTable objects;
   private final PathHistory history;
+  private final Quorum quorum;
   private final Uploader uploader;
   private final ChangeResolver resolver;
 
-  LandPreparer(Storage storage, Uploader uploader) {
+  LandPreparer(Storage storage, Quorum quorum, Uploader uploader) {
+    this.quorum = quorum;
     this.objects = storage.objects();
     this.history = storage.history();
     this.uploader = uploader;
@@ -117,7 +119,7 @@ final class LandPreparer {
             Description.of(
                 change.author(),
                 caller.subject(),
-                OffsetDateTime.now(ZoneOffset.UTC),
+                quorum.readTime(),
                 Text.create(change.message(), staging)),
             FileListWriter.writeFiles(files, staging));
     if (files.size() < change.files().size()) {
@@ -145,7 +147,7 @@ final class LandPreparer {
     Uploader.Staging staging = uploader.startStaging();
     Set<RepositoryPath> lowerPaths = new HashSet<>();
     List<ImportedCommit> commits = new ArrayList<>();
-    OffsetDateTime time = OffsetDateTime.now(ZoneOffset.UTC);
+    OffsetDateTime time = quorum.readTime();
     stack
         .drafts()
         .forEach(header -> {

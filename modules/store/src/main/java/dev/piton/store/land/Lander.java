@@ -29,7 +29,7 @@ public final class Lander implements AutoCloseable {
       Admission admission,
       StoreCounters counters) {
     this.router = router;
-    this.preparer = new LandPreparer(storage, uploader);
+    this.preparer = new LandPreparer(storage, quorum, uploader);
     this.leaderLander = new LeaderLander(storage, quorum, preparer, uploader, admission, counters);
   }
 

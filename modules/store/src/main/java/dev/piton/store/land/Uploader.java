@@ -165,7 +165,8 @@ public final class Uploader {
       }
       proposals.add(
           quorum
-              .proposeEntry(new LogEntry.Upload(System.currentTimeMillis(), objects), null)
+              .proposeEntry(
+                  new LogEntry.Upload(quorum.readTime().toInstant().toEpochMilli(), objects), null)
               .whenComplete((_, _) -> window.release(entryBytes)));
       objects = new ArrayList<>();
       sizeBytes = 0;

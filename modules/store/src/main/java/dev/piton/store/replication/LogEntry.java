@@ -15,7 +15,7 @@ import java.util.List;
 public sealed interface LogEntry {
   int VERSION = 1;
 
-  /** Stores objects that nothing refers to yet. {@code timeMillis} is the leader's clock. */
+  /** Stores objects that nothing refers to yet. {@code timeMillis} is {@link Quorum#readTime}. */
   record Upload(long timeMillis, List<StoredObject> objects) implements LogEntry {}
 
   /**

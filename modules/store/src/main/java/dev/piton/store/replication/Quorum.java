@@ -9,6 +9,9 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.store.storage.DerivedTrees;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +53,16 @@ public final class Quorum {
 
   public Optional<String> getLeaderId() {
     return log.getLeaderId();
+  }
+
+  /** Returns the time that a majority of the stores agree on, if there is one. */
+  public Optional<Instant> findMajorityTime() {
+    return log.findMajorityTime();
+  }
+
+  /** Returns the time for a write: the majority's, or else the local clock's. */
+  public OffsetDateTime readTime() {
+    return findMajorityTime().orElseGet(Instant::now).atOffset(ZoneOffset.UTC);
   }
 
   /** Stops the node, whose write path cannot continue. */

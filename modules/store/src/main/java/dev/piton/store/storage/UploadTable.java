@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class UploadTable {
   /**
    * @param id for a large blob, the blob's id and not its manifest's
-   * @param timeMillis the leader's clock at the last upload; 0 if a land carried the object
+   * @param timeMillis the time of the last upload; 0 if a land carried the object
    * @param blob null for a file list page
    */
   public record Upload(ObjectId id, long timeMillis, @Nullable BlobRef blob) {

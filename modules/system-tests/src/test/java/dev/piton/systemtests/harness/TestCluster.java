@@ -56,10 +56,16 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Runs {@code piton cluster SUBCOMMAND DIR ...}, and reads {@code cluster.json} again. */
-  public synchronized CommandResult runClusterCommand(String subcommand, Object... arguments) {
+  public CommandResult runClusterCommand(String subcommand, Object... arguments) {
+    return runClusterCommand(Map.of(), subcommand, arguments);
+  }
+
+  private synchronized CommandResult runClusterCommand(
+      Map<String, String> variables, String subcommand, Object... arguments) {
     Object[] allArguments =
         Stream.concat(Stream.of("cluster", subcommand, directory), Stream.of(arguments)).toArray();
-    CommandResult result = createBareCommand(allArguments).runSuccessfully();
+    CommandResult result =
+        createBareCommand(allArguments).withVariables(variables).runSuccessfully();
     JsonNode description = JsonMapper.shared().readTree(directory.resolve("cluster.json"));
     token = description.get("token").asString();
     List<TestNode> describedNodes = new ArrayList<>();
@@ -151,7 +157,12 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns without waiting for the node to catch up. */
   public void startNode(TestNode node) {
-    runClusterCommand("start", node.name());
+    startNode(node, Map.of());
+  }
+
+  /** The node inherits the environment {@code variables}. */
+  public void startNode(TestNode node, Map<String, String> variables) {
+    runClusterCommand(variables, "start", node.name());
   }
 
   public void waitUntilReady(TestNode node) {
