@@ -43,7 +43,7 @@ final class AtomicStackValidator implements Validator {
         merge.drafts().stream()
             .flatMap(draft -> Stream.ofNullable(sequenceByKey.get(draft.message())))
             .toList();
-    if (sequences.isEmpty()) {
+    if (sequences.isEmpty() || !model.isKnown(sequences.getFirst())) {
       return;
     }
     long first = sequences.getFirst();

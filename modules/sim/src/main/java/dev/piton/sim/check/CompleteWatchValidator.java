@@ -36,6 +36,9 @@ record CompleteWatchValidator(
                 .formatted(sequence, audit.tipSequence())
             : null;
       }
+      if (!model.isKnown(sequence)) {
+        return null;
+      }
       if (event.changeset() == null ? sequence >= expected : sequence > expected) {
         return "reached sequence=%d, and skipped sequence=%d".formatted(sequence, expected);
       }

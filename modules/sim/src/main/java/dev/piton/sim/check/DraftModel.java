@@ -19,6 +19,9 @@ record DraftModel(HistoryIndex index, MainModel model) {
       return "no merge of these histories created the draft";
     }
     long base = stack.baseSequence();
+    if (!model.isKnown(base)) {
+      return null;
+    }
     List<String> paths = PathRules.removeOverlaps(read.paths());
     PathTotals expected = PathTotals.EMPTY;
     for (String path : paths) {

@@ -29,6 +29,9 @@ record ExactContentValidator(
       return "got sequence=%d; expected %d".formatted(answered.sequence(), pinned);
     }
     Long sequence = answered == null ? pinned : Long.valueOf(answered.sequence());
+    if (!model.isKnown(sequence == null ? Math.max(window.min(), window.max()) : sequence)) {
+      return null;
+    }
     if (sequence != null) {
       String difference = reads.findError(read, sequence);
       return difference == null ? null : "at sequence=" + sequence + ", " + difference;
@@ -43,7 +46,13 @@ record ExactContentValidator(
 
   @Override
   public void checkMerge(Merge merge, TipWindow window) {
-    Stacks.splitMerge(merge).forEach(this::checkSentContent);
+    // The model applies an upper draft to the sequence before its own.
+    if (model.isKnown(
+        merge.position() == null || merge.drafts().isEmpty()
+            ? merge.baseSequence()
+            : merge.position().sequence())) {
+      Stacks.splitMerge(merge).forEach(this::checkSentContent);
+    }
   }
 
   @Override

@@ -23,8 +23,6 @@ import java.util.stream.Collectors;
  */
 final class ExplicitFailureValidator implements Validator {
   private static final int MAX_REMEMBERED_READ_COUNT = 500_000;
-  private static final Set<Outcome> MAY_HAVE_LANDED =
-      Set.of(Outcome.OK, Outcome.UNKNOWN, Outcome.TIMEOUT, Outcome.FAILED);
 
   private record ReadKey(int host, Operation operation, List<String> paths, long sequence) {
     ReadKey(Read read, long sequence) {
@@ -72,7 +70,7 @@ final class ExplicitFailureValidator implements Validator {
   public void checkMerge(Merge merge, TipWindow window) {
     checkDefinedOutcome(merge);
     Outcome outcome = merge.call().outcome();
-    if (!MAY_HAVE_LANDED.contains(outcome)
+    if (!HistoryIndex.MAY_HAVE_LANDED.contains(outcome)
         && Stacks.splitMerge(merge).stream().map(Merge::key).anyMatch(landedKeys::contains)) {
       violations.add(
           Promise.EXPLICIT_FAILURE,

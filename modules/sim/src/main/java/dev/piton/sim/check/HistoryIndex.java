@@ -8,18 +8,23 @@ import dev.piton.sim.history.HistoryRecord.MainEntry;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Watch;
+import dev.piton.sim.history.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the first pass over the histories keeps: the merges, and nothing per read. */
 final class HistoryIndex {
+  static final Set<Outcome> MAY_HAVE_LANDED =
+      Set.of(Outcome.OK, Outcome.UNKNOWN, Outcome.TIMEOUT, Outcome.FAILED);
+
   private final Map<String, Merge> mergesByKey = new HashMap<>();
   private final Map<String, Integer> historyIndexByKey = new HashMap<>();
   private final Map<String, Merge> stacksByKey = new HashMap<>();
@@ -79,6 +84,17 @@ final class HistoryIndex {
     landed.replaceAll((sequence, merge) ->
         upperDraftKeys.contains(merge.key()) ? Stacks.replaceBase(merge, sequence - 1) : merge);
     return landed;
+  }
+
+  /** Returns the start of the first merge that may have landed, and that no audit has decided. */
+  OptionalLong findFirstUndecidedMicros() {
+    long auditMicros = lastAudit == null ? Long.MIN_VALUE : lastAudit.startMicros();
+    return mergesByKey.values().stream()
+        .filter(
+            merge -> merge.position() == null && MAY_HAVE_LANDED.contains(merge.call().outcome()))
+        .mapToLong(merge -> merge.call().startMicros())
+        .filter(startMicros -> startMicros > auditMicros)
+        .min();
   }
 
   @Nullable Merge findStack(String key) {

@@ -44,7 +44,9 @@ final class LinearHistoryValidator implements Validator {
     long tip = model.getLandedMerges().isEmpty() ? 0 : model.getLandedMerges().lastKey();
     tip = index.getLastAudit() == null ? tip : Math.max(tip, index.getLastAudit().tipSequence());
     Set<String> landedKeys = new HashSet<>();
-    for (long sequence = model.getImportedCount() + 1; sequence <= tip; sequence++) {
+    for (long sequence = model.getImportedCount() + 1;
+        sequence <= tip && model.isKnown(sequence);
+        sequence++) {
       Merge merge = model.getLandedMerges().get(sequence);
       if (merge == null) {
         violations.add(
@@ -78,9 +80,10 @@ final class LinearHistoryValidator implements Validator {
   public void checkMerge(Merge merge, TipWindow window) {
     checkOneChangesetPerSequence(merge);
     Outcome outcome = merge.call().outcome();
-    if (outcome == Outcome.CONFLICT) {
+    if (outcome == Outcome.CONFLICT && model.isKnown(window.max())) {
       checkConflict(merge, window);
-    } else if (outcome == Outcome.NOT_FOUND || (outcome == Outcome.INVALID && isValid(merge))) {
+    } else if (outcome == Outcome.NOT_FOUND
+        || (outcome == Outcome.INVALID && model.isKnown(merge.baseSequence()) && isValid(merge))) {
       addViolation(merge, "a valid change was rejected: " + merge.call().error());
     }
   }

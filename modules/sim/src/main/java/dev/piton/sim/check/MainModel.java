@@ -7,6 +7,7 @@ import dev.piton.sim.check.FileVersion.Edited;
 import dev.piton.sim.check.FileVersion.Imported;
 import dev.piton.sim.history.ContentDigest;
 import dev.piton.sim.history.ContentDigest.Mode;
+import dev.piton.sim.history.HistoryRecord.Audit;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.trace.ScriptedEdit;
 import java.util.ArrayDeque;
@@ -32,6 +33,7 @@ final class MainModel {
   private final GitHistory git;
   private final NavigableMap<Long, Merge> landedMerges;
   private final long origin;
+  private final long lastKnownSequence;
   private final Map<String, PathTimeline> timelines = new HashMap<>();
   private final Map<String, NavigableMap<Long, Optional<FileVersion>>> fileVersions =
       new HashMap<>();
@@ -48,6 +50,7 @@ final class MainModel {
   MainModel(GitHistory git, HistoryIndex index) {
     this.git = git;
     landedMerges = index.findLandedMerges(git.getCommitCount());
+    lastKnownSequence = findLastKnownSequence(index);
     origin = Math.clamp(index.getLowestSequence(), 0, git.getCommitCount());
     for (long sequence = origin + 1; sequence <= git.getCommitCount(); sequence++) {
       for (String path : git.listChangedFiles(sequence)) {
@@ -55,6 +58,26 @@ final class MainModel {
       }
     }
     landedMerges.forEach(this::applyMerge);
+  }
+
+  private long findLastKnownSequence(HistoryIndex index) {
+    if (index.findFirstUndecidedMicros().isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    Audit audit = index.getLastAudit();
+    long sequence = Math.max(git.getCommitCount(), audit == null ? 0 : audit.tipSequence());
+    while (landedMerges.containsKey(sequence + 1)) {
+      sequence++;
+    }
+    return sequence;
+  }
+
+  /**
+   * Returns false if main at {@code sequence} may include a merge whose outcome is undecided
+   * because main was not read back. A difference from the model then proves nothing.
+   */
+  boolean isKnown(long sequence) {
+    return sequence <= lastKnownSequence;
   }
 
   private void applyMerge(long sequence, Merge merge) {

@@ -18,6 +18,7 @@ record MonotonicMainValidator(MainModel model, ReadModel reads, Violations viola
     if (read.position() != null) {
       checkSequence(read, read.position().sequence(), window.min(), window.max());
     } else if (read.call().outcome().isAnswer()
+        && model.isKnown(window.max())
         && !reads.isRightBetween(read, window.min(), window.max())
         && reads.isRightBetween(read, model.getImportedCount(), window.min() - 1)) {
       violations.add(

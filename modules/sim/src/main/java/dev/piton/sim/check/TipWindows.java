@@ -37,6 +37,12 @@ final class TipWindows {
       earliestMicros = Math.max(earliestMicros, merge.call().startMicros() - errorMicros);
       maxSequenceByMicros.put(earliestMicros, landed.getKey());
     }
+    index
+        .findFirstUndecidedMicros()
+        .ifPresent(startMicros -> {
+          maxSequenceByMicros.tailMap(startMicros - clockErrorMicros).clear();
+          maxSequenceByMicros.put(startMicros - clockErrorMicros, Long.MAX_VALUE);
+        });
   }
 
   TipWindow getWindow(Call call) {

@@ -241,7 +241,8 @@ public final class ReportBuilder {
               100 * minFraction));
     }
     if (lastAuditMicros < run.startMicros()) {
-      failures.add("main could not be read after the replay, so durability is unchecked");
+      failures.add(
+          "main could not be read after the replay, so durability is unchecked, and so is content that may include a merge with an unknown outcome");
     }
     return failures;
   }

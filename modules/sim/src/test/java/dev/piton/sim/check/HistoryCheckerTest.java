@@ -92,6 +92,25 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsOnlyProvenViolationsIfMainWasNotReadBack() throws IOException {
+    HistoryRecord[] records = {
+      createUnlanded(20, 2, 3, Outcome.UNKNOWN, WRITE_X),
+      createCat(40, "a/x", 3L, getAddedText(WRITE_X)),
+      createCat(40, "a/x", null, getAddedText(WRITE_X)),
+      createUnlanded(50, 2, 9, Outcome.CONFLICT, createAdd("a/x", 5)),
+      createLanded(60, 3, 4, WRITE_Y),
+      createCat(80, "a/x", 4L, getAddedText(WRITE_X))
+    };
+    Path unaudited = writeHistory(directory.resolve("unaudited"), null, records);
+    assertThat(findBroken(List.of(unaudited), Duration.ZERO)).isEmpty();
+
+    Path wrong =
+        writeHistory(directory.resolve("wrong"), null, createCat(90, "a/x", 2L, "corrupt"));
+    assertThat(findBroken(List.of(unaudited, wrong), Duration.ZERO))
+        .containsExactly(EXACT_CONTENT, MONOTONIC_MAIN);
+  }
+
+  @Test
   void rejectsAcknowledgedMergeThatIsLost() throws IOException {
     assertThat(findBroken(2, createLanded(20, 2, 3, WRITE_X))).containsExactly(DURABILITY);
   }
