@@ -1,7 +1,6 @@
 package dev.piton.server;
 
 import dev.piton.api.Deadline;
-import dev.piton.consensus.LogStatus;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.store.Store;
 import java.time.Duration;
@@ -56,7 +55,7 @@ final class LeadershipHandover implements AutoCloseable {
         Thread.sleep(CHECK_INTERVAL);
         NodeStatus status = statusSource.get();
         HandoverReason reason = HandoverReason.findReason(status).orElse(null);
-        if (reason != null && isLeader()) {
+        if (reason != null && status.leader()) {
           transferToSuccessor(status, reason);
         }
       }
@@ -78,7 +77,7 @@ final class LeadershipHandover implements AutoCloseable {
       transferLeadership(null);
     }
     for (String name : reason.selectSuccessors(status, peerStatuses)) {
-      if (isLeader()) {
+      if (store.getStatus().isLeader()) {
         LOG.warn("{}; handing leadership to store={}", reason.getDescription(), name);
         transferLeadership(name);
         if (isLagging) {
@@ -86,11 +85,6 @@ final class LeadershipHandover implements AutoCloseable {
         }
       }
     }
-  }
-
-  /** Asks the log, since a stalled state machine learns late that it no longer leads. */
-  private boolean isLeader() {
-    return store.getLog().getStatus().role() == LogStatus.Role.LEADER;
   }
 
   @Override

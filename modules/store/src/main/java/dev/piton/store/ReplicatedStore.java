@@ -73,7 +73,7 @@ final class ReplicatedStore implements Store {
     counters = new StoreCounters();
     machine = new StoreStateMachine(storage, counters, options.fatalErrorHandler());
     log = logFactory.openLog(machine);
-    quorum = new Quorum(log, machine);
+    quorum = new Quorum(options.nodeId(), log, machine);
     router = new LeaderRouter(options.nodeId(), quorum, peers);
     admission = new Admission(counters);
     uploader =

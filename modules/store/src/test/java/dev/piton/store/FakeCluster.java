@@ -142,7 +142,8 @@ final class FakeCluster implements AutoCloseable {
     startTerm(newLeaderIndex);
   }
 
-  private void startTerm(int newLeaderIndex) {
+  /** By itself, it leaves the state machine of the old leader uninformed, as in a stalled apply. */
+  synchronized void startTerm(int newLeaderIndex) {
     isHoldingProposals = false;
     leaderIndex = newLeaderIndex;
     applyEverywhere();

@@ -64,6 +64,15 @@ class LeaderChangeTest extends ClusterTestBase {
   }
 
   @Test
+  void deposedLeaderForwardsLandsBeforeItsStateMachineIsInformed() {
+    cluster.startTerm(1);
+
+    assertThat(store.getStatus().isLeader()).isFalse();
+    assertThat(landOnBase(store, GENESIS, writeText("f", "1")))
+        .isInstanceOf(LandResult.Landed.class);
+  }
+
+  @Test
   void answersRetryAfterLostReplyWithOriginalChangeset() {
     LandRequest request = createRequest(GENESIS, writeText("f", "1"));
     CompletableFuture<LandResult> original = startHeldLand(request);

@@ -39,16 +39,19 @@ public final class Quorum {
     UNKNOWN
   }
 
+  private final String nodeId;
   private final ReplicatedLog log;
   private final StoreStateMachine machine;
 
-  public Quorum(ReplicatedLog log, StoreStateMachine machine) {
+  public Quorum(String nodeId, ReplicatedLog log, StoreStateMachine machine) {
+    this.nodeId = nodeId;
     this.log = log;
     this.machine = machine;
   }
 
+  /** A state machine that is stalled in an apply learns of a successor later than the log does. */
   public boolean isLeader() {
-    return machine.getLeaderTerm().isPresent();
+    return machine.getLeaderTerm().isPresent() && log.getLeaderId().orElse(nodeId).equals(nodeId);
   }
 
   public Optional<String> getLeaderId() {
