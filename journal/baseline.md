@@ -64,7 +64,8 @@ The baseline had no command for these, so each first value is from the commit na
 | Tip checkout p99 at 500 merges/s, against 0.5 | 1.74 ×: 171, 152 and 172 ms against 98, 96 and 101 | `bec0cdb` | 1 × | See below |
 | Latency at 3 million files, against the 1/100 repository | Medians of 0.92 × to 1.79 × | `7ed41cd` | About 1 ×: paths are 2 levels deeper | Cold checkouts; see [repository-size.md](repository-size.md) |
 
-The baseline's land rate was held for 8 s, not 5 minutes; [Performance](../docs/performance.md) has the longest hold that was measured.
+The baseline's land rate was held for 8 s. The first hold of 5 minutes was 9,844 a second at `24b1e7d`, against a ceiling near 21,000 for the
+sequencer; the limit is the latency of the chain of threads, and compaction ([land-rate.md](land-rate.md)).
 
 **The rate search.** `sim run --max-rate-p99 250` on a trace of 20 s gave, in order, p99s of 147 ms at 526 jobs/s, 123 at 764, 207 at 1,121,
 333 at 1,621, 104 at 1,361 and 119 at 1,501. They are not monotonic: later trials have warmer JVMs and host caches, and in this run the
