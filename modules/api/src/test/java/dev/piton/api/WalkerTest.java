@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class WalkerTest {
@@ -87,6 +88,17 @@ class WalkerTest {
       Walker.answerFetch(wants, objects::get, Tree::decode, answer::add);
       return answer;
     }
+
+    @Nullable List<StoredObject> readInParallel() {
+      return SmallSubtrees.readInParallel(
+          WalkStep.Directory.ofRoot(root, PathSelection.ALL, Want.Depth.CONTENT),
+          step -> {
+            StoredObject object = objects.get(step.id());
+            return object == null
+                ? null
+                : new SmallSubtrees.Expansion(object, WalkStep.expand(step, object, Tree::decode, false));
+          });
+    }
   }
 
   /** Collects each visited file with its content. */
@@ -106,6 +118,19 @@ class WalkerTest {
     public void visitContent(StoredObject content) {
       contents.getLast().writeBytes(content.decode());
     }
+  }
+
+  @Property(tries = 100, seed = "1")
+  void parallelReadGivesTheWalkOrNullIfItIsTooLargeOrIncomplete(@ForAll long seed) {
+    Random random = new Random(seed);
+    RandomTree tree = new RandomTree(random);
+    List<StoredObject> expected =
+        tree.answerFetch(List.of(new Want.Walk(tree.root, PathSelection.ALL, Want.Depth.CONTENT)));
+
+    assertThat(tree.readInParallel())
+        .isEqualTo(expected.size() <= SmallSubtrees.MAX_OBJECT_COUNT ? expected : null);
+    tree.objects.remove(expected.get(random.nextInt(expected.size())).id());
+    assertThat(tree.readInParallel()).isNull();
   }
 
   @Property(tries = 150, seed = "1")

@@ -2,6 +2,7 @@ package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.SmallSubtrees;
 import dev.piton.api.WalkStep;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
@@ -126,7 +127,7 @@ final class Fetcher {
     private boolean tryStreamSubtree(WalkStep.Directory step, Consumer<StoredObject> sink) {
       if (subtrees == null
           || subtreeFailureCount >= MAX_SUBTREE_FAILURE_COUNT
-          || !SubtreeCache.isCacheable(step)) {
+          || !SmallSubtrees.isSmall(step)) {
         return false;
       }
       List<StoredObject> answer = subtrees.findAnswer(step);

@@ -45,6 +45,15 @@ final class ObjectCache implements AutoCloseable {
     return cached;
   }
 
+  /** Counts as a use of the object, but not as a hit. */
+  @Nullable CachedObject findInMemory(ObjectId id) {
+    return memory.findObject(id);
+  }
+
+  boolean hasDisk() {
+    return disk != null;
+  }
+
   /** Looks only in memory, and counts as neither a hit nor a use. */
   @Nullable CachedObject peekObject(ObjectId id) {
     return memory.peekObject(id);

@@ -2,8 +2,8 @@ package dev.piton.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.SmallSubtrees;
 import dev.piton.api.WalkStep;
-import dev.piton.api.Want;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import java.time.Duration;
@@ -17,13 +17,6 @@ import org.jspecify.annotations.Nullable;
  * the {@link ObjectCache} without copying them. Thread-safe.
  */
 final class SubtreeCache {
-  private static final int MIN_FILE_COUNT = 4;
-
-  /** A land invalidates the whole answer above each file that it changes. */
-  private static final int MAX_FILE_COUNT = 128;
-
-  private static final int MAX_CONTENT_BYTES = 1 << 20;
-  private static final int MAX_OBJECT_COUNT = 4 * MAX_FILE_COUNT;
   private static final int OBJECT_OVERHEAD_BYTES = 100;
 
   /** A hit is not a use of the objects; rebuilding the answer is, and keeps them in memory. */
@@ -44,17 +37,9 @@ final class SubtreeCache {
             .build();
   }
 
-  static boolean isCacheable(WalkStep.Directory step) {
-    return step.fileCount() <= MAX_FILE_COUNT
-        && step.fileCount() >= MIN_FILE_COUNT
-        && step.sizeBytes() <= MAX_CONTENT_BYTES
-        && step.depth() == Want.Depth.CONTENT
-        && step.paths().isSelected();
-  }
-
   /**
-   * Returns the objects of a cacheable {@code step} and of all that follows from it, or null if one
-   * is not local or they are too many.
+   * Returns the objects of a small {@code step} and of all that follows from it, or null if one is
+   * not local or they are too many.
    */
   @Nullable List<StoredObject> findAnswer(WalkStep.Directory step) {
     List<StoredObject> answer = answers.getIfPresent(step.id());
@@ -63,15 +48,28 @@ final class SubtreeCache {
       return answer;
     }
     answer = new ArrayList<>(2 * (int) step.fileCount());
-    if (!collectObjects(step, answer)) {
-      return null;
+    if (collectObjects(step, answer)) {
+      objects.memoryHitCount.add(answer.size());
+    } else {
+      answer = objects.hasDisk() ? SmallSubtrees.readInParallel(step, this::findExpansion) : null;
     }
-    answers.put(step.id(), answer);
+    if (answer != null) {
+      answers.put(step.id(), answer);
+    }
     return answer;
   }
 
+  private SmallSubtrees.@Nullable Expansion findExpansion(WalkStep.Read step) {
+    CachedObject cached = objects.findObject(step.id());
+    return cached == null
+        ? null
+        : new SmallSubtrees.Expansion(cached.object(), cached.expandStep(step));
+  }
+
+  /** Looks only in memory, where a lookup costs less than handing it to another thread. */
   private boolean collectObjects(WalkStep.Read step, List<StoredObject> answer) {
-    CachedObject cached = answer.size() < MAX_OBJECT_COUNT ? objects.findObject(step.id()) : null;
+    CachedObject cached =
+        answer.size() < SmallSubtrees.MAX_OBJECT_COUNT ? objects.findInMemory(step.id()) : null;
     if (cached == null) {
       return false;
     }

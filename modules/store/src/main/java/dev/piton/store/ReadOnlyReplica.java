@@ -13,7 +13,9 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainUnavailableException;
 import dev.piton.api.Repository;
+import dev.piton.api.SmallSubtrees;
 import dev.piton.api.Tip;
+import dev.piton.api.WalkStep;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.history.blame.BlameService;
@@ -21,6 +23,7 @@ import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
@@ -35,6 +38,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads of the local replica, with no limits and no counting, as blame needs them. Thread-safe.
@@ -100,11 +104,38 @@ final class ReadOnlyReplica implements Repository {
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     ObjectTable objects = storage.objects();
-    Walker.answerFetch(
-        wants,
-        id -> quorum.readConfirmingAbsence(() -> objects.readObject(id)),
-        objects::parseTree,
-        sink);
+    Walker walker = new Walker(wants, null, objects::parseTree);
+    boolean readsInParallel = true;
+    for (WalkStep.Read step = walker.getNextStep(); step != null; step = walker.getNextStep()) {
+      if (readsInParallel
+          && step instanceof WalkStep.Directory directory
+          && SmallSubtrees.isSmall(directory)) {
+        List<StoredObject> answer = SmallSubtrees.readInParallel(directory, this::findExpansion);
+        if (answer != null) {
+          walker.skipStep();
+          answer.forEach(sink);
+          continue;
+        }
+        // Each directory below this one could fail again.
+        readsInParallel = false;
+      }
+      ObjectId id = step.id();
+      StoredObject object = quorum.readConfirmingAbsence(() -> objects.readObject(id));
+      walker.accept(object);
+      sink.accept(object);
+    }
+  }
+
+  /** Returns null on any failure, which the sequential read then confirms and reports. */
+  private SmallSubtrees.@Nullable Expansion findExpansion(WalkStep.Read step) {
+    ObjectTable objects = storage.objects();
+    try {
+      StoredObject object = objects.readObject(step.id());
+      return new SmallSubtrees.Expansion(
+          object, WalkStep.expand(step, object, objects::parseTree, false));
+    } catch (PitonException _) {
+      return null;
+    }
   }
 
   @Override
