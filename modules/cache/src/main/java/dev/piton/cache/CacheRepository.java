@@ -314,6 +314,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
         isReady,
         tips.getNewestTip().sequence(),
         upstream.requestCount.sum(),
+        upstream.feedRequestCount.sum(),
         upstream.objectCount.sum(),
         upstream.objectBytes.sum(),
         objects.memoryHitCount.sum(),

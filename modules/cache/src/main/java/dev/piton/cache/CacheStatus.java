@@ -5,6 +5,8 @@ package dev.piton.cache;
  *
  * @param isReady false while a central or region cache first warms the tip; it serves meanwhile
  * @param sequence of the newest known tip
+ * @param upstreamRequests without {@code feedRequests}
+ * @param feedRequests two for each attempt to connect the feed
  * @param upstreamObjects received by fetch or by the feed
  * @param misses objects and walks requested upstream
  * @param feedLag how many changesets the feed is behind {@code sequence}
@@ -13,6 +15,7 @@ public record CacheStatus(
     boolean isReady,
     long sequence,
     long upstreamRequests,
+    long feedRequests,
     long upstreamObjects,
     long upstreamBytes,
     long memoryHits,

@@ -81,7 +81,7 @@ final class FeedFollower implements Runnable {
       }
       tipAtLastHeartbeat = Tip.GENESIS;
       Tip start = position != null ? position : skipTo(observeRecentTip());
-      upstream.beginRequest().streamFeed(start.sequence(), this::applyEvent);
+      upstream.beginFeedRequest().streamFeed(start.sequence(), this::applyEvent);
     } catch (RuntimeException e) {
       if (backoffMillis == 1 && !Thread.currentThread().isInterrupted()) {
         LOGGER.warn("the feed stopped and will reconnect: {}", e.toString());
@@ -93,7 +93,7 @@ final class FeedFollower implements Runnable {
 
   /** The tip shows a gap for which the source has no events. */
   private Tip observeRecentTip() {
-    Tip recent = upstream.beginRequest().readRecentTip();
+    Tip recent = upstream.beginFeedRequest().readRecentTip();
     tips.observeTip(recent);
     return recent;
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** The tier above, with counts of the traffic to it. Thread-safe. */
 final class Upstream {
   final LongAdder requestCount = new LongAdder();
+  final LongAdder feedRequestCount = new LongAdder();
   final LongAdder objectCount = new LongAdder();
   final LongAdder objectBytes = new LongAdder();
   private final Repository repository;
@@ -20,6 +21,12 @@ final class Upstream {
   Repository beginRequest() {
     RequestContext.getCurrent().beginUpstreamWork();
     requestCount.increment();
+    return repository;
+  }
+
+  /** Counts one request that starts or resumes the feed, which no job causes. */
+  Repository beginFeedRequest() {
+    feedRequestCount.increment();
     return repository;
   }
 

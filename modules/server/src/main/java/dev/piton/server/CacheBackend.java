@@ -124,6 +124,10 @@ final class CacheBackend implements Backend {
         "cache.memory.bytes",
         "Size of the objects in memory",
         () -> cache.getStatus().memoryBytes());
+    meters.addCounter(
+        "feed.requests",
+        "Requests to the tier above that start or resume the feed",
+        () -> (double) cache.getStatus().feedRequests());
     meters.addGauge(
         "feed.lag",
         "Changesets between the newest known tip and the feed",

@@ -78,6 +78,26 @@ class UpstreamRequestsTest {
     }
   }
 
+  /** An overloaded machine can stall a feed during any of the reads above. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void reconnectionOfAStalledFeedIsCountedSeparately() {
+    ProcessHandle central = CLUSTER.getProcess(CLUSTER.getNodes("central").getFirst());
+    long requestCount = sumMetric("region", "upstream_requests_total");
+    long feedRequestCount = sumMetric("region", "feed_requests_total");
+
+    Signal.STOP.sendTo(central);
+    try {
+      Polling.waitUntil(
+          "the region cache to reconnect its feed",
+          () -> sumMetric("region", "feed_requests_total") >= feedRequestCount + 2);
+    } finally {
+      Signal.CONT.sendTo(central);
+    }
+
+    assertThat(sumMetric("region", "upstream_requests_total")).isEqualTo(requestCount);
+  }
+
   @Test
   @Order(Integer.MAX_VALUE)
   void newObjectLeavesTheStoresOnceForEachCentralCache() {
