@@ -96,7 +96,8 @@ class WalkerTest {
             StoredObject object = objects.get(step.id());
             return object == null
                 ? null
-                : new SmallSubtrees.Expansion(object, WalkStep.expand(step, object, Tree::decode, false));
+                : new SmallSubtrees.Expansion(
+                    object, WalkStep.expand(step, object, Tree::decode, false));
           });
     }
   }
