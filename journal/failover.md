@@ -96,6 +96,6 @@ recovered cluster and added to the history, and `sim check` ran again: it passed
 
 ## Open
 
-- A leader with a slow disk keeps leading. On a real machine, at 10 IOPS, one land waited 25 s.
 - Leader faults took 2 to 3 s when a survivor had just restarted. A cold JVM on a loaded machine is the guess; it was not confirmed.
-- Without the final read of main, the checker reports violations that did not happen.
+
+The leader with a slow disk and the checker's false violations were fixed later: journal/leader-handover.md.

@@ -104,6 +104,8 @@ Pauses and partitions lasted 6 to 12 s, full disks 10 to 30 s, and slow disks (1
    bound of 5 s and misses the goal of 1.5 s.
 8. With one store restarting, a partition of two others left no leader until it healed, as the recovery gate is designed to.
 
+Findings 2 and 4 were addressed afterwards: journal/leader-handover.md.
+
 ## Operations, by the docs
 
 | Task | Result |

@@ -59,6 +59,20 @@ With the only central cache killed for 3 s, the same trace had 1,849 errors and 
 after. Part of that is the machine: the restart took 5.7 s in the first run and 2.2 s in the second, both without an AOT cache. With
 1,000 cold hosts and no warm-up, at a load average of up to 150, a kill of 2 s still stopped reads for 11 s and failed 251 jobs.
 
+That did not recur at lower loads. `sim generate --seed 3 --scale 0.05 --traces busy --duration 40`, 1,000 cold hosts, 3 stores, no
+warm-up, 11,752 jobs, and a kill of 2 s at 5 s and at 25 s. Each row is one run:
+
+| Central caches | AOT cache | Load average | Start until serving, s | Reads resumed after, s | Errors |
+|---|---|---|---|---|---|
+| 1 | No | 19 to 51 | 2.9, 2.8 | 5.5, 5.3 | 2 |
+| 1 | Yes | 41 to 60 | 1.5, 1.2 | 4.7, 3.9 | 0 |
+| 1 | Yes | 40 to 60 | 1.0, 1.0 | 3.7, 3.9 | 0 |
+| 1 | Yes | 6 to 14 | 1.0, 1.0 | 3.8, 3.3 | 0 |
+| 2 | Yes | 31 to 40 | | 0.13, 0.12 | 0 |
+
+The outage is the 2 s, the JVM's start, and 0.3 to 1.2 s more. A start on an overloaded machine without an AOT cache would push
+it past the 8 s deadline, which explains the 251 errors; that load was not reproduced. The product was not changed.
+
 With a proxy that never delivers on a connection that saw the partition, the first read of main came 0.57 to 0.75 s after each of
 four heals. On real machines it came 1.2 to 1.7 s after a cut of 6 s; the difference is unexplained. Hosts do not redial, since a
 paused region cache would resume to thousands of handshakes.
