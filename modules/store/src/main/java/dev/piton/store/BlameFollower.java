@@ -25,11 +25,17 @@ final class BlameFollower implements AutoCloseable {
   private final Storage storage;
   private final AppliedTips tips;
   private final BlameService service;
+  private final long maxBacklogCount;
   private final Thread thread =
       Thread.ofPlatform().name("piton-blame").daemon().unstarted(this::runLoop);
   private volatile long derivedSequence;
 
   BlameFollower(Storage storage, AppliedTips tips, BlameService service) {
+    this(storage, tips, service, MAX_BACKLOG_CHANGESET_COUNT);
+  }
+
+  BlameFollower(Storage storage, AppliedTips tips, BlameService service, long maxBacklogCount) {
+    this.maxBacklogCount = maxBacklogCount;
     this.storage = storage;
     this.tips = tips;
     this.service = service;
@@ -60,7 +66,7 @@ final class BlameFollower implements AutoCloseable {
     if (tipSequence <= cursor) {
       return;
     }
-    cursor = Math.max(cursor, tipSequence - MAX_BACKLOG_CHANGESET_COUNT);
+    cursor = Math.max(cursor, tipSequence - maxBacklogCount);
     try {
       service.deriveChangeset(storage.main().readChangesetId(cursor + 1));
     } catch (RuntimeException e) {
