@@ -1,0 +1,160 @@
+package dev.piton.systemtests.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.model.Digest;
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
+import dev.piton.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A ZIP archive of one repository: the data directory of a killed store in {@code data}, its backup
+ * in {@code backup}, and the responses that both must give in {@code responses.json}.
+ */
+final class FormatFixture {
+  /** Enough for a sharded directory, a paged file list and staged trees. */
+  private static final int WIDE_FILE_COUNT = 400;
+
+  private static final String HISTORY_SCRIPT =
+      """
+      set -eu
+      commit_all() { git add -A; git -c user.name=Test -c user.email=test@example.com commit -qm "$1"; }
+      git init -q -b main
+      mkdir src; seq 20 >src/old; echo true >run; chmod +x run; ln -s run link; : >empty
+      commit_all Create
+      sed -i s/^7/seven/ src/old
+      commit_all Edit
+      mv src/old src/text; echo 21 >>src/text
+      commit_all Rename
+      """;
+
+  private FormatFixture() {}
+
+  /** Fills the empty one-store {@code cluster}, kills its store and archives the result. */
+  static void writeArchive(TestCluster cluster, Path archive) throws IOException {
+    TestNode store = cluster.findLeader();
+    Path source = Files.createDirectory(cluster.allocatePath());
+    TestCommand.of("sh", "-c", HISTORY_SCRIPT)
+        .withVariable("GIT_CONFIG_GLOBAL", "/dev/null")
+        .inDirectory(source)
+        .runSuccessfully();
+    cluster.createCommand("import", source, "--branch", "main").runSuccessfully();
+    Path directory = Files.createDirectory(cluster.allocatePath());
+    writeChanges(cluster.getApi(store)).writeTo(directory.resolve("responses.json"));
+    cluster.createCommand("backup", directory.resolve("backup")).runSuccessfully();
+    cluster.stopNode(store, Signal.KILL);
+    Files.move(store.dataDirectory(), directory.resolve("data"));
+    compressDirectory(directory, archive, cluster.getDirectory().getParent());
+  }
+
+  private static RecordedResponses writeChanges(HttpApi api) {
+    String upload = uploadBlob(api, "unreferenced\n");
+    String chunkedBlob = uploadBlob(api, "0123456789abcd\n".repeat(200_000));
+    api.landFiles(
+        "Add a wide directory",
+        IntStream.range(0, WIDE_FILE_COUNT)
+            .boxed()
+            .collect(Collectors.toMap(index -> "wide/f" + index, index -> index % 10 + "\n")));
+    Map<String, Object> keyedChange =
+        Map.of(
+            "base", api.readTip(),
+            "idempotency_key", "job-17",
+            "author", HttpApi.AUTHOR,
+            "message", "A message that is stored as a blob.\n".repeat(200),
+            "files",
+                List.of(
+                    Map.of("path", "chunked", "blob", chunkedBlob),
+                    Map.of("path", "src/copy", "content", "1\n2\nnew\n", "copy_from", "src/text"),
+                    Map.of("path", "wide/f1", "delete", true)));
+    api.postJson("/v1/land", keyedChange);
+    String lowerDraft = createDraft(api, api.readTip(), "lower\n");
+    String upperDraft = createDraft(api, lowerDraft, "lower\nupper\n");
+    api.landFiles("Edit one shard", Map.of("wide/f2", "2\nedited\n"));
+
+    RecordedResponses responses = new RecordedResponses(upperDraft);
+    // First, because a store collects an upload older than 7 days one minute after its start.
+    responses.recordContent(api, "/v1/blobs/" + upload);
+    responses.recordLand(api, keyedChange);
+    responses.recordJson(api, "/v1/main");
+    for (JsonNode changeset : api.getJson("/v1/log?rev=main").get("changesets")) {
+      recordChangeset(api, responses, changeset.get("changeset").asString());
+    }
+    for (String draft : List.of(lowerDraft, upperDraft)) {
+      recordChangeset(api, responses, draft);
+      responses.recordContent(api, "/v1/file?path=drafted&rev=" + draft);
+    }
+    for (String path : List.of("src/text", "src/copy", "wide/f2", "wide/f399", "empty")) {
+      responses.recordJson(api, "/v1/blame?rev=main&path=" + path);
+      responses.recordJson(api, "/v1/log?rev=main&path=" + path);
+      responses.recordContent(api, "/v1/file?rev=main&path=" + path);
+    }
+    responses.recordJson(api, "/v1/list?rev=main&recursive=true&limit=1000");
+    responses.recordContent(api, "/v1/file?rev=main&path=chunked");
+    responses.recordContent(api, "/v1/blobs/" + chunkedBlob);
+    return responses;
+  }
+
+  private static void recordChangeset(HttpApi api, RecordedResponses responses, String id) {
+    responses.recordContent(api, "/v1/changesets/" + id);
+    responses.recordJson(api, "/v1/show?limit=1000&rev=" + id);
+  }
+
+  private static String uploadBlob(HttpApi api, String text) {
+    byte[] content = text.getBytes(UTF_8);
+    String id = Digest.compute(content).toString();
+    assertThat(api.sendRequest("PUT", "/v1/blobs/" + id, content).statusCode()).isBetween(200, 204);
+    return id;
+  }
+
+  private static String createDraft(HttpApi api, String base, String content) {
+    List<?> files = List.of(Map.of("path", "drafted", "content", content));
+    return api.postJson(
+            "/v1/drafts",
+            Map.of("base", base, "author", HttpApi.AUTHOR, "message", "Draft", "files", files))
+        .get("changeset")
+        .asString();
+  }
+
+  /** Omits RocksDB's diagnostic logs, which name local paths and which nothing reads. */
+  private static void compressDirectory(Path directory, Path archive, Path localPath)
+      throws IOException {
+    try (Stream<Path> paths = Files.walk(directory);
+        ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(archive))) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        if (!file.getFileName().toString().startsWith("LOG")) {
+          assertThat(Files.readString(file, ISO_8859_1))
+              .as("file=%s", file)
+              .doesNotContain(localPath.toString(), "PRIVATE KEY");
+          output.putNextEntry(new ZipEntry(directory.relativize(file).toString()));
+          Files.copy(file, output);
+        }
+      }
+    }
+  }
+
+  static void extractArchive(Path archive, Path directory) throws IOException {
+    try (ZipFile input = new ZipFile(archive.toFile())) {
+      for (ZipEntry entry : input.stream().toList()) {
+        Path file = directory.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(input.getInputStream(entry), file);
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.piton.systemtests.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.model.Digest;
+import dev.piton.systemtests.harness.HttpApi;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.StringNode;
+
+/**
+ * The responses of the build that wrote a fixture, which every later build must repeat.
+ *
+ * @param topDraft the top of a stack of two drafts that has not landed
+ */
+record RecordedResponses(String topDraft, List<Exchange> exchanges) {
+  /** A POST if it has a {@code body}. A string as {@code response} is the content's SHA-256. */
+  record Exchange(String target, @Nullable Object body, JsonNode response) {}
+
+  RecordedResponses(String topDraft) {
+    this(topDraft, new ArrayList<>());
+  }
+
+  static RecordedResponses readFrom(Path file) {
+    return JsonMapper.shared().readValue(file, RecordedResponses.class);
+  }
+
+  void writeTo(Path file) {
+    JsonMapper.shared().writeValue(file, this);
+  }
+
+  void recordJson(HttpApi api, String target) {
+    exchanges.add(new Exchange(target, null, api.getJson(target)));
+  }
+
+  void recordContent(HttpApi api, String target) {
+    exchanges.add(new Exchange(target, null, hashContent(api, target)));
+  }
+
+  void recordLand(HttpApi api, Object change) {
+    exchanges.add(new Exchange("/v1/land", change, api.postJson("/v1/land", change)));
+  }
+
+  void assertRepeatedBy(HttpApi api) {
+    assertThat(exchanges).isNotEmpty();
+    for (Exchange exchange : exchanges) {
+      String target = exchange.target();
+      JsonNode actual;
+      if (exchange.body() != null) {
+        actual = api.postJson(target, exchange.body());
+      } else {
+        actual = exchange.response().isString() ? hashContent(api, target) : api.getJson(target);
+      }
+      assertIncludes(actual, exchange.response(), target);
+    }
+  }
+
+  private static JsonNode hashContent(HttpApi api, String target) {
+    HttpResponse<byte[]> response = api.sendRequest("GET", target, new byte[0]);
+    assertThat(response.statusCode()).as(target).isEqualTo(200);
+    return StringNode.valueOf(Digest.compute(response.body()).toString());
+  }
+
+  /** Accepts additional fields, since the API may gain them. */
+  private static void assertIncludes(JsonNode actual, JsonNode expected, String location) {
+    if (expected.isObject()) {
+      expected.forEachEntry(
+          (name, value) -> assertIncludes(actual.path(name), value, location + " " + name));
+    } else if (expected.isArray()) {
+      assertThat(actual.size()).as("size of %s", location).isEqualTo(expected.size());
+      for (int index = 0; index < expected.size(); index++) {
+        assertIncludes(actual.get(index), expected.get(index), location + " " + index);
+      }
+    } else {
+      assertThat(actual.toString()).as(location).isEqualTo(expected.toString());
+    }
+  }
+}
