@@ -16,6 +16,7 @@ import static dev.piton.store.Lands.writeFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -24,6 +25,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DraftTest extends ClusterTestBase {
@@ -53,6 +55,16 @@ class DraftTest extends ClusterTestBase {
 
     assertThat(landDraft(store, top)).isEqualTo(createConflict("a"));
     assertThat(store.readMain().changeset()).isEqualTo(tip);
+  }
+
+  @Test
+  void checksRequiredPathsOfBottomDraft() {
+    Change guarded =
+        new Change(GENESIS, "author", "", List.of(writeText("a", "1")), toPaths("libs"));
+    ChangesetId top = createDraft(store.createDraft(ADMIN, guarded), writeText("b", "1"));
+    landOnTip(store, writeText("libs/api", "1"));
+
+    assertThat(landDraft(store, top)).isEqualTo(createConflict("libs"));
   }
 
   @Test
