@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.FileEdit;
 import dev.piton.api.Scope;
 import dev.piton.api.Tip;
 import dev.piton.client.ClientOptions;
@@ -17,21 +18,26 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.security.TlsContexts;
+import dev.piton.security.TokenIssuer;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.LogConfigurator;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +82,26 @@ class AccessTest {
               server.sendRequest(request.header("Authorization", "Bearer " + altered)),
               ErrorCode.UNAUTHENTICATED);
       assertThat(error.has("landed")).isEqualTo(route.path().endsWith("/land"));
+    }
+  }
+
+  @Test
+  void openWatchAndFeedEndWhenTheirKeyIsRevoked() throws Exception {
+    try (PitonClient client = PitonClient.connect(server.getUrl(), server.token);
+        InputStream watch = client.openStream("/v1/watch?after=0")) {
+      CountDownLatch feedStarted = new CountDownLatch(1);
+      var feed =
+          CompletableFuture.runAsync(
+              () -> client.streamFeed(0, _ -> feedStarted.countDown()), Thread::startVirtualThread);
+      feedStarted.await();
+
+      Files.writeString(server.config.keys().tokenKeys(), TokenIssuer.create().formatPublicKeys());
+      assertThatThrownBy(feed::get).hasCauseInstanceOf(PitonException.class);
+      repository.landFiles(FileEdit.writeText("secret", "1"));
+
+      ByteArrayOutputStream received = new ByteArrayOutputStream();
+      assertThatThrownBy(() -> watch.transferTo(received)).isInstanceOf(IOException.class);
+      assertThat(received.toString(UTF_8)).doesNotContain("data:");
     }
   }
 

@@ -123,7 +123,7 @@ public final class QueryEndpoints {
                 ? query.getNumber("after")
                 : repository.readMain().sequence();
     exchange.setHeader("Cache-Control", "no-store");
-    OutputStream output = exchange.openResponse("text/event-stream");
+    OutputStream output = exchange.openEndlessResponse("text/event-stream");
     if (!exchange.isHead()) {
       queries.watchChangesets(afterSequence, paths, new EventStreamWriter(output));
     }

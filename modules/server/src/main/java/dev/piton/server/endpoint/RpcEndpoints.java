@@ -83,6 +83,6 @@ public final class RpcEndpoints {
       exchange.getCaller().checkIsAdmin();
     }
     FeedProtocol.serveRequest(
-        repository, exchange.readBodyBytes(), exchange.openResponse(Headers.BINARY_TYPE));
+        repository, exchange.readBodyBytes(), exchange.openEndlessResponse(Headers.BINARY_TYPE));
   }
 }

@@ -200,7 +200,13 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         channel.checkIsOpen();
         exchange =
             new Exchange(
-                request, response, requireNonNull(caller), requireNonNull(route), channel, ticket);
+                request,
+                response,
+                requireNonNull(caller),
+                authenticator,
+                requireNonNull(route),
+                channel,
+                ticket);
         setCommonHeaders();
         try {
           route.endpoint().serve(exchange);

@@ -10,6 +10,7 @@ import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.Ticket;
 import java.io.ByteArrayInputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -37,6 +38,7 @@ public final class Exchange {
   private final Request request;
   private final Response response;
   private final Caller caller;
+  private final Authenticator authenticator;
   private final QueryParameters query;
   private final RequestBody requestBody;
   private final ResponseBody responseBody;
@@ -47,12 +49,14 @@ public final class Exchange {
       Request request,
       Response response,
       Caller caller,
+      Authenticator authenticator,
       Route route,
       ClientChannel channel,
       Ticket ticket) {
     this.request = request;
     this.response = response;
     this.caller = caller;
+    this.authenticator = authenticator;
     this.query = QueryParameters.parse(request.getHttpURI().getQuery(), route.parameters());
     this.requestBody = new RequestBody(channel, route.maxBodyBytes(), ticket);
     this.responseBody = new ResponseBody(channel, ticket);
@@ -182,6 +186,24 @@ public final class Exchange {
   public OutputStream openResponse(String contentType) {
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
     return responseBody;
+  }
+
+  /**
+   * Like {@link #openResponse}, for an answer without an end. Each write verifies the caller's
+   * token again, so that the answer fails once the token expires or its key is revoked.
+   */
+  public OutputStream openEndlessResponse(String contentType) {
+    OutputStream body = openResponse(contentType);
+    if (isFromNode()) {
+      return body;
+    }
+    return new FilterOutputStream(body) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        authenticator.authenticate(request);
+        body.write(bytes, offset, length);
+      }
+    };
   }
 
   public void sendJson(Object value) throws IOException {
