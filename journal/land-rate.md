@@ -98,8 +98,8 @@ The p99 in ms of 500 small lands a second, while large changes land back to back
 | 100 MB binary | 115 | 109, 69, 79 | 78 | 1.1 s; before, 0.8 |
 
 The target of twice the usual p99 is missed: narrowly for the files (1.9 to 2.5 times), and by 7 to 12 times the usual for the binary.
-What remains at 150,000 files goes away with ZGC, whose cost in rate was not measured. For the binary, the guess is that
-three stores' flushes delay the log's syncs on their one shared disk; that is untested.
+What remains at 150,000 files goes away with ZGC, whose cost in rate was not measured. For the binary, the guess was that
+three stores' flushes delay the log's syncs. The largest stall was the deletion of log segments; see [large-binaries.md](large-binaries.md).
 
 ### Others, one run each
 

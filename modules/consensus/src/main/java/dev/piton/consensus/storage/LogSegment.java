@@ -154,9 +154,20 @@ final class LogSegment implements AutoCloseable {
 
   /** Deletes the file durably, so that a crash never leaves a gap between segments. */
   void deleteFile() throws IOException {
-    close();
-    Files.delete(file);
-    FileOperations.syncParent(file);
+    boolean isOnlyLink;
+    try (reader) {
+      isOnlyLink = Files.getAttribute(file, "unix:nlink").equals(1);
+      Files.delete(file);
+      FileOperations.syncParent(file);
+    } catch (IOException e) {
+      writer.close();
+      throw e;
+    }
+    if (isOnlyLink) {
+      SpaceReclaimer.reclaimFile(writer);
+    } else {
+      writer.close(); // Truncation would damage a copy that was made with hard links.
+    }
   }
 
   private CorruptLogException createCorruptionError(long index) {

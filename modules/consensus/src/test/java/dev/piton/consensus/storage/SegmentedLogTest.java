@@ -9,7 +9,9 @@ import com.alipay.sofa.jraft.entity.LogId;
 import dev.piton.consensus.CorruptLogException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentedLogTest {
@@ -123,5 +126,63 @@ class SegmentedLogTest {
     }
     Files.delete(secondFile);
     assertThatThrownBy(() -> openLog(directory, 1)).isInstanceOf(CorruptLogException.class);
+  }
+
+  @Test
+  @Timeout(30)
+  void unlinksCompactedSegmentsAtOnceAndThenClosesThem(@TempDir Path directory) throws Exception {
+    try (SegmentedLog log = openLog(directory, 1)) {
+      for (long index = 1; index <= 50; index++) {
+        log.appendEntry(createEntry(1, index));
+      }
+      long descriptorsPerSegment = countOpenDescriptors(directory) / 50;
+      assertThat(descriptorsPerSegment).isPositive();
+
+      assertThat(log.truncatePrefix(50)).isTrue();
+
+      assertThat(FileOperations.listIndexedFiles(directory)).hasSize(1);
+      waitForDescriptorCount(directory, descriptorsPerSegment);
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void leavesHardLinkToCompactedSegmentIntact(@TempDir Path directory) throws Exception {
+    Path logDirectory = directory.resolve("log");
+    Path link = directory.resolve("link");
+    try (SegmentedLog log = openLog(logDirectory, 1)) {
+      for (long index = 1; index <= 2; index++) {
+        LogEntry entry = createEntry(1, index);
+        entry.setData(ByteBuffer.allocate(3 << 20));
+        log.appendEntry(entry);
+      }
+      Files.createLink(link, logDirectory.resolve(FileOperations.formatIndex(1)));
+      assertThat(log.truncatePrefix(3)).isTrue();
+    }
+    waitForDescriptorCount(logDirectory, 0);
+
+    assertThat(Files.size(link)).isGreaterThan(3 << 20);
+    assertThat(logDirectory).isEmptyDirectory();
+  }
+
+  private static void waitForDescriptorCount(Path directory, long expectedCount) throws Exception {
+    while (countOpenDescriptors(directory) != expectedCount) {
+      Thread.sleep(1);
+    }
+  }
+
+  private static long countOpenDescriptors(Path directory) throws IOException {
+    Path realDirectory = directory.toRealPath();
+    long descriptorCount = 0;
+    try (DirectoryStream<Path> links = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path link : links) {
+        try {
+          descriptorCount += Files.readSymbolicLink(link).startsWith(realDirectory) ? 1 : 0;
+        } catch (NoSuchFileException _) {
+          // Closed since it was listed.
+        }
+      }
+    }
+    return descriptorCount;
   }
 }
