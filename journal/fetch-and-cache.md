@@ -54,3 +54,9 @@ carry the trees. A miss waits up to 100 ms for a feed that is known to be behind
 
 RocksDB's FIFO compaction bounds the disk by itself, but leaves every file in level 0: by estimate, 1,600 filter checks per
 miss at 100 GB. Four column families, of which the oldest is dropped whole, need four lookups. A hit in the oldest is written again.
+
+## Counting upstream requests
+
+`UpstreamRequestsTest` once saw 3 requests from a central cache for one read of main, on an overloaded machine. A feed that is silent
+for 2.5 s reconnects with exactly two requests, which the same counter included. Pausing a feed's source reproduces those two; the
+original failure was not reproduced. They now count in `feed_requests_total`, and the test's expected counts are unchanged.
