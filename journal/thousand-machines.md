@@ -1,0 +1,61 @@
+# From 30 machines to 1,000
+
+## Rehearsals
+
+Each size has the peak load per host and 50 merges/s. [host-tail.md](host-tail.md) has the runs on 30 hosts, and
+[Performance](../docs/performance.md) the run on 975.
+
+| | 30 hosts | 150 hosts | 975 hosts |
+|---|---|---|---|
+| Tip checkout p99, ms | 232, 256 | 262 | 220 |
+| One file p99, ms | 171, 160 | 171 | 161 |
+| Measured period after the peak load began, s | 45 to 95, 35 to 125 | 50 to 140 | 60 to 360 |
+| Requests to the stores per second | 217 | 773 | 1,738 |
+| Cores of the stores | 2.3 | 3.7 | 4.0 |
+| MB/s from one region cache | 4 to 6 | 15 to 26 | 43 to 56, in four of them |
+
+The p99 does not depend on the fleet's size. It falls for about two minutes while the hosts' compilers finish, so the
+longest run has the lowest. Each of the 150 hosts also made 6 times its share of the merges.
+
+What grows with the hosts:
+
+- **Bytes from region caches,** 0.9 MB/s a host. Three caches of 8 cores per region would each have sent 100 MB/s through a tunnel of unknown capacity,
+  so each region got six of 4 cores.
+- **Reads of main at the central caches,** to 4,900 a second. Those at the stores level off, since a cache starts at most one a millisecond.
+- **The trace.** Every host parsed all of it. The 54 MB for 150 hosts outlasted the 25 s before the start, and that attempt ran no job.
+  For 975 it would have been 550 MB. `piton sim split` came from that.
+
+The first attempt on 1,000 machines also missed its start: setting the delays between regions took a minute at that size, and held
+up the command that starts the replays. Every machine refused the past start time, so the deployment was still unused.
+
+## The two violations
+
+With `--clock-error 100` the checker failed the run. Two checkouts of 2.5 million jobs got a tip that was one changeset older
+than one that another machine had seen 101 and 103 ms before they began. In both cases that was the same machine, and the next
+witnesses were only 62 and 30 ms ahead. It was 80 ms from the stores, yet it saw each tip before the hosts beside them.
+
+The time at which a machine sees a sequence, against the median of its region, estimates its clock. That machine was 102 ms behind, the
+next 40, and both accused hosts were 42 ahead. The offsets spanned 160 ms, so the stated bound was false. The bound had come from the
+documented accuracy of these machines' clocks, and had held for 163 of them.
+
+At `--clock-error 170` the run passes, but a wider bound is a weaker test. So an independent check gave each machine an unknown constant
+offset, and solved the difference constraints of linearizability over 1,668,638 reads and 19,679 merges. They have no negative cycle.
+With the disputed reads left out and 40 ms each way between regions, the other reads force that machine to be at least 132 and 137 ms behind the two
+accused hosts. Without the 40 ms they force only 92 and 97, which is inconclusive. The method catches a median staleness of 6 changesets, against 7 for the
+100 ms bound, but is weaker on 11% of the reads. It leaves out `piton cat`, which prints no sequence and is checked only by its content.
+
+The checker should solve those constraints itself, beside the bound. That is not built.
+
+## Faults
+
+The processes were killed, so their connections were reset. The leader's kill came 4 s after its mark in the trace, so the report's
+own "resumed after" does not describe it; the median read was slow for the jobs that were due within 0.8 s. The region was cut off by dropping the central caches' packets to its
+caches. Its last waiting read ended 3.4 s after the heal.
+
+## Next
+
+- One file misses its target by 11 ms. On 30 hosts, reads that overlapped no checkout on their host already had a p99 of 154 ms, and several of the slowest
+  coincided with merges of over 100 files. Central caches read main from followers, which took 8 to 10 ms against the leader's 6, and which apply a large
+  merge later. Preferring the leader is the first thing to try.
+- One host was still saturated 80 s after the load rose 17-fold on cold JVMs. Its jobs took up to 19 s, and none failed.
+- In the report, "recovered after" follows the last slow job of any host, which at this size is noise.
