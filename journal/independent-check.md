@@ -79,7 +79,7 @@ Now `MainReader` waits only 0.5 s once the upstream has given no tip for 7 s. Re
 read after the outage succeeds. Refusing at once was not built, because it fails reads after the stores are back. A cap
 on waiting readers was not built either, because a stampede during an ordinary election would exceed it.
 
-## Open
+## Open at that time
 
 - A request has no single deadline. With three stores, 41 of 1,676 refused read jobs took over 10 s, at worst 14.4 s.
   A read of main that succeeds late and a fetch that then fails would explain it. A fix passes one deadline through
@@ -87,8 +87,79 @@ on waiting readers was not built either, because a stampede during an ordinary e
 - Misses and lands still hold their slots for 7 s during an outage.
 - Not covered here: real machines, power loss, slow or full disks, clock skew, and overload at ten times capacity.
 
-## Repeat on the final code
+## Repeat at `b66c170`
 
-The trace with seed 11 ran once more at `b66c170`, after the last change to a node, with 5 stores: 40 faults, 7,053 jobs and no
+The trace with seed 11 ran once more at `b66c170`, after that round's last change to a node, with 5 stores: 40 faults, 7,053 jobs and no
 violation. All 29 errors were jobs on a host that was down. After each of the 12 leader faults, reads and lands resumed
 within 1.4 s. This repeated the recorded check only, not the review.
+
+## Second check, of every promise
+
+A model that wrote none of the code listed the promises of the brief and of docs/, and looked for each one's evidence. Where
+that was absent or only a unit test, a Python client with its own model of main recorded requests and answers. That client
+is not in the repository. **The checked commit is `183216a`**; the client's figures below are from `bf6c413`. The machine was
+shared, with a load average of 25 to 80, and up to 226 in the first two minutes of the random faults.
+
+The client had 12 writers, 2 readers and a watch for 60 s, once on 3 stores and once on 5, through 13 kills and pauses, 10 of
+them of the leader. Each change or draft had `require_unchanged` paths that it did not write: files, directories, absent paths, a
+path under a file, and names with a common prefix. It landed changes, changes of 400 files, stacks and rebased stacks. A backup ran
+among the faults and was restored. When the client left `require_unchanged` out of its requests, its model reported 56 of 518 lands.
+
+| Promise | Standing evidence | Recorded in this check | Violations |
+|---|---|---|---|
+| A landed change stays; main is linear; exact content; main only advances; errors are explicit | The five validators | 268 random faults, 86,807 jobs | 0 |
+| A stack lands whole | `atomic-stack` | The same | 0 |
+| A watch skips and repeats nothing | `complete-watch` | The same, 6,471 watches; 61 connections with `Last-Event-ID` | 0 |
+| `require_unchanged` by itself | `SequencerModelTest`; none for a stack, now `DraftTest` | 6,226 lands and 858 conflicts, 310 of them caused only by a concurrent land | 0 |
+| Pages and archives are of one fresh changeset | `ReadingCasesTest` | 737 paged lists, 959 archives | 0 |
+| A backup has every earlier write | `BackupTest` | 3,000 lands, 279 uploads; `piton verify` before and after | 0 |
+| Idempotency keys survive a restore | `BackupTest` | 3,344 repeats got the original answer; 336 with another change got 400, and 336 of another subject 409; 2,882 later keys never got a lost id | 0 |
+| Drafts survive a restore | `BackupTest` | 2,298 read; 255 sent to land under their `require_unchanged`; 244 rebased and landed | 0 |
+| A restore refuses old tokens, cursors and epochs | `BackupTest`, `RepositoryQueriesTest` | 401, 400 and 503 | 0 |
+| An interrupted backup leaves the previous one whole | None | 10 SIGKILLs in mid-transfer, each followed by `--verify`; then 256 MiB restored | 0 |
+| 503 within 10 s, and no false 404 | `StoreOutageTest` | All stores paused, then killed: 132 requests of 22 kinds | 0 |
+| Reads at known ids work in an outage | `explicit-failure`, `StoreOutageTest` | 24 reads, half on a cold host | 0 |
+| Every endpoint needs a token, and a write its scope | `AccessTest`, `ClusterCommandsTest` | 660 absent, expired or altered tokens on all four roles; 65 requests out of scope; 13 logs without a token | 0 |
+| An expired or revoked token is refused | The same, for new requests only | An open watch | **Finding 1** |
+| A rolling restart fails no job; a checkout is atomic | `RollingRestartTest`, `WorkspaceKillTest` | 13 nodes restarted under 26 `piton land` and 87 `piton checkout`; 2 checkouts in an outage left the old files | 0 |
+| Exit codes 0 to 5; a repeated `piton land` lands once | `ReadCommandsTest`, `WorkspaceKillTest` | Each code; repeats after 4 and after 5 | 0 |
+| Limits | `LargeContentTest`, `FailureTest` | At and one past the limit for name, path, message, author, key, pattern, blame and stack; past it for 3 bodies and the URL | 0 |
+| Failover within 5 s | The report's `faults` | 48 leader faults | 0 |
+| A damaged store recovers by itself | `DiskFaultTest`, `NodeLifecycleTest` | 18 `corrupt` faults aimed at a store | **Finding 2** |
+| Overload, refill, slow or full disks, clocks, membership, collection, import and export | The tests in docs/guarantees.md, `ImportExportTest`; journal/real-machine-faults.md | Not recorded again | |
+
+### Random faults
+
+`sim generate --seed N --scale 0.02 --hosts 12 --job-rate 5 --traces faults --duration 540`, then `sim run --stores 3` or `5` with
+heaps of 1 GiB. All six ran at once, and none was repeated. Of 270 faults, two pauses found their store stopped by finding 2.
+
+| Stores | Seeds | Faults | Jobs | Errors | Violations |
+|---|---|---|---|---|---|
+| 3 | 9101, 9103, 9105 | 135 | 43,349 | 747 | 0 |
+| 5 | 9102, 9104, 9106 | 133 | 43,458 | 572 | 0 |
+
+1,226 errors were jobs on a host that was down, and the other 93 were `unavailable`. Seconds until both reads and lands resumed,
+as median / maximum (fault count):
+
+| Target | 3 stores | 5 stores |
+|---|---|---|
+| Leader | 0.7 / 2.0 (22) | 0.7 / 1.3 (26) |
+| Follower | 0.5 / 1.4 (26) | 0.5 / 1.0 (30) |
+| Central cache | 0.6 / 1.4 (12) | 0.5 / 0.9 (17) |
+| Region cache | 0.5 / 1.2 (29) | 0.6 / 1.3 (20) |
+| Host | 0.5 / 7.2 (20) | 0.6 / 1.2 (19) |
+| Whole region, including the fault's duration | 5.3 / 14.2 (26) | 5.2 / 17.9 (23) |
+
+Two leader faults missed the goal of 1.5 s, with 1.6 and 2.0 s. Faults were 12 s apart, not 6.5 s as in the first check, so the
+two tables do not measure the gain with three stores.
+
+### Findings
+
+1. **An open watch outlived its token.** It kept receiving changesets after the expiry, and after `piton token revoke`, while new
+   requests got a 401. The feed had the same gap for an admin token. Both now verify the token on each write (`0ae5c71`).
+2. **A store that read a damaged block during its start exited on every start.** RocksDB opens a table without reading its data
+   blocks. The first read then threw UNAVAILABLE, which the node does not take for damage. Seed 9104 met it, and passed, because
+   four stores remained; only the warning "store-0 is not running" showed it. Inverting a bit in the first byte of each table
+   reproduces it. It loses no data and gives no wrong answer. `sim run` does not check that every node runs at its end.
+3. **The docs promised too much**, and are corrected: an unused upload is durable for 7 days only; a refusal does not use up a key;
+   a write of the base's own content does not conflict; a rebase moves the base of `require_unchanged`; a restore reuses sequences.
