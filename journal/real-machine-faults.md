@@ -129,3 +129,33 @@ Drafts and idempotency keys were not compared after the restore.
 | The certificate alert said that no restart is needed, and the deployment page that stores need one | The alert refers to `deploy`'s actions |
 | The first check of run 1 reported 4 violations: one host was still reading main back when the others began run 2's warm-up. With the histories of both runs there were none | The simulator's page warns of it |
 | `sim check` expects 99.9% answers unless the trace has a fault, and cannot know of the operator's | The page says to put one in the trace |
+
+## Run 6: after the fixes
+
+One run of `691483c` on 16 new machines of the same layout, again checked without having written the code: 420 s of the same
+load, 17,120 jobs and 16 faults, with one fault mark in the trace. Three upload clients ran instead of one, to force more snapshots
+and log segment deletions. At the end each store held 1.3 GB, one snapshot and 5 or 6 segments.
+
+**`sim check --clock-error 100` passed with 0 violations.** All 1,899 acknowledged uploads were read back from each of the five stores
+with the right hash. The columns are those of "Recovery times", and the new leader is as the probe saw it, all in seconds.
+
+| Fault | New leader | Read of main | Merge | Errors |
+|---|---|---|---|---|
+| Power loss, leader, twice | 0.8 0.8 | 0.7 0.7 | 1.0 0.9 | 0 |
+| Power loss, leader and a follower | 0.8 | 0.7 | 0.9 | 0 |
+| Power loss, one follower; two followers | | 0.3 0.2 | 0.7 0.4 | 0 |
+| Power loss, all five stores for 2 s, three times | 9.2 11.7 10.2 | 7.8 7.8 9.7 | 11.2 14.6 10.4 | 25 38 75 |
+| Partitions of 6 s: region 1; region 0 to 2, one-way; all three regions | | 7.5 7.5 7.1 | 6.9 6.8 8.4 | 0 |
+| Partition of the leader and a follower, 8 s | 0.8 | 0.7 | 1.7 | 0 |
+| Machine of the leader destroyed and replaced | 1.2 | 0.8 | 1.8 | 0 |
+| Clock of the leader +40 days, 9 s (finding 2) | 1.8 | 0.3 | 1.9 | 0 |
+| Full disk, leader, 14 s (finding 3) | 1.1 | 0.2 | 0.6 | 0 |
+| Disk of the leader at 10 IOPS, 45 s (finding 4) | 6.6 | 0.3 | 0.5 | 0 |
+
+- All 138 errors were reads refused as `unavailable` after a power loss of all stores. No merge failed with an error.
+  The upload clients do not retry: 229 of their requests got a connection error, a timeout or a 503, and one a 429 for the full disk.
+- The replaced store was ready 27 s after its start, and the full store 8.5 s after it got space. The full leader stopped on the
+  failed write, so this run did not exercise a handover at the disk reserve.
+- The merges of 1.9 s preceded the clock step. They began 4 s earlier, with a requested handover to a store that had restarted
+  24 s before, and ended when it handed over again. The cause was not investigated.
+- A 17th fault, a power loss of the leader, came after the trace had ended and hit only the uploads. Another store led after 0.7 s.
