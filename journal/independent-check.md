@@ -97,7 +97,8 @@ within 1.4 s. This repeated the recorded check only, not the review.
 
 A model that wrote none of the code listed the promises of the brief and of docs/, and looked for each one's evidence. Where
 that was absent or only a unit test, a Python client with its own model of main recorded requests and answers. That client
-is not in the repository. **The checked commit is `183216a`**; the client's figures below are from `bf6c413`. The machine was
+is not in the repository. **The checked commit is `183216a`**; the client's figures in the table are from `bf6c413`, and those of the interrupted backup from `0ae5c71`.
+The client ran again at `183216a`, without that case: 4,597 lands, 11 faults, two restores and no violation. The machine was
 shared, with a load average of 25 to 80, and up to 226 in the first two minutes of the random faults.
 
 The client had 12 writers, 2 readers and a watch for 60 s, once on 3 stores and once on 5, through 13 kills and pauses, 10 of
@@ -152,6 +153,10 @@ as median / maximum (fault count):
 
 Two leader faults missed the goal of 1.5 s, with 1.6 and 2.0 s. Faults were 12 s apart, not 6.5 s as in the first check, so the
 two tables do not measure the gain with three stores.
+
+The deletion of log segments changed after that commit. At `691483c`, seeds 9107 (3 stores) and 9108 (5) therefore ran for 120 s: 20 faults,
+6,491 jobs, no violation, and at most 2.1 s after 6 leader faults. So did the client, with uploads of up to 6 MB so that segments
+were deleted: 1,447 lands, 9 faults, a restore and no violation.
 
 ### Findings
 
