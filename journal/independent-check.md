@@ -166,5 +166,7 @@ were deleted: 1,447 lands, 9 faults, a restore and no violation.
    blocks. The first read then threw UNAVAILABLE, which the node does not take for damage. Seed 9104 met it, and passed, because
    four stores remained; only the warning "store-0 is not running" showed it. Inverting a bit in the first byte of each table
    reproduces it. It loses no data and gives no wrong answer. `sim run` does not check that every node runs at its end.
+   The start now reports the damage. That alone failed too: the failed start left the database open, so its lock refused the next.
+   With both fixed, `NodeLifecycleTest` passes. The random faults ran before this fix.
 3. **The docs promised too much**, and are corrected: an unused upload is durable for 7 days only; a refusal does not use up a key;
    a write of the base's own content does not conflict; a rebase moves the base of `require_unchanged`; a restore reuses sequences.

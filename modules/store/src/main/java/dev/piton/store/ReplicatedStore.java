@@ -12,6 +12,7 @@ import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
+import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.BlobId;
@@ -36,9 +37,10 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Wires the parts of a store, limits and counts reads, and routes writes. Thread-safe. */
 final class ReplicatedStore implements Store {
@@ -96,24 +98,37 @@ final class ReplicatedStore implements Store {
 
   static Store open(StoreOptions options, LogFactory logFactory, Function<String, Repository> peers)
       throws IOException {
-    AtomicBoolean hasFailed = new AtomicBoolean();
+    AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
     Consumer<Throwable> handler =
         cause -> {
           // On a thread of its own, because the handler may close the store.
-          if (!hasFailed.getAndSet(true)) {
+          if (firstFailure.compareAndSet(null, cause)) {
             Thread.ofPlatform()
                 .name("piton-store-failure")
                 .start(() -> options.fatalErrorHandler().accept(cause));
           }
         };
-    Storage storage = Storage.open(options.dataDirectory(), handler);
     try {
-      return new ReplicatedStore(
+      return openWithStorage(
           new StoreOptions(
               options.dataDirectory(), options.nodeId(), options.diskReserveBytes(), handler),
-          storage,
           logFactory,
           peers);
+    } catch (IOException | RuntimeException e) {
+      // A read of a damaged block throws UNAVAILABLE, and reports the damage only to the handler.
+      if (firstFailure.get() instanceof CorruptLogException damage) {
+        throw damage;
+      }
+      throw e;
+    }
+  }
+
+  private static Store openWithStorage(
+      StoreOptions options, LogFactory logFactory, Function<String, Repository> peers)
+      throws IOException {
+    Storage storage = Storage.open(options.dataDirectory(), options.fatalErrorHandler());
+    try {
+      return new ReplicatedStore(options, storage, logFactory, peers);
     } catch (IOException | RuntimeException e) {
       storage.close();
       throw e;

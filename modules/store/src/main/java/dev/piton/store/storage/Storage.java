@@ -49,15 +49,16 @@ public final class Storage implements AutoCloseable {
   /** Opens the state in {@code dataDirectory}, or creates that of a new repository. */
   public static Storage open(Path dataDirectory, Consumer<Throwable> fatalErrorHandler)
       throws IOException {
-    Storage storage = new Storage(new Database(dataDirectory, fatalErrorHandler));
+    Database database = new Database(dataDirectory, fatalErrorHandler);
     try {
+      Storage storage = new Storage(database);
       if (storage.database.readValue(Column.MAIN, Keys.VERSION) == null) {
         storage.writeGenesis();
       }
       storage.checkVersion();
       return storage;
     } catch (IOException | RuntimeException e) {
-      storage.close();
+      database.close();
       throw e;
     }
   }

@@ -37,6 +37,25 @@ class NodeLifecycleTest {
   }
 
   @Test
+  void storeThatReadsDamagedBlockDuringItsStartRecovers() throws IOException {
+    String tip = cluster.getApi().landFiles("add", Map.of("file", "content"));
+    TestNode store = cluster.findLeader();
+    cluster.stopNode(store, Signal.TERM);
+    try (Stream<Path> files = Files.walk(store.dataDirectory())) {
+      for (Path table : files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+        // RocksDB opens a table without reading its first data block.
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[0] ^= 1;
+        Files.write(table, bytes);
+      }
+    }
+    cluster.startNode(store);
+    cluster.waitUntilReady(store);
+    assertThat(cluster.getApi(store).readTip()).isEqualTo(tip);
+    assertThat(store.dataDirectory().resolve("damaged")).isDirectory();
+  }
+
+  @Test
   void clusterWhoseStoresAreAllDamagedDiscardsNothing() throws IOException {
     cluster.getApi().landFiles("add", Map.of("file", "content"));
     List<TestNode> stores = cluster.getNodes("store");
