@@ -30,3 +30,8 @@ sequential read, which reports it. `multiGet` was not tried: verification would 
 
 Load pulls ratios towards 1, and the builds did not alternate, so the margin at the region cache is not proven. The CPU cost of the
 tasks was not measured. Directories with more than 128 files of their own are still read sequentially.
+
+## On an idle machine
+
+One attempt to confirm the gain, at `e330dd2`, gave no figure. Generation, imports, the idle wait and the rounds took 850 s, and a
+timeout ended the run during the store's replacement, before it had printed anything. Import in one run and measure in a second.
