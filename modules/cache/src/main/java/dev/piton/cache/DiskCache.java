@@ -93,6 +93,10 @@ final class DiskCache implements AutoCloseable {
     }
     drainQueue();
     closeGenerations();
+    if (isDamaged) {
+      // Otherwise the next start would find the same damage.
+      deleteFiles();
+    }
   }
 
   private void drainQueue() {
@@ -111,6 +115,12 @@ final class DiskCache implements AutoCloseable {
 
   private void resetGenerations() {
     closeGenerations();
+    deleteFiles();
+    isDamaged = false;
+    openGenerations();
+  }
+
+  private void deleteFiles() {
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);
@@ -118,8 +128,6 @@ final class DiskCache implements AutoCloseable {
     } catch (IOException | UncheckedIOException e) {
       LOGGER.warn("cannot delete the disk cache in directory={}: {}", directory, e.toString());
     }
-    isDamaged = false;
-    openGenerations();
   }
 
   private void openGenerations() {
