@@ -3,9 +3,11 @@ package dev.piton.api;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +34,20 @@ public record TipBundle(Tip tip, List<StoredObject> objects) {
           .writeList(paths, (path, output) -> output.writePath(path));
     }
 
-    public static Request readFrom(Decoder decoder) {
-      return new Request(
-          decoder.readOptional(Decoder::readChangesetId), decoder.readList(Decoder::readPath));
+    /** Checks both counts while reading: a short path takes 30 times its encoded size in memory. */
+    public static List<Request> readRequests(Decoder decoder) {
+      AtomicInteger requestCount = new AtomicInteger();
+      return decoder.readList(input -> {
+        Limits.checkLimit(
+            "bundle request count", requestCount.incrementAndGet(), MAX_REQUEST_COUNT);
+        AtomicInteger pathCount = new AtomicInteger();
+        return new Request(
+            input.readOptional(Decoder::readChangesetId),
+            input.readList(pathInput -> {
+              Limits.checkLimit("bundle path count", pathCount.incrementAndGet(), MAX_PATH_COUNT);
+              return pathInput.readPath();
+            }));
+      });
     }
   }
 

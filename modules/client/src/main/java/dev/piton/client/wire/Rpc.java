@@ -14,7 +14,6 @@ import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
-import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import java.time.Duration;
@@ -66,12 +65,11 @@ public record Rpc<Q, A>(
       create(
           "read-main-bundle",
           Kind.MAIN,
-          new Codec<>(TipBundle.Request::writeTo, TipBundle.Request::readFrom).toListCodec(),
+          new Codec<>(
+              (requests, encoder) -> encoder.writeList(requests, TipBundle.Request::writeTo),
+              TipBundle.Request::readRequests),
           new Codec<>(TipBundle::writeTo, TipBundle::readFrom),
-          (repository, _, requests) -> {
-            Limits.checkLimit("bundle request count", requests.size(), TipBundle.MAX_REQUEST_COUNT);
-            return repository.readMainBundle(requests);
-          });
+          (repository, _, requests) -> repository.readMainBundle(requests));
 
   public static final Rpc<Boolean, Tip> READ_RECENT_TIP =
       create(
