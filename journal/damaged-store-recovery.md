@@ -12,3 +12,8 @@ from a first start, so the cluster would serve the empty changeset as main. That
 
 The price is that two damaged stores of three wait for an operator. The state is moved aside with one rename, and the node restarts
 inside its process, so recovery needs no supervisor. `NodeLifecycleTest` covers one damaged store and three.
+
+## A damaged disk cache that closes
+
+`DiskCacheTest` failed once, on an idle machine, after 30 s of restarts that never recovered. The writer thread looks for damage
+every 200 ms, so a cache that closed sooner kept the damaged files. It now also deletes them when it closes. The test then passed 5 of 5 times.
