@@ -16,6 +16,7 @@
   <modules>
     <module>modules/model</module>
     <module>modules/api</module>
+    <module>modules/io</module>
     <module>modules/testing</module>
     <module>modules/history</module>
     <module>modules/client</module>
@@ -45,6 +46,11 @@
       <dependency>
         <groupId>dev.piton</groupId>
         <artifactId>piton-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-io</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-io</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.alipay.sofa</groupId>
       <artifactId>jraft-core</artifactId>
       <exclusions>

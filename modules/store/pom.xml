@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.piton</groupId>
+      <artifactId>piton-io</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
       <artifactId>piton-api</artifactId>
     </dependency>
     <dependency>

@@ -1,6 +1,7 @@
 package dev.piton.cache;
 
 import dev.piton.api.Deadline;
+import dev.piton.io.FileOperations;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
@@ -9,12 +10,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -121,10 +120,8 @@ final class DiskCache implements AutoCloseable {
   }
 
   private void deleteFiles() {
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
+    try {
+      FileOperations.deleteRecursively(directory);
     } catch (IOException | UncheckedIOException e) {
       LOGGER.warn("cannot delete the disk cache in directory={}: {}", directory, e.toString());
     }

@@ -1,6 +1,7 @@
 package dev.piton.cli;
 
 import dev.piton.cli.daemon.Daemon;
+import dev.piton.cli.dispatch.CommandRunner;
 import dev.piton.cli.framework.ClientPool;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Output;

@@ -1,9 +1,9 @@
 package dev.piton.cluster;
 
-import dev.piton.config.AtomicFiles;
 import dev.piton.config.ConfigException;
 import dev.piton.config.TomlTable;
 import dev.piton.config.Values;
+import dev.piton.io.AtomicFiles;
 import dev.piton.security.CertificateAuthority;
 import dev.piton.security.TokenIssuer;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.piton.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.piton.config.AtomicFiles;
 import dev.piton.config.ConfigException;
+import dev.piton.io.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

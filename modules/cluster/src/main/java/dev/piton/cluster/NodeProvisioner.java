@@ -1,11 +1,11 @@
 package dev.piton.cluster;
 
-import dev.piton.config.AtomicFiles;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfig.KeyFiles;
 import dev.piton.config.NodeConfigWriter;
 import dev.piton.config.Role;
+import dev.piton.io.AtomicFiles;
 import dev.piton.security.CertificateAuthority;
 import dev.piton.security.KeyStores;
 import dev.piton.security.NodeIdentity;

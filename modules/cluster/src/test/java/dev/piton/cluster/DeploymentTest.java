@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.cluster.Deployment.Action;
 import dev.piton.cluster.Deployment.NodeUpdate;
-import dev.piton.config.AtomicFiles;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
+import dev.piton.io.AtomicFiles;
 import dev.piton.security.KeyStores;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,14 +1,14 @@
 package dev.piton.config;
 
+import dev.piton.io.AtomicFiles;
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Comparator;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Exclusive use of a node's data directory, whose marker file records format version and epoch.
@@ -50,7 +50,7 @@ public final class DataDirectory implements AutoCloseable {
       if (!validateMarker(directory, role, epoch)
           || (role != Role.STORE && Files.isRegularFile(stateDirectory))) {
         if (role != Role.STORE) {
-          deleteRecursively(stateDirectory);
+          FileOperations.deleteRecursively(stateDirectory);
         }
         AtomicFiles.writeText(
             directory.resolve(MARKER_NAME),
@@ -136,17 +136,6 @@ public final class DataDirectory implements AutoCloseable {
       throw new ConfigException(directory, "another process uses this data directory");
     }
     return channel;
-  }
-
-  /** Deletes {@code directory} if it exists, without following symlinks. */
-  public static void deleteRecursively(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 
   private record Marker(int formatVersion, String epoch) {}

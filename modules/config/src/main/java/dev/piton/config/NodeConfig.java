@@ -135,11 +135,6 @@ public record NodeConfig(
         name, role, region, epoch, dataDirectory, listeners, upstreams, newRaft, keys, capacity);
   }
 
-  public NodeConfig withCapacity(Capacity newCapacity) {
-    return new NodeConfig(
-        name, role, region, epoch, dataDirectory, listeners, upstreams, raft, keys, newCapacity);
-  }
-
   private long getFileSystemBytes() {
     // The data directory may not exist yet; getTotalSpace is 0 for an absent path.
     for (Path path = dataDirectory; path != null; path = path.getParent()) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.piton.config.NodeConfig.Raft;
 import dev.piton.config.NodeConfig.StorePeer;
+import dev.piton.io.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

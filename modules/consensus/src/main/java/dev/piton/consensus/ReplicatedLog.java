@@ -1,8 +1,5 @@
 package dev.piton.consensus;
 
-import dev.piton.consensus.replica.Replica;
-import dev.piton.consensus.storage.ReplicaStorage;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -11,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's handle on a Raft log.
+ * One replica's handle on a Raft log, which {@code Replica.open} returns.
  *
  * <p>Thread-safe, and no method waits for the network. Futures fail with {@link
  * ConsensusException}. They may complete on the apply thread or on an I/O thread, so dependent
@@ -20,26 +17,6 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicatedLog extends AutoCloseable {
   /** The hard limit of one entry. Entries of about 1 MiB or less keep the commit latency low. */
   int MAX_ENTRY_BYTES = 8 << 20;
-
-  /**
-   * Starts a replica. It returns without waiting for peers, while the recovery gate is closed.
-   *
-   * @throws CorruptLogException if the data directory is damaged
-   */
-  static ReplicatedLog open(ReplicatedLogOptions options, ReplicatedStateMachine machine)
-      throws IOException {
-    return Replica.open(options, machine);
-  }
-
-  /**
-   * Starts a new cluster's log from existing state, such as a restored backup, whose applied index
-   * is positive. Call it before {@link #open}, on an empty data directory. Every other voter starts
-   * either from the same state, or empty, and then receives it as a snapshot.
-   */
-  static void bootstrap(ReplicatedLogOptions options, ReplicatedStateMachine machine)
-      throws IOException {
-    ReplicaStorage.bootstrap(options, machine);
-  }
 
   /**
    * Appends {@code data} if this replica is the leader of {@code expectedTerm}. Proposals are

@@ -8,8 +8,8 @@ import java.util.List;
  * The deterministic state that a {@link ReplicatedLog} drives.
  *
  * <p>All callbacks except {@link #saveSnapshot} and {@link #onFatalError} run on the apply thread,
- * one at a time, and may start before {@link ReplicatedLog#open} returns. They must not wait for a
- * future of the log. An exception from {@link #applyEntries} or {@link #loadSnapshot} is fatal.
+ * one at a time, and may start before {@code Replica.open} returns. They must not wait for a future
+ * of the log. An exception from {@link #applyEntries} or {@link #loadSnapshot} is fatal.
  */
 public interface ReplicatedStateMachine {
   /**

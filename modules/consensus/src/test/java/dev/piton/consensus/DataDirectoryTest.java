@@ -2,6 +2,7 @@ package dev.piton.consensus;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.consensus.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ class DataDirectoryTest {
       TestNode owner = cluster.nodes.get(0);
       TestNode other = cluster.nodes.get(1);
       cluster.startNode(owner);
-      assertThatThrownBy(() -> ReplicatedLog.open(cluster.createOptions(owner), owner.machine))
+      assertThatThrownBy(() -> Replica.open(cluster.createOptions(owner), owner.machine))
           .hasMessageContaining("is in use");
       cluster.stopNode(owner);
       Files.move(owner.directory, other.directory);

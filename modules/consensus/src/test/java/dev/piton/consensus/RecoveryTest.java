@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.ConsensusException.Reason;
 import dev.piton.consensus.LogStatus.Role;
+import dev.piton.consensus.replica.Replica;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -194,7 +195,7 @@ class RecoveryTest {
       TestNode restored = cluster.nodes.getFirst();
       restored.machine.applyEntries(
           List.of(new CommittedEntry(70, "restored".getBytes(UTF_8), null)));
-      ReplicatedLog.bootstrap(cluster.createOptions(restored), restored.machine);
+      Replica.bootstrap(cluster.createOptions(restored), restored.machine);
 
       cluster.startAll();
       cluster.commitValue("new");

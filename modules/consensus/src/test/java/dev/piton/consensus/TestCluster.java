@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.config.Role;
+import dev.piton.consensus.replica.Replica;
 import dev.piton.security.CertificateAuthority;
 import dev.piton.security.KeyStores;
 import dev.piton.security.NodeIdentity;
@@ -109,7 +110,7 @@ final class TestCluster implements AutoCloseable {
     for (int attempt = 0; node.port == 0; attempt++) {
       ReplicatedLogOptions options = createOptions(node);
       try {
-        node.log = ReplicatedLog.open(options, node.machine);
+        node.log = Replica.open(options, node.machine);
         node.port = options.bindAddress().getPort();
       } catch (IOException e) {
         // Another process may take the port between its selection and the bind.

@@ -1,7 +1,7 @@
 package dev.piton.security;
 
-import dev.piton.config.AtomicFiles;
 import dev.piton.config.ConfigException;
+import dev.piton.io.AtomicFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -11,7 +11,7 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import dev.piton.api.Caller;
 import dev.piton.api.Scope;
-import dev.piton.config.AtomicFiles;
+import dev.piton.io.AtomicFiles;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;

@@ -2,13 +2,14 @@ package dev.piton.server;
 
 import dev.piton.api.Repository;
 import dev.piton.client.HttpTransport;
-import dev.piton.config.DataDirectory;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.replica.Replica;
+import dev.piton.io.FileOperations;
 import dev.piton.security.KeyStores;
 import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;
@@ -63,13 +64,13 @@ final class StoreBackend implements Backend {
             fatalErrorHandler);
     ReplicatedLogOptions logOptions = createLogOptions(config, stateDirectory);
     Path checkpointsDirectory = stateDirectory.resolve("checkpoints");
-    DataDirectory.deleteRecursively(checkpointsDirectory); // Left by a crash.
+    FileOperations.deleteRecursively(checkpointsDirectory); // Left by a crash.
     Files.createDirectories(checkpointsDirectory);
     StorePeers peers = new StorePeers(config, transport);
     try {
       return new StoreBackend(
           config,
-          Store.open(options, machine -> ReplicatedLog.open(logOptions, machine), peers::getClient),
+          Store.open(options, machine -> Replica.open(logOptions, machine), peers::getClient),
           peers,
           checkpointsDirectory);
     } catch (IOException | RuntimeException e) {

@@ -1,9 +1,9 @@
 package dev.piton.server;
 
 import dev.piton.client.HttpTransport;
-import dev.piton.config.DataDirectory;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,7 +87,7 @@ final class StoreRecovery {
     }
     // One rename, so that a crash cannot leave a log without its database or the reverse.
     Path damagedDirectory = stateDirectory.resolveSibling("damaged");
-    DataDirectory.deleteRecursively(damagedDirectory);
+    FileOperations.deleteRecursively(damagedDirectory);
     Files.move(stateDirectory, damagedDirectory, StandardCopyOption.ATOMIC_MOVE);
     Files.createDirectory(stateDirectory);
     LOG.error(

@@ -1,11 +1,11 @@
 package dev.piton.server;
 
 import dev.piton.api.Tip;
-import dev.piton.config.AtomicFiles;
 import dev.piton.config.ConfigException;
 import dev.piton.config.DataDirectory;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.Role;
+import dev.piton.io.FileOperations;
 import dev.piton.server.backup.BackupDirectory;
 import dev.piton.server.backup.BackupManifest;
 import dev.piton.store.Store;
@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
 
 /** Creates a store's data from a backup. */
 public final class StoreRestorer {
@@ -38,19 +37,17 @@ public final class StoreRestorer {
     }
     try (DataDirectory dataDirectory = DataDirectory.open(config)) {
       Path stateDirectory = dataDirectory.getStateDirectory();
-      try (Stream<Path> entries = Files.list(stateDirectory)) {
-        if (entries.findAny().isPresent()) {
-          throw new ConfigException(stateDirectory, "is not empty; a restore never replaces data");
-        }
+      if (!FileOperations.listDirectory(stateDirectory).isEmpty()) {
+        throw new ConfigException(stateDirectory, "is not empty; a restore never replaces data");
       }
       Path stagingDirectory = stateDirectory.resolveSibling("restoring");
-      DataDirectory.deleteRecursively(stagingDirectory);
+      FileOperations.deleteRecursively(stagingDirectory);
       try {
         assembleState(backup, manifest, config, stagingDirectory);
         Files.move(stagingDirectory, stateDirectory, StandardCopyOption.ATOMIC_MOVE);
-        AtomicFiles.syncPath(config.dataDirectory());
+        FileOperations.syncPath(config.dataDirectory());
       } finally {
-        DataDirectory.deleteRecursively(stagingDirectory);
+        FileOperations.deleteRecursively(stagingDirectory);
       }
     }
   }
@@ -70,7 +67,7 @@ public final class StoreRestorer {
           "the restored changeset=%s differs from the manifest's changeset=%s"
               .formatted(tip.changeset(), manifest.changeset()));
     }
-    DataDirectory.deleteRecursively(checkpoint);
-    AtomicFiles.syncPath(directory);
+    FileOperations.deleteRecursively(checkpoint);
+    FileOperations.syncPath(directory);
   }
 }

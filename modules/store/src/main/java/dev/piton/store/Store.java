@@ -5,6 +5,7 @@ import dev.piton.api.Tip;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
+import dev.piton.consensus.replica.Replica;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.Storage;
@@ -46,7 +47,7 @@ public interface Store extends Repository, AutoCloseable {
           new StoreStateMachine(storage, new StoreCounters(), fatalErrorHandler);
       machine.loadSnapshot(checkpoint);
       if (machine.getAppliedIndex() > 0) {
-        ReplicatedLog.bootstrap(logOptions, machine);
+        Replica.bootstrap(logOptions, machine);
       }
       return machine.getTips().getTip();
     }

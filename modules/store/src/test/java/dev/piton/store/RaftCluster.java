@@ -2,10 +2,10 @@ package dev.piton.store;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.replica.Replica;
 import dev.piton.model.PitonException;
 import dev.piton.security.CertificateAuthority;
 import dev.piton.security.KeyStores;
@@ -108,8 +108,7 @@ final class RaftCluster implements AutoCloseable {
         new StoreOptions(
             directory.resolve(nodeId).resolve("database"), nodeId, 0, fatalErrors::add);
     stores.put(
-        nodeId,
-        Store.open(options, machine -> ReplicatedLog.open(logOptions, machine), this::getStore));
+        nodeId, Store.open(options, machine -> Replica.open(logOptions, machine), this::getStore));
   }
 
   void stopStore(String nodeId) {

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -24,19 +25,20 @@ class ModuleDependencyTest {
   @ParameterizedTest
   @CsvSource({
     "model, ''",
+    "io, ''",
     "api, model",
     "history, model api",
     "client, model api",
-    "consensus, ''",
-    "config, model",
-    "security, model api config",
-    "store, model api history consensus",
-    "cache, model api history",
+    "consensus, io",
+    "config, io model",
+    "security, io model api config",
+    "store, io model api history consensus",
+    "cache, io model api history",
     "workspace, model api history",
     "git, model api",
-    "server, model api history client consensus store cache security config",
-    "cluster, model api client security config",
-    "sim, model api history client cache workspace git cluster security config",
+    "server, io model api history client consensus store cache security config",
+    "cluster, io model api client security config",
+    "sim, io model api history client cache workspace git cluster security config",
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
     String[] allowedPackages =
@@ -62,6 +64,11 @@ class ModuleDependencyTest {
         .dependOnClassesThat()
         .resideInAPackage(libraryPackage)
         .check(CLASSES);
+  }
+
+  @Test
+  void packagesFormNoCycle() {
+    slices().matching("dev.piton.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.BootId;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;

@@ -4,6 +4,7 @@ import dev.piton.model.PitonException;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
+import dev.piton.workspace.state.WorkspaceException;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 

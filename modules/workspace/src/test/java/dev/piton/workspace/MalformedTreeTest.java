@@ -27,6 +27,7 @@ import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
 import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.state.WorkspaceException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;

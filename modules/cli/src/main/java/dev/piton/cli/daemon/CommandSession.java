@@ -1,6 +1,6 @@
 package dev.piton.cli.daemon;
 
-import dev.piton.cli.CommandRunner;
+import dev.piton.cli.dispatch.CommandRunner;
 import dev.piton.cli.framework.ClientPool;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;

@@ -2,7 +2,7 @@ package dev.piton.cli.daemon;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piton.cli.CommandRunner;
+import dev.piton.cli.dispatch.CommandRunner;
 import dev.piton.cli.framework.ClientPool;
 import java.io.FileOutputStream;
 import java.io.IOException;

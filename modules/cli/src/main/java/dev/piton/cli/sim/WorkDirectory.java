@@ -1,7 +1,7 @@
 package dev.piton.cli.sim;
 
 import dev.piton.cli.framework.Invocation;
-import dev.piton.sim.run.FileTrees;
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ record WorkDirectory(Path path, boolean isKept) implements AutoCloseable {
   @Override
   public void close() throws IOException {
     if (!isKept) {
-      FileTrees.deleteTree(path);
+      FileOperations.deleteRecursively(path);
     }
   }
 }

@@ -63,7 +63,11 @@ public final class Replica implements ReplicatedLog {
   private volatile long nextSnapshotNanos = System.nanoTime();
   private boolean closed;
 
-  /** Implements {@link ReplicatedLog#open}. */
+  /**
+   * Starts a replica. It returns without waiting for peers, while the recovery gate is closed.
+   *
+   * @throws CorruptLogException if the data directory is damaged
+   */
   public static Replica open(ReplicatedLogOptions options, ReplicatedStateMachine machine)
       throws IOException {
     RaftNodeOptions.setLibraryDefaults();
@@ -84,6 +88,16 @@ public final class Replica implements ReplicatedLog {
       throw e;
     }
     return replica;
+  }
+
+  /**
+   * Starts a new cluster's log from existing state, such as a restored backup, whose applied index
+   * is positive. Call it before {@link #open}, on an empty data directory. Every other voter starts
+   * either from the same state, or empty, and then receives it as a snapshot.
+   */
+  public static void bootstrap(ReplicatedLogOptions options, ReplicatedStateMachine machine)
+      throws IOException {
+    ReplicaStorage.bootstrap(options, machine);
   }
 
   /** A single voter elects itself without asking anybody, so the gate cannot protect it. */

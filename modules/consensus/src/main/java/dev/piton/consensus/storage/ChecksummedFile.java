@@ -1,6 +1,7 @@
 package dev.piton.consensus.storage;
 
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package dev.piton.consensus.storage;
 
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -38,7 +39,7 @@ final class LogSegment implements AutoCloseable {
 
   LogSegment(Path file) throws IOException {
     this.file = file;
-    firstIndex = FileOperations.parseIndex(file);
+    firstIndex = IndexedFiles.parseIndex(file);
     writer = new RandomAccessFile(file.toFile(), "rw");
     reader = new RandomAccessFile(file.toFile(), "r");
   }

@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
   }
 
   private void recoverSegments() throws IOException {
-    List<Path> files = FileOperations.listIndexedFiles(directory);
+    List<Path> files = IndexedFiles.listIndexedFiles(directory);
     for (Path file : files) {
       long expectedIndex = getLastLogIndex() + 1;
       var segment = new LogSegment(file);
@@ -181,7 +182,7 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
         return last;
       }
     }
-    var segment = new LogSegment(directory.resolve(FileOperations.formatIndex(nextIndex)));
+    var segment = new LogSegment(directory.resolve(IndexedFiles.formatIndex(nextIndex)));
     segments.put(nextIndex, segment);
     FileOperations.syncPath(directory);
     return segment;

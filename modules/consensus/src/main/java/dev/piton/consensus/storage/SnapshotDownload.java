@@ -1,5 +1,6 @@
 package dev.piton.consensus.storage;
 
+import dev.piton.io.FileOperations;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

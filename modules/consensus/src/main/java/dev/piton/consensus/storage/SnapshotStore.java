@@ -1,6 +1,7 @@
 package dev.piton.consensus.storage;
 
 import dev.piton.consensus.ReplicatedStateMachine;
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ public final class SnapshotStore implements AutoCloseable {
     stagingDirectory = directory.resolve("staging");
     downloadDirectory = directory.resolve("download");
     FileOperations.createDirectory(directory);
-    List<Path> existing = FileOperations.listIndexedFiles(directory);
+    List<Path> existing = IndexedFiles.listIndexedFiles(directory);
     if (!existing.isEmpty()) {
       byte[] manifest =
           ChecksummedFile.read(existing.getLast().resolve(StoredSnapshot.MANIFEST_NAME));
@@ -138,7 +139,7 @@ public final class SnapshotStore implements AutoCloseable {
     FileOperations.syncPath(stagingDirectory.resolve(StoredSnapshot.FILES_NAME));
     ChecksummedFile.write(
         stagingDirectory.resolve(StoredSnapshot.MANIFEST_NAME), manifest.encode());
-    Path target = directory.resolve(FileOperations.formatIndex(manifest.position().index()));
+    Path target = directory.resolve(IndexedFiles.formatIndex(manifest.position().index()));
     Files.move(stagingDirectory, target, StandardCopyOption.ATOMIC_MOVE);
     FileOperations.syncPath(directory);
     replaceLatest(new StoredSnapshot(target, manifest, true));

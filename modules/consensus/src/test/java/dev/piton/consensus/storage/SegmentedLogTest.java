@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -84,7 +85,7 @@ class SegmentedLogTest {
   @Test
   void dropsDamageInLastWriteAndReportsAnyEarlierDamage(@TempDir Path directory)
       throws IOException {
-    Path file = directory.resolve(FileOperations.formatIndex(1));
+    Path file = directory.resolve(IndexedFiles.formatIndex(1));
     long lastWriteOffset;
     try (SegmentedLog log = openLog(directory, 1 << 20)) {
       log.appendEntries(List.of(createEntry(1, 1), createEntry(1, 2)));
@@ -114,7 +115,7 @@ class SegmentedLogTest {
 
   @Test
   void reportsMissingSegmentAndDamageFoundOnRead(@TempDir Path directory) throws IOException {
-    Path secondFile = directory.resolve(FileOperations.formatIndex(2));
+    Path secondFile = directory.resolve(IndexedFiles.formatIndex(2));
     try (SegmentedLog log = openLog(directory, 1)) {
       for (long index = 1; index <= 20; index++) {
         log.appendEntry(createEntry(1, index));
@@ -140,7 +141,7 @@ class SegmentedLogTest {
 
       assertThat(log.truncatePrefix(50)).isTrue();
 
-      assertThat(FileOperations.listIndexedFiles(directory)).hasSize(1);
+      assertThat(IndexedFiles.listIndexedFiles(directory)).hasSize(1);
       waitForDescriptorCount(directory, descriptorsPerSegment);
     }
   }
@@ -156,7 +157,7 @@ class SegmentedLogTest {
         entry.setData(ByteBuffer.allocate(3 << 20));
         log.appendEntry(entry);
       }
-      Files.createLink(link, logDirectory.resolve(FileOperations.formatIndex(1)));
+      Files.createLink(link, logDirectory.resolve(IndexedFiles.formatIndex(1)));
       assertThat(log.truncatePrefix(3)).isTrue();
     }
     waitForDescriptorCount(logDirectory, 0);

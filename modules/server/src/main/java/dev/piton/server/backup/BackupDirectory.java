@@ -1,8 +1,8 @@
 package dev.piton.server.backup;
 
 import dev.piton.client.PitonClient;
-import dev.piton.config.AtomicFiles;
 import dev.piton.config.ConfigException;
+import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * A backup on disk, locked against other writers until it is closed. Files are named by their
@@ -46,7 +45,8 @@ public final class BackupDirectory implements AutoCloseable {
   public static BackupDirectory openForWriting(Path directory) throws IOException {
     Files.createDirectories(directory);
     if (!Files.exists(directory.resolve(LOCK_NAME))
-        && listEntries(directory).stream().anyMatch(entry -> !entry.endsWith("lost+found"))) {
+        && FileOperations.listDirectory(directory).stream()
+            .anyMatch(entry -> !entry.endsWith("lost+found"))) {
       throw new ConfigException(directory, "is neither empty nor a backup");
     }
     return lockDirectory(
@@ -131,7 +131,7 @@ public final class BackupDirectory implements AutoCloseable {
     if (!intactFiles.containsAll(referencedFiles)) {
       throw new IOException("the store omitted a file that directory=" + directory + " lacks");
     }
-    AtomicFiles.syncPath(filesDirectory);
+    FileOperations.syncPath(filesDirectory);
     manifest.write(manifestFile);
     for (String sha256 : listStoredFiles()) {
       if (!referencedFiles.contains(sha256)) {
@@ -179,16 +179,10 @@ public final class BackupDirectory implements AutoCloseable {
   }
 
   private List<String> listStoredFiles() throws IOException {
-    return listEntries(directory.resolve(FILES_NAME)).stream()
+    return FileOperations.listDirectory(directory.resolve(FILES_NAME)).stream()
         .map(path -> path.getFileName().toString())
         .filter(BackupFile.SHA256.asMatchPredicate())
         .toList();
-  }
-
-  private static List<Path> listEntries(Path parent) throws IOException {
-    try (Stream<Path> entries = Files.list(parent)) {
-      return entries.toList();
-    }
   }
 
   @Override

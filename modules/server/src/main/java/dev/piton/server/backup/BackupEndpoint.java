@@ -3,7 +3,7 @@ package dev.piton.server.backup;
 import dev.piton.api.Tip;
 import dev.piton.client.PitonClient;
 import dev.piton.client.wire.Headers;
-import dev.piton.config.DataDirectory;
+import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
@@ -65,7 +65,7 @@ public final class BackupEndpoint {
       exchange.setOutcome("sent a backup at sequence=" + tip.sequence());
     } finally {
       try {
-        DataDirectory.deleteRecursively(checkpointDirectory);
+        FileOperations.deleteRecursively(checkpointDirectory);
       } finally {
         permit.release();
       }

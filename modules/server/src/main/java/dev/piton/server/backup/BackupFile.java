@@ -1,6 +1,6 @@
 package dev.piton.server.backup;
 
-import dev.piton.config.AtomicFiles;
+import dev.piton.io.FileOperations;
 import dev.piton.model.Digest;
 import dev.piton.model.PitonException;
 import java.io.EOFException;
@@ -51,7 +51,7 @@ public record BackupFile(String name, long sizeBytes, String sha256) {
       throw new IOException(
           "file=%s has sha256=%s, expected %s".formatted(name, actualSha256, sha256));
     }
-    AtomicFiles.syncPath(target);
+    FileOperations.syncPath(target);
   }
 
   private static String copyAndHash(InputStream input, long sizeBytes, OutputStream output)

@@ -3,7 +3,7 @@ package dev.piton.server.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.client.wire.Json;
-import dev.piton.config.AtomicFiles;
+import dev.piton.io.AtomicFiles;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import java.io.IOException;

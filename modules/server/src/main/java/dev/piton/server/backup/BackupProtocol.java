@@ -1,6 +1,7 @@
 package dev.piton.server.backup;
 
 import dev.piton.api.Tip;
+import dev.piton.io.FileOperations;
 import dev.piton.model.ChangesetId;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The answer of {@code POST /v1/backup}: a whole checkpoint in one stream, so that a failover
@@ -55,10 +55,7 @@ final class BackupProtocol {
   static void writeCheckpoint(DataOutputStream output, Tip tip, Path directory, Request request)
       throws IOException {
     Set<String> knownFiles = new HashSet<>(request.knownFiles());
-    List<Path> paths;
-    try (Stream<Path> entries = Files.list(directory)) {
-      paths = entries.sorted().toList();
-    }
+    List<Path> paths = FileOperations.listDirectory(directory);
     output.writeUTF(tip.changeset().toString());
     output.writeLong(tip.sequence());
     output.writeInt(paths.size());

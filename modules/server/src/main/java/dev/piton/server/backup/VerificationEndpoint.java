@@ -3,7 +3,7 @@ package dev.piton.server.backup;
 import dev.piton.api.Deadline;
 import dev.piton.client.PitonClient;
 import dev.piton.client.wire.Json;
-import dev.piton.config.DataDirectory;
+import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
@@ -121,7 +121,7 @@ public final class VerificationEndpoint {
         return StorageVerifier.verifyCheckpoint(workDirectory, this);
       } finally {
         try {
-          DataDirectory.deleteRecursively(workDirectory);
+          FileOperations.deleteRecursively(workDirectory);
         } finally {
           permit.release();
         }

@@ -4,6 +4,7 @@ import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
 import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.Role;
+import dev.piton.io.FileOperations;
 import dev.piton.sim.run.FileTrees;
 import dev.piton.sim.run.NodeMonitor;
 import dev.piton.sim.trace.TraceEvent;
@@ -32,7 +33,7 @@ record NodeProcess(LocalCluster cluster, NodeLauncher launcher, LocalNode node)
       Path state = node.dataDirectory().resolve(node.role() == Role.STORE ? "store" : "cache");
       FileTrees.flipBytes(state, CORRUPTED_FILE_COUNT, new Random(seed));
     } else if (action != TraceEvent.FaultAction.KILL) {
-      FileTrees.deleteTree(node.dataDirectory());
+      FileOperations.deleteRecursively(node.dataDirectory());
     }
     if (action == TraceEvent.FaultAction.ROLLBACK) {
       FileTrees.copyTree(getDiskCopy(), node.dataDirectory());

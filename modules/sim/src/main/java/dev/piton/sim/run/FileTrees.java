@@ -2,7 +2,6 @@ package dev.piton.sim.run;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -18,31 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.eclipse.jgit.util.FileUtils;
 
 /** Operations on whole directories. They never follow a symlink. */
 public final class FileTrees {
   private FileTrees() {}
-
-  /** Does nothing if {@code root} is absent. */
-  public static void deleteTree(Path root) throws IOException {
-    FileUtils.delete(root.toFile(), FileUtils.RECURSIVE | FileUtils.SKIP_MISSING);
-  }
-
-  /** Deletes the directory {@code root}, and runs {@code beforeEntry} before each entry. */
-  static void deleteTree(Path root, Runnable beforeEntry) throws IOException {
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(root)) {
-      for (Path child : children) {
-        beforeEntry.run();
-        if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)) {
-          deleteTree(child, beforeEntry);
-        } else {
-          Files.delete(child);
-        }
-      }
-    }
-    Files.delete(root);
-  }
 
   /** Inverts one byte in each of {@code fileCount} random files that are not empty. */
   public static void flipBytes(Path root, int fileCount, Random random) throws IOException {

@@ -3,6 +3,7 @@ package dev.piton.sim.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.Repository;
+import dev.piton.io.FileOperations;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -114,7 +115,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       return () -> inspectAtLowPriority(read.operation(), jobDirectory);
     }
     String message = new String(Files.readAllBytes(jobDirectory.resolve("error")), UTF_8).strip();
-    FileTrees.deleteTree(jobDirectory);
+    FileOperations.deleteRecursively(jobDirectory);
     switch (exitCode) {
       case EXIT_UNAVAILABLE -> throw PitonException.unavailable(message);
       case EXIT_ERROR -> throw new RejectedException(message);
@@ -159,7 +160,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
               yieldToJobs.run();
               return inspectJob(operation, jobDirectory, yieldToJobs);
             } finally {
-              FileTrees.deleteTree(jobDirectory, yieldToJobs);
+              FileOperations.deleteRecursively(jobDirectory, yieldToJobs);
             }
           })
           .get();
@@ -249,6 +250,6 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   @Override
   public void close() throws IOException {
     inspectors.shutdownNow();
-    FileTrees.deleteTree(workDirectory);
+    FileOperations.deleteRecursively(workDirectory);
   }
 }

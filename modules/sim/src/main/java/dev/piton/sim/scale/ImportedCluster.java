@@ -9,6 +9,7 @@ import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.Role;
 import dev.piton.git.GitImporter;
 import dev.piton.git.ImportProgress;
+import dev.piton.io.FileOperations;
 import dev.piton.sim.check.HistoryChecker;
 import dev.piton.sim.check.Violations;
 import dev.piton.sim.generate.RepositoryGenerator;
@@ -66,7 +67,7 @@ final class ImportedCluster implements AutoCloseable {
                     .formatted(shape.fileCount(), shape.commitCount(), shape.maxChangeFileCount()));
     gitDirectory = directory.resolve("repo.git");
     if (!Files.exists(gitDirectory.resolve("refs/heads/main"))) {
-      FileTrees.deleteTree(gitDirectory);
+      FileOperations.deleteRecursively(gitDirectory);
       RepositoryGenerator.generate(gitDirectory, shape);
     }
     Path clusterDirectory = directory.resolve(options.storeCount() + "-stores");

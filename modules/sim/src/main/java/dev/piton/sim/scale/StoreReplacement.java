@@ -4,6 +4,7 @@ import dev.piton.client.PitonClient;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
 import dev.piton.config.Role;
+import dev.piton.io.FileOperations;
 import dev.piton.sim.run.FileTrees;
 import dev.piton.sim.run.NodeMonitor;
 import dev.piton.sim.run.Tasks;
@@ -32,7 +33,7 @@ final class StoreReplacement {
             .findFirst()
             .orElseThrow();
     cluster.stopNode(follower.name());
-    FileTrees.deleteTree(follower.dataDirectory());
+    FileOperations.deleteRecursively(follower.dataDirectory());
     long startNanos = System.nanoTime();
     cluster.startNode(follower.name(), imported.getLauncher());
     Histogram mergeNanos = new Histogram(3);

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.NodeLauncher;
-import dev.piton.config.DataDirectory;
 import dev.piton.config.Role;
+import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.TestCluster;
@@ -49,7 +49,7 @@ class StoredFormatTest {
     FormatFixture.extractArchive(fixture, directory);
     Path database = directory.resolve("data/store/database");
     assertThat(database).isNotEmptyDirectory();
-    DataDirectory.deleteRecursively(database);
+    FileOperations.deleteRecursively(database);
     assertServesFixture(createClusterWithData());
   }
 

@@ -1,12 +1,11 @@
 package dev.piton.systemtests.harness;
 
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** A temporary directory, short enough for Unix sockets, that closing deletes. */
 public final class ScratchDirectory implements AutoCloseable {
@@ -35,11 +34,7 @@ public final class ScratchDirectory implements AutoCloseable {
         "the deletion of " + path,
         Duration.ofSeconds(30),
         () -> {
-          try (Stream<Path> paths = Files.walk(path)) {
-            for (Path file : paths.sorted(Comparator.reverseOrder()).toList()) {
-              Files.deleteIfExists(file);
-            }
-          }
+          FileOperations.deleteRecursively(path);
           return true;
         });
   }

@@ -2,7 +2,7 @@ package dev.piton.systemtests.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piton.config.DataDirectory;
+import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
@@ -88,7 +88,7 @@ class CrashTest {
       TestNode receiver = findFollower();
       TestNode sender = CLUSTER.findLeader();
       CLUSTER.stopNode(receiver, Signal.KILL);
-      DataDirectory.deleteRecursively(receiver.dataDirectory());
+      FileOperations.deleteRecursively(receiver.dataDirectory());
       CLUSTER.startNode(receiver);
       waitForDownload(receiver, 16 * MIB);
       CLUSTER.stopNode(receiver, Signal.KILL);

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.piton.config.DataDirectory;
+import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
@@ -42,7 +42,7 @@ class DiskFaultTest {
       TestNode store = CLUSTER.findLeader();
       CLUSTER.stopNode(store, Signal.TERM);
       Path damaged = store.dataDirectory().resolve("damaged");
-      DataDirectory.deleteRecursively(damaged);
+      FileOperations.deleteRecursively(damaged);
       flipByteInLargestFile(store.dataDirectory().resolve(directory));
 
       CLUSTER.startNode(store);
@@ -74,7 +74,7 @@ class DiskFaultTest {
       TestNode host = CLUSTER.getFirstHost();
       CLUSTER.stopNode(host, Signal.KILL);
       Path state = host.dataDirectory().resolve("cache");
-      DataDirectory.deleteRecursively(state);
+      FileOperations.deleteRecursively(state);
       Files.writeString(state, "not a directory");
 
       CLUSTER.startNode(host);

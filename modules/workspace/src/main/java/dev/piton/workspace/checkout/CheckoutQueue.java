@@ -1,6 +1,6 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.state.WorkspaceException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -13,7 +13,7 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
-import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

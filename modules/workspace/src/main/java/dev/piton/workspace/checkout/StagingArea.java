@@ -1,11 +1,11 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.state.WorkspaceException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;

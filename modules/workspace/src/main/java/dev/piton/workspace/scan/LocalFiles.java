@@ -2,12 +2,12 @@ package dev.piton.workspace.scan;
 
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
-import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.state.FileVersion;
+import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
 import java.io.OutputStream;
 

@@ -7,7 +7,7 @@ import dev.piton.history.patch.PatchWriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
 import dev.piton.model.TreeId;
-import dev.piton.workspace.WorkspaceException;
+import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;

@@ -8,7 +8,6 @@ import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.FileMode;
 import dev.piton.model.TreeValue;
-import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;

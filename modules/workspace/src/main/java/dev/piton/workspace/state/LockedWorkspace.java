@@ -9,7 +9,6 @@ import dev.piton.model.CorruptDataException;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
-import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import java.time.Duration;

@@ -2,7 +2,6 @@ package dev.piton.workspace.state;
 
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.WorkspaceException;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Directory.RenameMode;

@@ -1,4 +1,4 @@
-package dev.piton.cli;
+package dev.piton.cli.dispatch;
 
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;

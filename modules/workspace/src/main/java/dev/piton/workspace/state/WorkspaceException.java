@@ -1,4 +1,4 @@
-package dev.piton.workspace;
+package dev.piton.workspace.state;
 
 import dev.piton.model.PitonException;
 import java.util.Collection;

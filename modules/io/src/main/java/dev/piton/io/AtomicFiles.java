@@ -1,14 +1,12 @@
-package dev.piton.config;
+package dev.piton.io;
 
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
@@ -35,18 +33,11 @@ public final class AtomicFiles {
     try {
       Files.write(temporaryFile, bytes);
       Files.setPosixFilePermissions(temporaryFile, permissions);
-      syncPath(temporaryFile);
+      FileOperations.syncPath(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      syncPath(directory);
+      FileOperations.syncPath(directory);
     } finally {
       Files.deleteIfExists(temporaryFile);
-    }
-  }
-
-  /** Flushes a file or a directory to the disk. */
-  public static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 }

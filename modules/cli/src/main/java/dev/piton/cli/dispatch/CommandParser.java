@@ -1,4 +1,4 @@
-package dev.piton.cli;
+package dev.piton.cli.dispatch;
 
 import dev.piton.api.Revision;
 import dev.piton.cli.framework.Subcommand;

@@ -1,4 +1,4 @@
-package dev.piton.cli;
+package dev.piton.cli.dispatch;
 
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;

@@ -1,0 +1,62 @@
+package dev.piton.io;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File system operations that {@link Files} lacks. */
+public final class FileOperations {
+  private FileOperations() {}
+
+  /** Syncs a file, or a directory's entries. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  /** Syncs the directory entry of {@code path}. */
+  public static void syncParent(Path path) throws IOException {
+    syncPath(path.toAbsolutePath().resolveSibling("."));
+  }
+
+  /** Creates {@code directory} if it is absent, and syncs its entry. */
+  public static void createDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectories(directory);
+      syncParent(directory);
+    }
+  }
+
+  /** Returns the children in name order. */
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.sorted().toList();
+    }
+  }
+
+  /** Never follows a symlink. An absent entry counts as deleted, and so does an absent path. */
+  public static void deleteRecursively(Path path) throws IOException {
+    deleteRecursively(path, () -> {});
+  }
+
+  /** As {@link #deleteRecursively(Path)}, and runs {@code beforeEntry} before each entry. */
+  public static void deleteRecursively(Path path, Runnable beforeEntry) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      try {
+        for (Path child : listDirectory(path)) {
+          beforeEntry.run();
+          deleteRecursively(child, beforeEntry);
+        }
+      } catch (NoSuchFileException _) {
+        return;
+      }
+    }
+    Files.deleteIfExists(path);
+  }
+}
