@@ -71,6 +71,7 @@ public final class Replica implements ReplicatedLog {
   public static Replica open(ReplicatedLogOptions options, ReplicatedStateMachine machine)
       throws IOException {
     RaftNodeOptions.setLibraryDefaults();
+    SuspendSignal.initializeLibrary();
     var lifecycle = new Lifecycle();
     var storage = new ReplicaStorage(options, lifecycle::reportFatalError);
     Replica replica;
