@@ -4,7 +4,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.LocalNode;
+import dev.piton.cluster.NodeLauncher;
+import dev.piton.consensus.Voter;
+import dev.piton.consensus.transport.AddressBook;
+import dev.piton.io.FileOperations;
 import dev.piton.model.Digest;
+import dev.piton.server.StoreRestorer;
+import dev.piton.server.backup.BackupDirectory;
+import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
@@ -24,10 +34,25 @@ import java.util.zip.ZipOutputStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A ZIP archive of one repository: the data directory of a killed store in {@code data}, its backup
- * in {@code backup}, and the responses that both must give in {@code responses.json}.
+ * A ZIP archive of one repository in every stored format, except the disposable one of a cache.
+ *
+ * <ul>
+ *   <li>{@code data}: the data directory of a killed store, whose log starts at the first entry
+ *   <li>{@code backup}: its backup
+ *   <li>{@code snapshot}: a data directory without a database: a Raft snapshot, and the log after
+ *       it
+ *   <li>{@code responses.json}: the responses that each of those must give
+ *   <li>{@code workspaces}: see {@link WorkspaceFixture}
+ *   <li>{@code deployment}: see {@link DeploymentFixture}
+ * </ul>
  */
 final class FormatFixture {
+  /** The content of the only upload that follows the snapshot. */
+  static final String TEXT_AFTER_SNAPSHOT = "uploaded after the snapshot\n";
+
+  /** In {@code data}, an address that the store has learned from a peer. */
+  static final Voter LEARNED_ADDRESS = new Voter("store-9", "store-9.example.com", 7400);
+
   /** Enough for a sharded directory, a paged file list and staged trees. */
   private static final int WIDE_FILE_COUNT = 400;
 
@@ -47,7 +72,7 @@ final class FormatFixture {
   private FormatFixture() {}
 
   /** Fills the empty one-store {@code cluster}, kills its store and archives the result. */
-  static void writeArchive(TestCluster cluster, Path archive) throws IOException {
+  static void writeArchive(TestCluster cluster, Path archive) throws Exception {
     TestNode store = cluster.findLeader();
     Path source = Files.createDirectory(cluster.allocatePath());
     TestCommand.of("sh", "-c", HISTORY_SCRIPT)
@@ -58,9 +83,38 @@ final class FormatFixture {
     Path directory = Files.createDirectory(cluster.allocatePath());
     writeChanges(cluster.getApi(store)).writeTo(directory.resolve("responses.json"));
     cluster.createCommand("backup", directory.resolve("backup")).runSuccessfully();
+    WorkspaceFixture.writeWorkspaces(cluster, directory.resolve("workspaces"));
+    DeploymentFixture.writeDeployment(cluster, directory.resolve("deployment"));
     cluster.stopNode(store, Signal.KILL);
     Files.move(store.dataDirectory(), directory.resolve("data"));
+    openAddressBook(directory).putAddress(LEARNED_ADDRESS);
+    writeSnapshot(cluster.allocatePath(), directory);
     compressDirectory(directory, archive, cluster.getDirectory().getParent());
+  }
+
+  static AddressBook openAddressBook(Path directory) throws IOException {
+    return new AddressBook(directory.resolve("data/store/raft/addresses"), List.of());
+  }
+
+  /** A restore starts its log with a snapshot, which a store otherwise saves after 128 MiB. */
+  private static void writeSnapshot(Path clusterDirectory, Path directory) throws Exception {
+    LocalCluster restored;
+    try (BackupDirectory backup = BackupDirectory.openForReading(directory.resolve("backup"))) {
+      restored =
+          LocalCluster.create(
+              clusterDirectory,
+              ClusterShape.of(1, 0, 0, 1, 0),
+              config -> StoreRestorer.restoreStore(backup, backup.verifyBackup(), config));
+    }
+    LocalNode store = restored.getNode("store-0");
+    try {
+      restored.start(NodeLauncher.of(Distribution.getExecutable()));
+      uploadBlob(new HttpApi(store.url().toString(), restored.getToken()), TEXT_AFTER_SNAPSHOT);
+    } finally {
+      restored.kill();
+    }
+    FileOperations.deleteRecursively(store.dataDirectory().resolve("store/database"));
+    Files.move(store.dataDirectory(), directory.resolve("snapshot"));
   }
 
   private static RecordedResponses writeChanges(HttpApi api) {
@@ -140,7 +194,7 @@ final class FormatFixture {
         if (!file.getFileName().toString().startsWith("LOG")) {
           assertThat(Files.readString(file, ISO_8859_1))
               .as("file=%s", file)
-              .doesNotContain(localPath.toString(), "PRIVATE KEY");
+              .doesNotContain(localPath.toString());
           output.putNextEntry(new ZipEntry(directory.relativize(file).toString()));
           Files.copy(file, output);
         }

@@ -1,5 +1,6 @@
 package dev.piton.systemtests.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.ClusterShape;
@@ -7,6 +8,7 @@ import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.Role;
 import dev.piton.io.FileOperations;
+import dev.piton.model.Digest;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.TestCluster;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
-/** This build reads the data directory and the backup of every stored format. */
+/** This build reads the {@link FormatFixture} of every release. */
 class StoredFormatTest {
   private static final Path MODULE = Distribution.getCheckout().resolve("modules/system-tests");
 
@@ -37,9 +40,19 @@ class StoredFormatTest {
 
   @ParameterizedTest
   @MethodSource("listFixtures")
-  void opensDataDirectory(Path fixture) throws Exception {
+  void opensDataDirectoryAndResumesWorkspaces(Path fixture) throws Exception {
     FormatFixture.extractArchive(fixture, directory);
-    assertServesFixture(createClusterWithData());
+    assertThat(
+            FormatFixture.openAddressBook(directory)
+                .findAddress(FormatFixture.LEARNED_ADDRESS.nodeId()))
+        .contains(FormatFixture.LEARNED_ADDRESS);
+    assertServesFixture(
+        createClusterWithData("data"),
+        api ->
+            WorkspaceFixture.assertResumed(
+                directory.resolve("workspaces"),
+                workspace -> createClientCommand(api, "land").inDirectory(workspace),
+                api));
   }
 
   /** As after a crash before the database's first flush. */
@@ -50,7 +63,7 @@ class StoredFormatTest {
     Path database = directory.resolve("data/store/database");
     assertThat(database).isNotEmptyDirectory();
     FileOperations.deleteRecursively(database);
-    assertServesFixture(createClusterWithData());
+    assertServesFixture(createClusterWithData("data"), _ -> {});
   }
 
   @ParameterizedTest
@@ -60,7 +73,26 @@ class StoredFormatTest {
     Path clusterDirectory = directory.resolve("cluster");
     createCommand("restore", directory.resolve("backup"), "--cluster", clusterDirectory)
         .runSuccessfully();
-    assertServesFixture(LocalCluster.open(clusterDirectory));
+    assertServesFixture(LocalCluster.open(clusterDirectory), _ -> {});
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void loadsSnapshotAndReplaysTheLogAfterIt(Path fixture) throws Exception {
+    FormatFixture.extractArchive(fixture, directory);
+    assertThat(directory.resolve("snapshot/store/raft/snapshots")).isNotEmptyDirectory();
+    byte[] content = FormatFixture.TEXT_AFTER_SNAPSHOT.getBytes(UTF_8);
+    String target = "/v1/blobs/" + Digest.compute(content);
+    assertServesFixture(
+        createClusterWithData("snapshot"),
+        api -> assertThat(api.sendRequest("GET", target, new byte[0]).body()).isEqualTo(content));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void readsAndRenewsDeployment(Path fixture) throws Exception {
+    FormatFixture.extractArchive(fixture, directory);
+    DeploymentFixture.assertReadable(directory.resolve("deployment"));
   }
 
   /** Leaves the archive that becomes the fixture of a new format. */
@@ -71,26 +103,29 @@ class StoredFormatTest {
       FormatFixture.writeArchive(cluster, fixture);
     }
     assertThat(Files.size(fixture)).isLessThan(256 << 10);
-    opensDataDirectory(fixture);
+    opensDataDirectoryAndResumesWorkspaces(fixture);
+    DeploymentFixture.assertReadable(directory.resolve("deployment"));
   }
 
-  /** A fixture has no keys, so its data joins a new deployment and takes that one's epoch. */
-  private LocalCluster createClusterWithData() throws IOException {
+  /** The data joins a new cluster, whose certificates have not expired, and takes its epoch. */
+  private LocalCluster createClusterWithData(String name) throws IOException {
+    Path data = directory.resolve(name);
     return LocalCluster.create(
         directory.resolve("cluster"),
         ClusterShape.of(1, 0, 0, 1, 0),
         config -> {
-          Path formatFile = directory.resolve("data/format.toml");
+          Path formatFile = data.resolve("format.toml");
           Files.writeString(
               formatFile,
               Files.readString(formatFile)
                   .replaceAll("(?m)^epoch *=.*", "epoch = \"" + config.epoch() + "\""));
           Files.delete(config.dataDirectory());
-          Files.move(directory.resolve("data"), config.dataDirectory());
+          Files.move(data, config.dataDirectory());
         });
   }
 
-  private void assertServesFixture(LocalCluster cluster) throws Exception {
+  private void assertServesFixture(LocalCluster cluster, Consumer<HttpApi> extraCheck)
+      throws Exception {
     RecordedResponses responses = RecordedResponses.readFrom(directory.resolve("responses.json"));
     try {
       cluster.start(NodeLauncher.of(Distribution.getExecutable()));
@@ -98,15 +133,12 @@ class StoredFormatTest {
       responses.assertRepeatedBy(api);
 
       JsonNode stores =
-          createCommand("verify", "--json")
-              .withVariables(Map.of("PITON_URL", api.url(), "PITON_TOKEN", api.token()))
-              .runSuccessfully()
-              .parseJson()
-              .get("stores");
+          createClientCommand(api, "verify", "--json").runSuccessfully().parseJson().get("stores");
       assertThat(stores.valueStream().map(store -> store.at("/summary/draft_count").asInt()))
           .hasSameSizeAs(cluster.getNodes(Role.STORE))
           .containsOnly(2);
 
+      extraCheck.accept(api);
       long sequence = api.getJson("/v1/main").get("sequence").asLong();
       JsonNode landed =
           api.postJson("/v1/land", Map.of("draft", responses.topDraft(), "idempotency_key", "new"));
@@ -114,6 +146,12 @@ class StoredFormatTest {
     } finally {
       cluster.kill();
     }
+  }
+
+  private TestCommand createClientCommand(HttpApi api, Object... arguments) {
+    return createCommand(arguments)
+        .withVariables(
+            Map.of("PITON_URL", api.url(), "PITON_TOKEN", api.token(), "PITON_DAEMON", "off"));
   }
 
   private TestCommand createCommand(Object... arguments) {

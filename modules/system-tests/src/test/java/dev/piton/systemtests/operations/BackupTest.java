@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.NodeLauncher;
+import dev.piton.io.FileOperations;
 import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.RunningCommand;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
@@ -27,10 +30,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Backs up a running cluster through its caches, and restores it. */
 class BackupTest {
+  private static final int BLOB_FILE_BYTES = 512 << 10;
+
   @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
 
   @Test
@@ -108,9 +115,7 @@ class BackupTest {
 
   @Test
   void transfersOnlyNewFiles() {
-    byte[] content = new byte[1 << 20];
-    new Random(1).nextBytes(content);
-    CLUSTER.getApi().landFiles("large", Map.of("large", HexFormat.of().formatHex(content)));
+    landRandomText("large", 2 * BLOB_FILE_BYTES);
     Path backup = CLUSTER.allocatePath();
     TestNode store = CLUSTER.getNodes("store").getFirst();
     JsonNode first = runBackup(backup, store);
@@ -118,10 +123,61 @@ class BackupTest {
 
     JsonNode second = runBackup(backup, store);
 
-    assertThat(first.get("transferred_bytes").asLong()).isGreaterThan(content.length);
+    assertThat(first.get("transferred_bytes").asLong()).isGreaterThan(2 * BLOB_FILE_BYTES);
     assertThat(second.get("changeset").asString()).isEqualTo(tip);
     assertThat(second.get("transferred_bytes").asLong())
-        .isLessThan(second.get("size_bytes").asLong() - content.length);
+        .isLessThan(second.get("size_bytes").asLong() - 2 * BLOB_FILE_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedBackupKeepsThePreviousOneAndResumes(boolean isKilled) throws Exception {
+    Path backup = CLUSTER.allocatePath();
+    TestNode store = CLUSTER.getNodes("store").getFirst();
+    JsonNode previous = runBackup(backup, store);
+    // Each checkpoint flushes a blob file, so the proxy passes the first and half of the second.
+    landRandomText("first-" + isKilled, BLOB_FILE_BYTES);
+    runBackup(CLUSTER.allocatePath(), store);
+    String tip = landRandomText("second-" + isKilled, BLOB_FILE_BYTES);
+    Path filesDirectory = backup.resolve("files");
+    List<Path> previousFiles = FileOperations.listDirectory(filesDirectory);
+
+    try (TruncatingProxy proxy = new TruncatingProxy(CLUSTER.getApi(store));
+        RunningCommand command =
+            CLUSTER
+                .createCommand("backup", backup)
+                .withVariable("PITON_URL", proxy.getUrl())
+                .start()) {
+      Polling.waitUntil(
+          "a whole new file and a partial one",
+          () ->
+              FileOperations.listDirectory(filesDirectory).stream()
+                      .anyMatch(file ->
+                          !previousFiles.contains(file)
+                              && !file.endsWith("partial")
+                              && file.toFile().length() >= BLOB_FILE_BYTES)
+                  && filesDirectory.resolve("partial").toFile().length() >= BLOB_FILE_BYTES / 4);
+      if (isKilled) {
+        command.getHandle().destroyForcibly();
+      } else {
+        proxy.abortResponse();
+      }
+      command.waitForExit().assertExitCode(isKilled ? 128 + 9 : 4);
+    }
+
+    TestCommand verify = CLUSTER.createCommand("backup", "--verify", backup, "--json");
+    assertThat(verify.runSuccessfully().parseJson().get("changeset"))
+        .isEqualTo(previous.get("changeset"));
+    List<Path> keptFiles = FileOperations.listDirectory(filesDirectory);
+    JsonNode resumed = runBackup(backup, store);
+    assertThat(resumed.get("transferred_bytes").asLong())
+        .isEqualTo(
+            FileOperations.listDirectory(filesDirectory).stream()
+                .filter(file -> !keptFiles.contains(file))
+                .mapToLong(file -> file.toFile().length())
+                .sum());
+    assertThat(filesDirectory.resolve("partial")).doesNotExist();
+    assertThat(verify.runSuccessfully().parseJson().get("changeset").asString()).isEqualTo(tip);
   }
 
   @Test
@@ -171,6 +227,12 @@ class BackupTest {
             .isEqualTo(400);
       }
     }
+  }
+
+  private static String landRandomText(String path, int compressedBytes) {
+    byte[] content = new byte[compressedBytes];
+    new Random(path.hashCode()).nextBytes(content);
+    return CLUSTER.getApi().landFiles(path, Map.of(path, HexFormat.of().formatHex(content)));
   }
 
   private static Map<String, Object> createChange(String path) {
