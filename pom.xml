@@ -39,6 +39,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone.options>
+    <!-- Surefire runs one test JVM for every 5 cores, and at least one. -->
+    <forkCount>0.2C</forkCount>
   </properties>
 
   <dependencyManagement>

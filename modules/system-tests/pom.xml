@@ -32,11 +32,9 @@
           </systemPropertyVariables>
         </configuration>
         <executions>
-          <!-- Each test has its own cluster, so one JVM runs for every 10 cores. -->
           <execution>
             <id>default-test</id>
             <configuration>
-              <forkCount>0.1C</forkCount>
               <excludedGroups>rebuilds-distribution</excludedGroups>
             </configuration>
           </execution>
