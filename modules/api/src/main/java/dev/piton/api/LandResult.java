@@ -6,10 +6,10 @@ import java.util.List;
 
 /** The outcome of a land that was not refused. */
 public sealed interface LandResult {
-  /** Durable on a quorum and on main for good. For several changesets, the top one. */
+  /** Durable on a quorum and on main permanently. For several changesets, the top one. */
   record Landed(ChangesetId changeset, long sequence) implements LandResult {}
 
-  /** Rejected for good, because a committed changeset after the base touched {@code paths}. */
+  /** Rejected permanently, because a committed changeset after the base touched {@code paths}. */
   record Conflict(List<RepositoryPath> paths) implements LandResult {
     public Conflict {
       paths = List.copyOf(paths);

@@ -15,10 +15,10 @@ import java.util.function.Consumer;
 /** Reads immutable objects by id. */
 public interface ObjectSource extends TreeSource {
   /**
-   * Passes the wanted objects to {@code sink} on the calling thread, in exactly the order of {@link
-   * WalkStep}, repeats included. Memory stays bounded whatever the size of the answer. A path that
-   * a walk does not find is skipped; an absent object is NOT_FOUND. A failure may follow any prefix
-   * of the answer.
+   * Passes the requested objects to {@code sink} on the calling thread, in exactly the order of
+   * {@link WalkStep}, repeats included. Memory stays bounded whatever the size of the answer. A
+   * path that a walk does not find is skipped; an absent object is NOT_FOUND. A failure may follow
+   * any prefix of the answer.
    */
   void fetch(List<Want> wants, Consumer<StoredObject> sink);
 

@@ -175,7 +175,7 @@ final class BlameTracker {
     if (touches == null || !touches.isEmpty()) {
       return false;
     }
-    // Extending the range keeps it within the recent history, which forgets its oldest changesets.
+    // Extending the range keeps it within the recent history, which evicts its oldest changesets.
     if (sequence > version.throughSequence()) {
       addVersion(path, new Version(version.blame(), sequence));
     }

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies the upstream's feed to a central or region cache, so that a tip's objects are here before
- * jobs learn of it. It reconnects for ever; nothing but latency depends on it. One thread runs it.
+ * jobs learn of it. It reconnects indefinitely; nothing but latency depends on it. One thread runs
+ * it.
  */
 final class FeedFollower implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);

@@ -46,7 +46,7 @@ final class ObjectLoader {
 
   /**
    * Adds {@code misses}, whose ids are distinct, to {@code window}: the first, and the others while
-   * it has room. A miss whose load another request cancelled is left for the next call. {@code
+   * it has capacity. A miss whose load another request cancelled is left for the next call. {@code
    * hints} go with a request for a tree or a changeset, whose descendants are unknown.
    */
   void loadMisses(List<Miss> misses, List<Want> hints, Window window) {
@@ -146,7 +146,7 @@ final class ObjectLoader {
     } catch (WindowFullException _) {
       // The next window requests the rest.
     } finally {
-      // Parents last: a walk that found a parent early would chase this answer and request its
+      // Parents last: a walk that found a parent early would overrun this answer and request its
       // children again.
       received.reversed().forEach(objects::admitObject);
     }

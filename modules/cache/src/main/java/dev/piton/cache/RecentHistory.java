@@ -41,7 +41,7 @@ final class RecentHistory {
     maxEntryCount = maxBytes / ENTRY_BYTES;
   }
 
-  /** Forgets everything, and continues after {@code sequence}. */
+  /** Discards every record, and continues after {@code sequence}. */
   synchronized void resetAt(long sequence) {
     changesets.clear();
     entriesByPath.clear();

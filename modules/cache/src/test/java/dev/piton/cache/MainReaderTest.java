@@ -48,7 +48,7 @@ class MainReaderTest {
     Tip landed = origin.landFiles(FileEdit.writeText("f", "1"));
 
     assertThat(host.readMain()).isEqualTo(landed);
-    // The later answer also serves the reader whose own request is stuck.
+    // The later answer also serves the reader whose own request is unanswered.
     assertThat(first.join()).isEqualTo(landed);
     released.countDown();
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The threads and TLS settings behind one or more {@link PitonClient}s, each of which has its own
- * connections. It speaks HTTP/1.1 in the clear, and HTTP/2 over TLS, where a new connection costs
+ * connections. It uses HTTP/1.1 in the clear, and HTTP/2 over TLS, where a new connection costs
  * several round trips. Thread-safe.
  */
 public final class HttpTransport implements AutoCloseable {

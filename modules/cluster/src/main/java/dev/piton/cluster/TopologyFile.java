@@ -73,7 +73,7 @@ record TopologyFile(Topology topology, Path installDirectory, Path configDirecto
     String address = table.getValue("address", HostPort::parseHost);
     String bindHost = table.findValue("bind", HostPort::parseHost).orElse(address);
     if (role != Role.STORE && table.hasKey("raft_port")) {
-      throw table.createError("raft_port", "only a store speaks Raft");
+      throw table.createError("raft_port", "only a store runs Raft");
     }
     if (role == Role.STORE && address.contains(":")) {
       throw table.createError("address", "Raft needs a DNS name or an IPv4 address");

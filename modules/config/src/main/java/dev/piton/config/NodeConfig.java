@@ -54,7 +54,7 @@ public record NodeConfig(
    * @param keyStore PKCS12: the store's Raft key and certificate
    * @param trustStore PKCS12: the Raft authority, which signs for stores only
    * @param stores every store, this one included
-   * @param lostStores the operator's override: stores that are gone for good, for which recovery
+   * @param lostStores the operator's override: stores that are permanently lost, for which recovery
    *     does not wait
    */
   public record Raft(

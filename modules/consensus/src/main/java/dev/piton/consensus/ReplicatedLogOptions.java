@@ -14,8 +14,8 @@ import java.util.Set;
  * @param bindAddress the only address that the replica listens on
  * @param voters this node and its peers. They are the first configuration of a new cluster; after
  *     that, the configuration in the log takes precedence
- * @param lostPeerIds the operator's override: peers that are gone for good, which the recovery gate
- *     does not wait for
+ * @param lostPeerIds the operator's override: peers that are permanently lost, which the recovery
+ *     gate does not wait for
  * @param electionTimeout the silence after which a follower suspects the leader
  * @param snapshotThresholdBytes the bytes of entries that trigger a snapshot and a log compaction
  */

@@ -48,7 +48,7 @@ public interface ReplicatedStateMachine {
   void loadSnapshot(Path directory) throws IOException;
 
   /**
-   * The replica has stopped for good, and the process should exit. Called at most once, on any
+   * The replica has stopped permanently, and the process should exit. Called at most once, on any
    * thread. After a {@link CorruptLogException}, discard the data directory and restart.
    */
   void onFatalError(Throwable cause);

@@ -1,7 +1,7 @@
 package dev.piton.consensus;
 
+import static dev.piton.consensus.TestCluster.isSuccessful;
 import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.succeeds;
 import static dev.piton.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,12 +70,12 @@ class RandomFaultTest {
     int count = 0;
     for (; !finished; count++) {
       String value = node.id + "-" + count;
-      if (succeeds(node.proposeValue(value))) {
+      if (isSuccessful(node.proposeValue(value))) {
         acknowledged.add(value);
       }
       ListStateMachine machine = node.machine;
       String required = acknowledged.isEmpty() ? null : acknowledged.getLast();
-      if (succeeds(node.log.readIndex()) && required != null && machine == node.machine) {
+      if (isSuccessful(node.log.readIndex()) && required != null && machine == node.machine) {
         assertThat(machine.getValues().contains(required)).as("read of " + required).isTrue();
       }
       Thread.sleep(2);

@@ -2,8 +2,8 @@ package dev.piton.consensus;
 
 import static dev.piton.consensus.TestCluster.assertNoLeader;
 import static dev.piton.consensus.TestCluster.awaitFailure;
+import static dev.piton.consensus.TestCluster.isSuccessful;
 import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.succeeds;
 import static dev.piton.consensus.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,7 +109,7 @@ class RecoveryTest {
       waitUntil(
           "a transfer",
           () ->
-              succeeds(cluster.waitForLeader().log.transferLeadership(down.id))
+              isSuccessful(cluster.waitForLeader().log.transferLeadership(down.id))
                   && down.getRole() == Role.LEADER);
     }
   }
@@ -147,7 +147,7 @@ class RecoveryTest {
       cluster.commitValue("committed");
       others.forEach(TestCluster::readValues);
       others.forEach(cluster::stopNode);
-      assertThat(succeeds(oldLeader.proposeValue("uncommitted"))).isFalse();
+      assertThat(isSuccessful(oldLeader.proposeValue("uncommitted"))).isFalse();
       // The old leader answers probes, but cannot send any.
       for (TestNode node : others) {
         cluster.getLink(oldLeader, node).stalled = true;
@@ -172,20 +172,20 @@ class RecoveryTest {
       cluster.commitValue("value");
       cluster.nodes.forEach(cluster::stopNode);
       TestNode lost = cluster.nodes.getFirst();
-      List<TestNode> survivors = cluster.listOthers(lost);
-      for (TestNode node : survivors) {
+      List<TestNode> remainingNodes = cluster.listOthers(lost);
+      for (TestNode node : remainingNodes) {
         cluster.startNode(node);
       }
-      assertNoLeader(survivors.toArray(TestNode[]::new));
+      assertNoLeader(remainingNodes.toArray(TestNode[]::new));
 
-      for (TestNode node : survivors) {
+      for (TestNode node : remainingNodes) {
         cluster.stopNode(node);
         node.lostPeerIds = Set.of(lost.id);
         cluster.startNode(node);
       }
 
       cluster.waitForLeader().log.removeVoter(lost.id).join();
-      assertThat(readValues(survivors.getFirst())).containsExactly("value");
+      assertThat(readValues(remainingNodes.getFirst())).containsExactly("value");
     }
   }
 

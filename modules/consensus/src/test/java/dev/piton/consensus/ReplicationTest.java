@@ -132,7 +132,7 @@ class ReplicationTest {
           () -> {
             TestNode leader = cluster.waitForLeader();
             return IntStream.range(0, 5)
-                .allMatch(_ -> TestCluster.succeeds(leader.proposeValue("value")));
+                .allMatch(_ -> TestCluster.isSuccessful(leader.proposeValue("value")));
           });
     }
   }

@@ -176,12 +176,12 @@ final class TestCluster implements AutoCloseable {
 
   /** Commits {@code value} on whichever node leads. A retry may commit it twice. */
   void commitValue(String value) {
-    waitUntil("the commit of a value", () -> succeeds(waitForLeader().proposeValue(value)));
+    waitUntil("the commit of a value", () -> isSuccessful(waitForLeader().proposeValue(value)));
   }
 
   /** Returns the values of a linearizable read on {@code node}, without duplicates. */
   static List<String> readValues(TestNode node) {
-    waitUntil("a read on " + node.id, () -> succeeds(node.log.readIndex()));
+    waitUntil("a read on " + node.id, () -> isSuccessful(node.log.readIndex()));
     return node.machine.getValues().stream().distinct().toList();
   }
 
@@ -195,7 +195,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  static boolean succeeds(CompletableFuture<?> future) {
+  static boolean isSuccessful(CompletableFuture<?> future) {
     return awaitFailure(future) == null;
   }
 

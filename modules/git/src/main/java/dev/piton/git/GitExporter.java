@@ -36,7 +36,7 @@ public final class GitExporter {
     this.stream = new FastImportStream(repository, output);
   }
 
-  /** Exports through the tip at the start of the call. Git rejects a stream that was cut short. */
+  /** Exports through the tip at the start of the call. Git rejects a stream that is truncated. */
   public static void exportMain(Repository repository, OutputStream output, Listener listener)
       throws IOException {
     new GitExporter(repository, output).writeHistory(repository.readMain().sequence(), listener);

@@ -102,7 +102,7 @@ final class RenameSources {
   private @Nullable RepositoryPath findIdenticalSource(RepositoryPath path, GitFile file) {
     List<Source> candidates = sourcesById.getOrDefault(file.id(), List.of());
     RepositoryPath first = null;
-    // Git also gives up its search for an equal name after 100 identical files.
+    // Git also stops its search for an equal name after 100 identical files.
     for (Source source : candidates.subList(0, Math.min(candidates.size(), 100))) {
       if (source.file().isRegularFile() == file.isRegularFile()) {
         if (source.path().getName().equals(path.getName())) {

@@ -33,7 +33,7 @@ record TokenKeys(List<ECKey> keys) {
   static final String LAND_CLAIM = "land";
   static final String ADMIN_CLAIM = "admin";
 
-  /** Leaves room for other headers within the 8 KiB that servers and proxies accept. */
+  /** Leaves space for other headers within the 8 KiB that servers and proxies accept. */
   static final int MAX_TOKEN_LENGTH = 6000;
 
   /** A token with a valid signature, which may have expired. */

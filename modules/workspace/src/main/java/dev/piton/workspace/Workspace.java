@@ -152,7 +152,7 @@ public final class Workspace implements AutoCloseable {
     return moveBase(request, UnaryOperator.identity());
   }
 
-  /** As {@link #update}, for a commit or a land, which also forgets the pending land. */
+  /** As {@link #update}, for a commit or a land, which also clears the pending land. */
   public UpdateResult moveBase(UpdateRequest request, UnaryOperator<WorkspaceState> finishState) {
     UpdateResult result =
         Updater.updateWorkspace(locked, state, getRepository(), request, finishState);

@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
 public final class VerifyCommand implements Subcommand {
   @Parameters(
       paramLabel = "STORE",
-      description = "The stores to check, in turn (default: every voter).")
+      description = "The stores to check, sequentially (default: every voter).")
   private List<String> storeNames = List.of();
 
   @Mixin private JsonOption json;

@@ -72,7 +72,7 @@ final class Workspaces {
     if (workspace.hasSavedFiles()) {
       printWarning(
           invocation,
-          ".piton/saved holds local files that were in the way of an update; remove it once you have what you need");
+          ".piton/saved holds local files that obstructed an update; remove it once you have what you need");
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /**
  * The states that one round of probes returned, and the rule that says whether they cover
- * everything that this replica may have forgotten. Free of I/O.
+ * everything that this replica may have lost. Free of I/O.
  *
  * @param states by node id, this replica's own state included
  * @param configuredVoterIds the membership if no log has one, as in a new cluster
@@ -45,8 +45,8 @@ record ProbeRound(
 
   /**
    * Every voter answered, or a majority of recovered voters that includes the leader of the highest
-   * term did. Replicas that are themselves recovering cannot vouch for each other, and only the
-   * leader knows the entries for which it still counts a forgotten acknowledgement.
+   * term did. Replicas that are themselves recovering cannot confirm each other's logs, and only
+   * the leader knows the entries for which it still counts a lost acknowledgement.
    */
   boolean isSufficient() {
     if (getMissingPeerIds().isEmpty()) {

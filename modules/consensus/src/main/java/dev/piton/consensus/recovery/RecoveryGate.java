@@ -147,10 +147,10 @@ public final class RecoveryGate {
   }
 
   /**
-   * Runs two rounds, and takes the higher position. An entry can commit with a forgotten
-   * acknowledgement after the replica that holds it was probed, and then disappear from its leader
-   * in a crash. Either the first round reaches the leader before the crash, or the second round
-   * reaches the holder after the commit.
+   * Runs two rounds, and takes the higher position. An entry can commit with a lost acknowledgement
+   * after the replica that holds it was probed, and then disappear from its leader in a crash.
+   * Either the first round reaches the leader before the crash, or the second round reaches the
+   * holder after the commit.
    */
   private void renewBound() throws IOException {
     knownPeerIds.addAll(replica.readState(false).membership().getAllVoterIds());
@@ -167,7 +167,7 @@ public final class RecoveryGate {
     Set<String> responderIds = first.states().keySet();
     Set<String> peerIds = new TreeSet<>(responderIds);
     peerIds.remove(options.nodeId());
-    // A renewal keeps the term and the fences of the first bound: no vote was forgotten since.
+    // A renewal keeps the term and the fences of the first bound: no vote was lost since.
     boolean firstBound = bound == null;
     ProbeRound second =
         createRound(
@@ -184,7 +184,7 @@ public final class RecoveryGate {
       replica.forfeitVote(second.getHighestTerm());
     }
     LogPosition renewed = LogPosition.max(first.getHighestPosition(), second.getHighestPosition());
-    // Every bound is safe. Raising it would chase the end of a growing log.
+    // Every bound is safe. Raising it would never catch up with a growing log.
     LogPosition current = bound;
     bound = current != null && renewed.isAtLeast(current) ? current : renewed;
   }

@@ -11,7 +11,9 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** The service provider for SOFAJRaft's timers. Its own wake up every millisecond while idle. */
+/**
+ * The service provider for SOFAJRaft's timers. The default ones run every millisecond while idle.
+ */
 @SPI(priority = 1)
 public final class RaftTimers extends DefaultRaftTimerFactory {
   /** Bound while a node creates its timers, since this factory is process-wide. */

@@ -18,8 +18,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The waiting and the running requests of one class. Subjects take turns, and each subject's
- * requests start in order. Not thread-safe.
+ * The waiting and the running requests of one class. Subjects are served round-robin, and each
+ * subject's requests start in order. Not thread-safe.
  */
 final class ClassQueue {
   private record Waiter(Ticket request, long arrivalNanos) {}

@@ -18,7 +18,7 @@ final class ContentAnswer {
 
   private ContentAnswer() {}
 
-  /** Lets a client keep the answer for good only if its URL names no moving revision. */
+  /** Lets a client cache the answer indefinitely only if its URL names no moving revision. */
   static void setCacheControl(Exchange exchange, boolean isImmutable) {
     exchange.setHeader("Cache-Control", isImmutable ? IMMUTABLE : "private, no-cache");
   }

@@ -103,7 +103,7 @@ final class ResponseBody extends OutputStream {
     sendBytes(bytes, isLast);
   }
 
-  /** A refusal within a write leaves no room for an error frame, so it aborts the answer. */
+  /** A refusal within a write cannot be followed by an error frame, so it aborts the answer. */
   private void reportProgress() throws IOException {
     try {
       ticket.recordResponseProgress(sentBytes);

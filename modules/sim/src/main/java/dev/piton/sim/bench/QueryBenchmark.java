@@ -278,7 +278,7 @@ final class QueryBenchmark {
     };
   }
 
-  /** The methods take turns. Git has no code to compile, so one untimed run warms it. */
+  /** The methods alternate. Git has no code to compile, so one untimed run warms it. */
   private Comparison compareRuns(String name, Map<String, Run> runs, int itemCount)
       throws IOException, InterruptedException {
     Map<String, Latencies> latencies = new LinkedHashMap<>();

@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges blame answers without computing a diff, since correct diffs differ on repeated lines.
+ * Checks blame answers without computing a diff, since correct diffs differ on repeated lines.
  *
  * <p>A line may be attributed to a changeset only if that changeset changed the file's content, and
  * the line's text lies between the common prefix and the common suffix of the two versions, or

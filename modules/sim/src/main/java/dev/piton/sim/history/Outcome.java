@@ -26,7 +26,7 @@ public enum Outcome {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** Whether the job got an answer, which the checker judges. All else has infinite latency. */
+  /** Whether the job got an answer, which the checker validates. All else has infinite latency. */
   public boolean isAnswer() {
     return this == OK
         || this == CONFLICT

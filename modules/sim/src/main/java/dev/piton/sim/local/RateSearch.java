@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Finds the largest fraction of a trace's reads that the machine carries. It raises the fraction
+ * Finds the largest fraction of a trace's reads that the machine sustains. It raises the fraction
  * until a trial fails, then bisects, so no trial overloads the cluster by much.
  */
 final class RateSearch {
@@ -22,7 +22,7 @@ final class RateSearch {
       long startMicros,
       long durationMicros,
       long jobCount,
-      boolean isCarried,
+      boolean isSustained,
       String result) {
     String describe() {
       return String.format(
@@ -44,30 +44,32 @@ final class RateSearch {
   static List<Trial> runTrials(double traceJobsPerSecond, int coreCount, TrialRunner runner)
       throws IOException, InterruptedException {
     List<Trial> trials = new ArrayList<>();
-    double carried = 0;
+    double sustained = 0;
     double missed = Double.POSITIVE_INFINITY;
     double fraction = Math.min(1, FIRST_READS_PER_SECOND_PER_CORE * coreCount / traceJobsPerSecond);
-    while (trials.size() < MAX_TRIAL_COUNT && carried < 1 && missed > PRECISION_FACTOR * carried) {
+    while (trials.size() < MAX_TRIAL_COUNT
+        && sustained < 1
+        && missed > PRECISION_FACTOR * sustained) {
       trials.add(runner.runTrial(fraction));
-      if (trials.getLast().isCarried()) {
-        carried = fraction;
+      if (trials.getLast().isSustained()) {
+        sustained = fraction;
       } else {
         missed = fraction;
       }
       fraction =
-          carried == 0
+          sustained == 0
               ? missed / STEP_FACTOR
               : Double.isInfinite(missed)
-                  ? Math.min(1, carried * STEP_FACTOR)
-                  : Math.sqrt(carried * missed);
+                  ? Math.min(1, sustained * STEP_FACTOR)
+                  : Math.sqrt(sustained * missed);
     }
     return trials;
   }
 
-  /** Returns the highest trial that was carried, or else the lowest one. */
+  /** Returns the highest trial that was sustained, or else the lowest one. */
   static Trial selectTrial(List<Trial> trials) {
     return trials.stream()
-        .filter(Trial::isCarried)
+        .filter(Trial::isSustained)
         .max(Comparator.comparingDouble(Trial::readFraction))
         .orElse(trials.getLast());
   }

@@ -44,7 +44,7 @@ record TraceReplay(
     return new End(extent.startMicros(), extent.durationMicros(), summary.getJobCount(), setup);
   }
 
-  /** Returns the history's last record, which selects the highest trial that was carried. */
+  /** Returns the history's last record, which selects the highest trial that was sustained. */
   End findMaxRate(Duration maxP99, List<CounterSampler.Source> sources, Map<String, String> setup)
       throws IOException, InterruptedException {
     List<Trial> trials =
@@ -57,7 +57,7 @@ record TraceReplay(
     for (int index = 0; index < trials.size(); index++) {
       setup.put("trial_" + (index + 1), trials.get(index).describe());
     }
-    setup.put("max_rate", best.isCarried() ? best.describe() : "no trial met the criterion");
+    setup.put("max_rate", best.isSustained() ? best.describe() : "no trial met the criterion");
     return new End(best.startMicros(), best.durationMicros(), best.jobCount(), setup);
   }
 

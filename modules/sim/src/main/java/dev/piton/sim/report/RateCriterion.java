@@ -6,7 +6,7 @@ import dev.piton.sim.history.HistoryRecord.Read;
 import java.time.Duration;
 import java.util.Locale;
 
-/** Decides, while a trial runs, whether the machine carries its rate. Thread-safe. */
+/** Decides, while a trial runs, whether the machine sustains its rate. Thread-safe. */
 public final class RateCriterion {
   private final Duration maxP99;
   private final long maxJobCount;

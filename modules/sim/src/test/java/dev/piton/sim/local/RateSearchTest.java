@@ -25,11 +25,11 @@ class RateSearchTest {
   }
 
   @Test
-  void selectsLowestTrialIfNoneIsCarried() throws Exception {
+  void selectsLowestTrialIfNoneIsSustained() throws Exception {
     List<Trial> trials = runTrials(0);
     assertThat(RateSearch.selectTrial(trials))
         .isEqualTo(trials.getLast())
-        .matches(trial -> !trial.isCarried());
+        .matches(trial -> !trial.isSustained());
   }
 
   private static List<Trial> runTrials(double capacity) throws Exception {

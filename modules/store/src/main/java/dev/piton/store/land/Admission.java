@@ -40,7 +40,7 @@ public final class Admission {
     return getWriteCount() == 0 && largeWrites.availablePermits() > 0;
   }
 
-  /** Returns the action that ends the write; throws OVERLOADED if there is no room for it. */
+  /** Returns the action that ends the write; throws OVERLOADED if there is no capacity for it. */
   Runnable admitWrite(long fileCount) {
     if (fileCount > MAX_SMALL_FILE_COUNT) {
       if (!Deadline.after(LARGE_WRITE_WAIT).acquirePermits(largeWrites, 1)) {

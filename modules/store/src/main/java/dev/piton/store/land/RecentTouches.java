@@ -91,7 +91,7 @@ final class RecentTouches {
   }
 
   /**
-   * Adds sorted {@code paths}. At the memory limit, forgets every touch through {@code sequence}.
+   * Adds sorted {@code paths}. At the memory limit, discards every touch through {@code sequence}.
    */
   void addPaths(List<RepositoryPath> paths, Long sequence) {
     Land land = new Land(sequence, paths);

@@ -64,7 +64,7 @@ public final class HistoryBacklog {
     state = readState();
   }
 
-  /** A changeset for which there is no room must be indexed before main moves. */
+  /** A changeset that exceeds the capacity must be indexed before main moves. */
   public boolean hasRoomFor(int itemCount) {
     return state.items().size() + itemCount <= MAX_CHANGESET_COUNT;
   }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A finished process. One that died of signal N has the exit code 128 + N. */
+/** A finished process. One that signal N terminated has the exit code 128 + N. */
 public record CommandResult(String commandLine, int exitCode, byte[] stdoutBytes, String stderr) {
   public String getStdout() {
     return new String(stdoutBytes, UTF_8);

@@ -127,7 +127,7 @@ public final class Lander {
     try {
       result = workspace.getRepository().land(request.caller(), record.request());
     } catch (PitonException e) {
-      // A refusal speaks only for its own attempt, unless the request itself is invalid.
+      // A refusal applies only to its own attempt, unless the request itself is invalid.
       if (Thread.currentThread().isInterrupted()
           || (isRetry && e.getCode() != ErrorCode.INVALID_REQUEST)) {
         return new LandOutcome(new LandResult.Unknown(String.valueOf(e.getMessage())), null);

@@ -149,7 +149,9 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** Consent to discard covers the files of that moment, and not those written after a crash. */
+  /**
+   * The request to discard covers the files of that moment, and not those written after a crash.
+   */
   private static void removeAll(LockedWorkspace workspace, boolean isRecovery) {
     Directory root = workspace.getRoot();
     if (!isRecovery) {
