@@ -51,6 +51,12 @@ public final class BundledObjects implements ObjectSource {
   }
 
   @Override
+  public StoredObject readObject(ObjectId id) {
+    StoredObject object = objects.get(id);
+    return object == null ? fallback.readObject(id) : object;
+  }
+
+  @Override
   public Tree readTree(TreeId id) {
     StoredObject object = objects.get(id);
     return object == null ? fallback.readTree(id) : parseTree(object);

@@ -12,28 +12,24 @@ import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
 import dev.piton.model.TreeValue;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The trees of a walk, read in one round trip whatever the depth and held in memory. Any other tree
  * is read from the repository on demand. Not thread-safe.
  */
 public final class PrefetchedTrees implements TreeSource {
-  private final Repository repository;
-  private final Map<ObjectId, StoredObject> objects = new HashMap<>();
-  private final Map<TreeId, Tree> trees = new HashMap<>();
+  private final BundledObjects objects;
 
-  private PrefetchedTrees(Repository repository) {
-    this.repository = repository;
+  private PrefetchedTrees(BundledObjects objects) {
+    this.objects = objects;
   }
 
   /** The caller bounds the size of {@code wants}; a directory's totals tell it in advance. */
   public static PrefetchedTrees fetchTrees(Repository repository, List<Want> wants) {
-    PrefetchedTrees prefetched = new PrefetchedTrees(repository);
-    repository.fetch(wants, object -> prefetched.objects.put(object.id(), object));
-    return prefetched;
+    BundledObjects objects = new BundledObjects(repository, List.of());
+    repository.fetch(wants, objects::addObject);
+    return new PrefetchedTrees(objects);
   }
 
   /** Reads the changeset and the trees that resolve {@code paths} in it. */
@@ -44,20 +40,16 @@ public final class PrefetchedTrees implements TreeSource {
   }
 
   public StoredObject readObject(ObjectId id) {
-    StoredObject object = objects.get(id);
-    return object != null ? object : repository.readObject(id);
+    return objects.readObject(id);
   }
 
   public Changeset readChangeset(ChangesetId id) {
-    return Changeset.decode(readObject(id));
+    return objects.readChangeset(id);
   }
 
   @Override
   public Tree readTree(TreeId id) {
-    StoredObject object = objects.get(id);
-    return object == null
-        ? repository.readTree(id)
-        : trees.computeIfAbsent(id, _ -> Tree.decode(object));
+    return objects.readTree(id);
   }
 
   /** Returns the value at {@code path}; throws NOT_FOUND if it is absent. */
