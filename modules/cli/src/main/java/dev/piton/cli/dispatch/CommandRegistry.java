@@ -1,5 +1,7 @@
 package dev.piton.cli.dispatch;
 
+import dev.piton.cli.framework.JobArguments;
+import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.git.ExportCommand;
 import dev.piton.cli.git.ImportCommand;
 import dev.piton.cli.operations.BackupCommand;
@@ -27,7 +29,11 @@ import dev.piton.cli.workspace.RebaseCommand;
 import dev.piton.cli.workspace.RevertCommand;
 import dev.piton.cli.workspace.StatusCommand;
 import dev.piton.cli.workspace.UpdateCommand;
+import dev.piton.model.PitonException;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -88,6 +94,20 @@ final class CommandRegistry {
 
   static Set<String> getNames() {
     return FACTORIES.keySet();
+  }
+
+  /** Returns the command with its fields assigned, or null if the arguments need picocli. */
+  static @Nullable JobCommand findJobCommand(List<String> arguments, Path workingDirectory) {
+    Supplier<Object> factory = FACTORIES.get(arguments.getFirst());
+    if (factory == null || !(factory.get() instanceof JobCommand command)) {
+      return null;
+    }
+    try {
+      JobArguments parsed = JobArguments.parseArguments(arguments.subList(1, arguments.size()));
+      return parsed != null && command.assignArguments(parsed, workingDirectory) ? command : null;
+    } catch (PitonException | InvalidPathException _) {
+      return null;
+    }
   }
 
   static @Nullable Supplier<Object> findFactory(String name) {

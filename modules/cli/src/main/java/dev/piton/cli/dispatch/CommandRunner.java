@@ -54,6 +54,11 @@ public final class CommandRunner {
       runParser(CommandParser.createForAll(), arguments, invocation);
       return;
     }
+    Subcommand command = CommandRegistry.findJobCommand(arguments, invocation.workingDirectory());
+    if (command != null) {
+      command.run(invocation);
+      return;
+    }
     Queue<CommandParser> parsers =
         idleParsers.computeIfAbsent(
             name, _ -> new ArrayBlockingQueue<>(MAX_IDLE_PARSERS_PER_COMMAND));

@@ -7,6 +7,12 @@ public final class JsonOption {
   @Option(names = "--json", description = "Print JSON instead of text.")
   private boolean enabled;
 
+  JsonOption() {}
+
+  JsonOption(boolean enabled) {
+    this.enabled = enabled;
+  }
+
   public boolean isEnabled() {
     return enabled;
   }

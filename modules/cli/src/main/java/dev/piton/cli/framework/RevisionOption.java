@@ -9,7 +9,15 @@ public final class RevisionOption {
       names = "--rev",
       paramLabel = "REV",
       description = "main (the default), a changeset id or a sequence number.")
-  private Revision revision = Revision.main();
+  private Revision revision;
+
+  RevisionOption() {
+    this(Revision.main());
+  }
+
+  RevisionOption(Revision revision) {
+    this.revision = revision;
+  }
 
   public Revision getRevision() {
     return revision;

@@ -5,32 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.piton.api.FileContent;
 import dev.piton.api.query.BlameResult;
 import dev.piton.cli.framework.Invocation;
-import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
-import dev.piton.cli.framework.RevisionOption;
-import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
-import dev.piton.model.RepositoryPath;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "blame",
     description = "Show the changeset that last modified each line of a file.",
     footer =
         "%nEach line starts with the sequence number, the date and the author. With --json only the ranges are printed.")
-public final class BlameCommand implements Subcommand {
+public final class BlameCommand extends FileCommand {
   private static final int MAX_AUTHOR_WIDTH = 24;
-
-  @Parameters(paramLabel = "PATH", description = "The file, from the repository root.")
-  RepositoryPath path;
-
-  @Mixin RevisionOption revision;
-  @Mixin JsonOption json;
 
   @Override
   public void run(Invocation invocation) {

@@ -1,10 +1,11 @@
 package dev.piton.cli.workspace;
 
 import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JobArguments;
+import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.RevisionOption;
-import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "checkout",
     description =
         "Make a directory hold exactly the given paths of one changeset, and print its id.")
-public final class CheckoutCommand implements Subcommand {
+public final class CheckoutCommand implements JobCommand {
   @Parameters(
       index = "0",
       paramLabel = "DIR",
@@ -42,6 +43,21 @@ public final class CheckoutCommand implements Subcommand {
 
   @Mixin private RevisionOption revision;
   @Mixin private JsonOption json;
+
+  @Override
+  public boolean assignArguments(JobArguments arguments, Path workingDirectory) {
+    List<String> parameters = arguments.parameters();
+    if (parameters.isEmpty() || parameters.getFirst().isEmpty()) {
+      return false;
+    }
+    directory = workingDirectory.resolve(parameters.getFirst());
+    for (String path : parameters.subList(1, parameters.size())) {
+      paths.add(RepositoryPath.parseSelector(path));
+    }
+    revision = arguments.revision();
+    json = arguments.json();
+    return true;
+  }
 
   @Override
   public void run(Invocation invocation) {
