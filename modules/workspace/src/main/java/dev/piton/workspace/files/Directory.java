@@ -320,8 +320,11 @@ public final class Directory implements AutoCloseable {
 
   private static int invokeAt(
       SystemCalls calls, Call call, int descriptor, String name, long third, long fourth) {
-    try (Arena arena = Arena.ofConfined()) {
-      return calls.invoke(call, descriptor, FileNames.allocateName(arena, name), third, fourth, 0);
+    byte[] encoded = FileNames.encodeName(name);
+    if (encoded.length > ScratchBuffer.CAPACITY_BYTES) {
+      return -Errno.ENAMETOOLONG;
     }
+    long address = ScratchBuffer.copyBytes(encoded, 0, encoded.length);
+    return calls.invoke(call, descriptor, address, third, fourth, 0);
   }
 }

@@ -3,7 +3,6 @@ package dev.piton.workspace.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
@@ -35,14 +34,21 @@ final class FileNames {
 
   /** Returns the address of {@code name} as a C string that lives as long as {@code arena}. */
   static long allocateName(Arena arena, String name) {
+    byte[] encoded = encodeName(name);
+    return arena
+        .allocateFrom(ValueLayout.JAVA_BYTE, Arrays.copyOf(encoded, encoded.length + 1))
+        .address();
+  }
+
+  static byte[] encodeName(String name) {
     if (!isEscaped(name)) {
-      return arena.allocateFrom(name).address();
+      return name.getBytes(UTF_8);
     }
-    MemorySegment segment = arena.allocate(name.length() + 1L);
-    for (int index = 0; index < name.length(); index++) {
-      segment.set(ValueLayout.JAVA_BYTE, index, (byte) name.charAt(index));
+    byte[] encoded = new byte[name.length()];
+    for (int index = 0; index < encoded.length; index++) {
+      encoded[index] = (byte) name.charAt(index);
     }
-    return segment.address();
+    return encoded;
   }
 
   private static boolean isEscaped(String name) {

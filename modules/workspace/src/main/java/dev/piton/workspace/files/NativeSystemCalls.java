@@ -25,6 +25,8 @@ final class NativeSystemCalls implements SystemCalls {
       CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
   private static final MethodHandle DOWNCALL = linkDowncall();
   private static final Map<Call, MemorySegment> ADDRESSES = findAddresses();
+  private static final ThreadLocal<MemorySegment> CALL_STATES =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(CALL_STATE));
 
   private NativeSystemCalls() {}
 
@@ -49,8 +51,8 @@ final class NativeSystemCalls implements SystemCalls {
   @Override
   public int invoke(Call call, long first, long second, long third, long fourth, long fifth) {
     MemorySegment address = ADDRESSES.get(call);
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment state = arena.allocate(CALL_STATE);
+    MemorySegment state = CALL_STATES.get();
+    try {
       while (true) {
         int result =
             (int) DOWNCALL.invokeExact(address, state, first, second, third, fourth, fifth);

@@ -21,11 +21,10 @@ public final class OpenFile extends InputStream {
   }
 
   public void writeAt(long offset, byte[] bytes) {
-    try (Arena arena = Arena.ofConfined()) {
-      long address = arena.allocateFrom(JAVA_BYTE, bytes).address();
-      for (int done = 0; done < bytes.length; ) {
-        done += invoke("write", Call.PWRITE, address + done, bytes.length - done, offset + done);
-      }
+    for (int done = 0; done < bytes.length; ) {
+      int length = Math.min(bytes.length - done, ScratchBuffer.CAPACITY_BYTES);
+      long address = ScratchBuffer.copyBytes(bytes, done, length);
+      done += invoke("write", Call.PWRITE, address, length, offset + done);
     }
   }
 
