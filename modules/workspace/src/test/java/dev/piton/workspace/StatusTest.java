@@ -11,9 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class StatusTest extends WorkspaceFixture {
@@ -72,6 +74,28 @@ class StatusTest extends WorkspaceFixture {
       Files.setLastModifiedTime(getRoot().resolve("x"), time);
       assertThat(listChanges()).containsExactly("M x");
     }
+  }
+
+  @Test
+  void listsEditsInPathOrderWhenFilesAreHashedInBatches() throws IOException {
+    Map<String, String> files = new TreeMap<>();
+    for (int index = 100; index < 400; index++) {
+      files.put("d" + index / 10 + "/f" + index, "file:1");
+    }
+    checkOut(files);
+    List<String> expected = new ArrayList<>();
+    for (String path : files.keySet()) {
+      if (path.endsWith("3")) {
+        writeFile(path, "2");
+        expected.add("M " + path);
+      } else if (path.endsWith("7")) {
+        Files.delete(getRoot().resolve(path));
+        expected.add("D " + path);
+      }
+    }
+    assertThat(listChanges()).isEqualTo(expected);
+    // The second scan uses the fingerprints of the first.
+    assertThat(listChanges()).isEqualTo(expected);
   }
 
   @Test

@@ -121,12 +121,15 @@ public final class Download implements AutoCloseable {
 
   /** Turns the files of {@code speculative} into those of {@code tip}, or returns false. */
   private boolean correctFiles(Walk speculative, TipBundle bundle, FileSink sink) {
+    ChangesetId tip = bundle.tip().changeset();
+    if (tip.equals(speculative.changeset)) {
+      speculative.requireBase();
+      return true;
+    }
     BundledObjects objects = new BundledObjects(repository, speculative.metadata);
     bundle.objects().forEach(objects::addObject);
-    ChangesetId tip = bundle.tip().changeset();
-    Walk actual = tip.equals(speculative.changeset) ? speculative : walkPaths(objects, tip);
+    Walk actual = walkPaths(objects, tip);
     actual.requireBase();
-
     List<TreeDiff.Difference> differences =
         Differences.compareSelections(
             repository,

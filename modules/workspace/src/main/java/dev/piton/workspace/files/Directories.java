@@ -15,7 +15,13 @@ public final class Directories {
    * symlink and never enters a mount.
    */
   public static void removeTree(Directory parent, String name) {
-    FileStatus status = parent.removeFile(name) ? null : parent.findStatus(name);
+    if (!parent.removeFile(name)) {
+      removeDirectory(parent, name);
+    }
+  }
+
+  private static void removeDirectory(Directory parent, String name) {
+    FileStatus status = parent.findStatus(name);
     if (status == null) {
       return;
     }
@@ -25,10 +31,23 @@ public final class Directories {
     if (status.isDirectory() && (status.getPermissions() & OWNER_ACCESS) != OWNER_ACCESS) {
       parent.setPermissions(name, status.getPermissions() | OWNER_ACCESS);
     }
-    try (Directory directory = parent.openDirectory(name)) {
+    try (Directory directory = parent.openDirectory(name);
+        TaskGroup tasks = new TaskGroup()) {
+      // Subdirectories go in parallel: removing one may wait for the device to discard its block.
+      String deferred = null;
       for (String child : directory.listNames()) {
-        removeTree(directory, child);
+        if (!directory.removeFile(child)) {
+          String previous = deferred;
+          if (previous != null) {
+            tasks.submitTask(() -> removeDirectory(directory, previous));
+          }
+          deferred = child;
+        }
       }
+      if (deferred != null) {
+        removeDirectory(directory, deferred);
+      }
+      tasks.awaitTasks();
     }
     if (!parent.removeEmptyDirectory(name) && parent.findStatus(name) != null) {
       throw new SystemCallException("remove", parent.describeChild(name), Errno.ENOTEMPTY);

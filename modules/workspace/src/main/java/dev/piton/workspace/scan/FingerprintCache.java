@@ -1,48 +1,38 @@
 package dev.piton.workspace.scan;
 
-import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceState;
-import java.util.stream.LongStream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the fingerprints of files that a scan verified, and stores them in the index so that the
- * next scan reads no content. Not thread-safe.
+ * next scan reads no content. Only {@link #addFingerprint} is thread-safe.
  */
 final class FingerprintCache {
   private final LockedWorkspace workspace;
-  private final LongStream.Builder positionsAndFingerprints = LongStream.builder();
   private @Nullable Long clockNanos;
-  private boolean isEmpty = true;
+
+  /** By position in the index. */
+  private long[] fingerprints = new long[0];
 
   FingerprintCache(LockedWorkspace workspace) {
     this.workspace = workspace;
   }
 
-  /** Returns whether the file has the version of {@code entry}, which is at {@code position}. */
-  boolean verifyFile(long position, IndexEntry entry, Directory directory, FileStatus status) {
-    long fingerprint = IndexEntry.computeFingerprint(status);
-    if (fingerprint == entry.fingerprint()) {
-      return true;
+  synchronized void addFingerprint(int position, long fingerprint) {
+    if (position >= fingerprints.length) {
+      fingerprints = Arrays.copyOf(fingerprints, position + position / 2 + 1);
     }
-    // The clock is read before the content. A write after that has a change time at or past the
-    // clock, so it changes the fingerprint of any file whose change time is before the clock.
-    boolean isCacheable = status.changedNanos() < getClockNanos();
-    boolean isUnchanged = entry.matchesFile(directory, status);
-    if (isUnchanged && isCacheable) {
-      positionsAndFingerprints.add(position).add(fingerprint);
-      isEmpty = false;
-    }
-    return isUnchanged;
+    fingerprints[position] = fingerprint;
   }
 
-  private long getClockNanos() {
+  /** Returns the file system's time at the first call. */
+  long getClockNanos() {
     if (clockNanos == null) {
       try {
         clockNanos = workspace.readClockNanos();
@@ -55,21 +45,19 @@ final class FingerprintCache {
   }
 
   void storeFingerprints(WorkspaceState state) {
-    if (isEmpty) {
+    if (fingerprints.length == 0) {
       return;
     }
-    long[] values = positionsAndFingerprints.build().toArray();
     try (IndexReader reader =
         new IndexReader(workspace.getMetadata(), Layout.INDEX, state.generation())) {
       workspace.replaceIndex(
           state,
           writer -> {
-            int offset = 0;
-            long position = 0;
+            int position = 0;
             for (IndexEntry entry; (entry = reader.readEntry()) != null; position++) {
-              if (offset < values.length && values[offset] == position) {
-                entry = new IndexEntry(entry.path(), entry.version(), values[offset + 1]);
-                offset += 2;
+              if (position < fingerprints.length
+                  && fingerprints[position] != IndexEntry.NO_FINGERPRINT) {
+                entry = new IndexEntry(entry.path(), entry.version(), fingerprints[position]);
               }
               writer.appendEntry(entry);
             }

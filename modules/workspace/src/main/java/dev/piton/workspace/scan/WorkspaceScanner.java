@@ -15,6 +15,7 @@ import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +26,12 @@ public final class WorkspaceScanner {
   private static final int MAX_REPORTED_FILE_COUNT = 21;
 
   private final IndexReader index;
-  private final FingerprintCache fingerprints;
+  private final ContentVerifier verifier;
   private final @Nullable IgnoreRules ignoreRules;
   private final int maxResultCount;
   private final ScanResult result =
       new ScanResult(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-  private long position;
+  private int position;
 
   private WorkspaceScanner(
       LockedWorkspace workspace,
@@ -38,7 +39,7 @@ public final class WorkspaceScanner {
       @Nullable IgnoreRules ignoreRules,
       int maxResultCount) {
     this.index = index;
-    this.fingerprints = new FingerprintCache(workspace);
+    this.verifier = new ContentVerifier(workspace);
     this.ignoreRules = ignoreRules;
     this.maxResultCount = maxResultCount;
   }
@@ -68,13 +69,17 @@ public final class WorkspaceScanner {
   }
 
   private ScanResult scanRoot(LockedWorkspace workspace, WorkspaceState state) {
-    scanDirectory(workspace.getRoot(), RepositoryPath.ROOT, PathSelection.of(state.paths()));
-    fingerprints.storeFingerprints(state);
+    try (verifier) {
+      scanDirectory(workspace.getRoot(), RepositoryPath.ROOT, PathSelection.of(state.paths()));
+      verifier.finishVerification(state, result.changes());
+    }
+    result.changes().sort(Comparator.comparing(LocalChange::path));
     return result;
   }
 
   private int getResultCount() {
     return result.changes().size()
+        + verifier.getChangeCount()
         + result.outsidePaths().size()
         + result.unsupportedPaths().size();
   }
@@ -134,13 +139,7 @@ public final class WorkspaceScanner {
       reportDeletion(entry);
       scanUntracked(directory, parent, name, selection);
     } else {
-      if (!fingerprints.verifyFile(position, entry, directory, status)) {
-        result
-            .changes()
-            .add(
-                new LocalChange(
-                    path, entry.version(), mode, status.sizeBytes(), status.changedNanos()));
-      }
+      verifier.verifyFile(position, entry, directory, status);
       skipEntry();
     }
   }
