@@ -10,6 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** What a node says about itself. None of it contacts another node. */
@@ -32,7 +33,14 @@ public final class NodeEndpoints {
   }
 
   private void serveMetrics(Exchange exchange) throws IOException {
-    exchange.openResponse(METRICS_TYPE).write(registry.scrape().getBytes(UTF_8));
+    // On a virtual thread, the library's BufferedWriter grows by one write at a time, which
+    // allocates
+    // 13 MB per scrape. See journal/far-tail.md.
+    String metrics =
+        CompletableFuture.supplyAsync(
+                registry::scrape, Thread.ofPlatform().name("metrics").daemon()::start)
+            .join();
+    exchange.openResponse(METRICS_TYPE).write(metrics.getBytes(UTF_8));
   }
 
   private static void serveOpenApi(Exchange exchange) throws IOException {
