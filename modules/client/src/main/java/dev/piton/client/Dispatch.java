@@ -59,7 +59,7 @@ final class Dispatch {
     this.call = call;
     this.policy = router.getOptions().retryPolicy();
     this.timeout = computeTimeout();
-    this.endpoints = router.rankEndpoints();
+    this.endpoints = router.startCall(call.kind());
   }
 
   /** Within a node's request, a call ends no later than that request's deadline. */

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
@@ -56,6 +57,7 @@ final class Endpoint {
   private final String url;
   private final ClientOptions options;
   private final HttpClient client;
+  private final Consumer<Endpoint> leaderListener;
   private final Map<Call.Lane, LanePool> pools = new EnumMap<>(Call.Lane.class);
   private final AtomicLong nextProbeNanos = new AtomicLong(System.nanoTime());
   private final Set<Call.Lane> warmLanes = new CopyOnWriteArraySet<>(JOB_LANES);
@@ -63,7 +65,13 @@ final class Endpoint {
   private volatile boolean hasFailedProbe;
   private volatile Deadline returnTime = new Deadline(System.nanoTime());
 
-  Endpoint(String url, ClientOptions options, HttpTransport httpTransport) {
+  /** {@code leaderListener} is called after each probe that finds this node leading the stores. */
+  Endpoint(
+      String url,
+      ClientOptions options,
+      HttpTransport httpTransport,
+      Consumer<Endpoint> leaderListener) {
+    this.leaderListener = leaderListener;
     this.url = url;
     this.options = options;
     String unixPrefix = "unix://";
@@ -194,6 +202,9 @@ final class Endpoint {
         .sendProbe(result -> {
           recordProbe(result.isSucceeded() && result.getResponse().getStatus() == 200);
           nextProbeNanos.set(System.nanoTime() + PROBE_INTERVAL_NANOS);
+          if (result.isSucceeded() && result.getResponse().getHeaders().contains(Headers.LEADER)) {
+            leaderListener.accept(this);
+          }
           // After a partition, TCP's retransmission backoff can keep an old connection silent for
           // minutes.
           if (result.getFailure() instanceof TimeoutException

@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Deadline;
 import dev.piton.model.Digest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,8 @@ final class Router implements AutoCloseable {
   private final ExtraAttemptBudget extraAttempts = new ExtraAttemptBudget();
   private final Map<Call.Kind, HedgeDelay> hedgeDelays = new EnumMap<>(Call.Kind.class);
   private final @Nullable Thread keepAliveThread;
+  private final AtomicLong mainReadCount = new AtomicLong();
+  private volatile boolean hasSeenLeader;
 
   Router(ClientOptions options, HttpTransport transport) {
     this.options = options;
@@ -53,7 +58,21 @@ final class Router implements AutoCloseable {
     endpoints.forEach(endpoint -> known.put(endpoint.toString(), endpoint));
     endpoints =
         rankUrls(urls, options.affinityKey()).stream()
-            .map(url -> known.computeIfAbsent(url, _ -> new Endpoint(url, options, transport)))
+            .map(url ->
+                known.computeIfAbsent(
+                    url, _ -> new Endpoint(url, options, transport, this::preferEndpoint)))
+            .toList();
+  }
+
+  /**
+   * A follower passes each read of main and each land on to the leader, so asking the leader saves
+   * a hop. The order changes no answer. See journal/far-tail.md.
+   */
+  private synchronized void preferEndpoint(Endpoint leader) {
+    hasSeenLeader = true;
+    endpoints =
+        endpoints.stream()
+            .sorted(Comparator.comparing(endpoint -> !endpoint.equals(leader)))
             .toList();
   }
 
@@ -106,9 +125,29 @@ final class Router implements AutoCloseable {
     return options;
   }
 
-  /** Starts a call: returns the nodes in the order in which to try them. */
-  List<Endpoint> rankEndpoints() {
+  /**
+   * Starts a call: returns the nodes in the order in which to try them. A region cache's reads of
+   * main alternate between two central caches. An answer also serves the earlier readers, so a
+   * connection that stalls, after a lost packet or while BBR probes its round trip, delays nobody
+   * past the next read.
+   */
+  List<Endpoint> startCall(Call.Kind kind) {
     extraAttempts.recordCall();
+    List<Endpoint> ranked = rankEndpoints();
+    if (kind == Call.Kind.MAIN
+        && options.monitorsConnections()
+        && !hasSeenLeader
+        && ranked.size() > 1
+        && ranked.get(1).getHealth() == Endpoint.Health.HEALTHY
+        && mainReadCount.getAndIncrement() % 2 == 1) {
+      ranked = new ArrayList<>(ranked);
+      Collections.swap(ranked, 0, 1);
+    }
+    return ranked;
+  }
+
+  /** Returns the nodes in the order of preference. */
+  List<Endpoint> rankEndpoints() {
     if (endpoints.stream().allMatch(endpoint -> endpoint.getHealth() == Endpoint.Health.HEALTHY)) {
       return endpoints;
     }

@@ -2,6 +2,7 @@ package dev.piton.client;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.piton.client.wire.Headers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +21,7 @@ final class MockNode implements AutoCloseable {
 
   final AtomicInteger probeCount = new AtomicInteger();
   volatile boolean isReady;
+  volatile boolean isLeader;
 
   private final HttpServer server;
   private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -32,6 +34,9 @@ final class MockNode implements AutoCloseable {
         "/healthz",
         exchange -> {
           probeCount.incrementAndGet();
+          if (isLeader) {
+            exchange.getResponseHeaders().set(Headers.LEADER, "true");
+          }
           sendAnswer(exchange, isReady ? 200 : 503, new byte[1]);
         });
     server.createContext(

@@ -190,6 +190,61 @@ class RoutingTest {
   }
 
   @Test
+  void callsFollowTheLeaderUnlessItIsSuspect() throws IOException {
+    List<MockNode> stores =
+        List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP), startNode(GENESIS_TIP));
+    PitonClient client = connectInOrder(stores);
+
+    for (MockNode leader : List.of(stores.get(2), stores.get(1))) {
+      stores.forEach(store -> store.isLeader = store.equals(leader));
+      client.router.rankEndpoints().forEach(Endpoint::warmConnections);
+      waitUntil(() -> client.router.rankEndpoints().getFirst().toString().equals(leader.getUrl()));
+      client.readMain();
+      assertThat(leader.getRequestBodies()).isNotEmpty();
+    }
+
+    stores.get(1).isReady = false;
+    client.router.rankEndpoints().getFirst().warmConnections();
+    waitUntil(
+        () -> client.router.rankEndpoints().getLast().toString().equals(stores.get(1).getUrl()));
+  }
+
+  @Test
+  void readsOfMainAlternateBetweenTwoHealthyCachesButStayOnALeader() throws IOException {
+    List<MockNode> nodes =
+        List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP), startNode(GENESIS_TIP));
+    ClientOptions options =
+        ClientOptions.of(
+            nodes.stream().map(MockNode::getUrl).collect(Collectors.joining(",")), "token");
+    PitonClient client = new PitonClient(options.withConnectionMonitoring(), transport);
+    resources.add(client);
+    Router router = client.router;
+    List<Endpoint> ranked = router.rankEndpoints();
+
+    assertThat(listFirstChoices(router, Call.Kind.MAIN))
+        .containsExactlyInAnyOrderElementsOf(ranked.subList(0, 2));
+    assertThat(listFirstChoices(router, Call.Kind.LAND)).containsExactly(ranked.getFirst());
+    assertThat(listFirstChoices(connectInOrder(nodes).router, Call.Kind.MAIN)).hasSize(1);
+
+    nodes.subList(1, 3).forEach(node -> node.isReady = false);
+    ranked.subList(1, 3).forEach(Endpoint::markSuspect);
+    assertThat(listFirstChoices(router, Call.Kind.MAIN)).containsExactly(ranked.getFirst());
+
+    nodes.forEach(node -> node.isReady = true);
+    nodes.getLast().isLeader = true;
+    waitUntil(
+        () -> router.rankEndpoints().equals(List.of(ranked.get(2), ranked.get(0), ranked.get(1))));
+    assertThat(listFirstChoices(router, Call.Kind.MAIN)).containsExactly(ranked.getLast());
+  }
+
+  private static List<Endpoint> listFirstChoices(Router router, Call.Kind kind) {
+    return IntStream.range(0, 4)
+        .mapToObj(_ -> router.startCall(kind).getFirst())
+        .distinct()
+        .toList();
+  }
+
+  @Test
   void hedgeDelayIgnoresAFewSlowAnswers() {
     HedgeDelay delay = new HedgeDelay();
     IntStream.range(0, 30)

@@ -8,6 +8,7 @@ import dev.piton.security.TokenVerifier;
 import dev.piton.server.admission.AdmissionController;
 import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.server.endpoint.NodeEndpoints;
+import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.endpoint.QueryEndpoints;
 import dev.piton.server.endpoint.ReadEndpoints;
 import dev.piton.server.endpoint.RpcEndpoints;
@@ -63,7 +64,10 @@ final class ApiServer implements AutoCloseable {
             routes,
             authenticator,
             admission,
-            () -> backend.getStatus().ready(),
+            () -> {
+              NodeStatus status = backend.getStatus();
+              return new ApiHandler.Health(status.ready(), status.leader());
+            },
             new RequestObserver(registry));
     try {
       http = HttpServer.start(config.listeners(), tlsContext, handler);

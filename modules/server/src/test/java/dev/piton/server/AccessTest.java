@@ -179,6 +179,26 @@ class AccessTest {
   }
 
   @Test
+  void healthCheckRevealsTheLeaderOnlyToNodes() throws Exception {
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(getTlsUrl() + "/healthz"));
+    SSLContext anonymousContext =
+        TlsContexts.createClientContext(server.config.keys().caCertificate());
+    try (var node = HttpClient.newBuilder().sslContext(getHostContext()).build();
+        var anonymous = HttpClient.newBuilder().sslContext(anonymousContext).build()) {
+      var discard = HttpResponse.BodyHandlers.discarding();
+      assertThat(node.send(request.build(), discard).headers().firstValue(Headers.LEADER))
+          .isEmpty();
+      server.isLeader = true;
+      assertThat(node.send(request.build(), discard).headers().firstValue(Headers.LEADER))
+          .isPresent();
+      assertThat(anonymous.send(request.build(), discard).headers().firstValue(Headers.LEADER))
+          .isEmpty();
+    } finally {
+      server.isLeader = false;
+    }
+  }
+
+  @Test
   void logRecordsWhoLandedWhatAndNoToken() throws Exception {
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     LogConfigurator.startLogging("host-0", log, true);

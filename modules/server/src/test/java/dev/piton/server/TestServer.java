@@ -41,6 +41,7 @@ final class TestServer implements AutoCloseable {
   final String token;
   final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   volatile boolean isReady = true;
+  volatile boolean isLeader;
 
   TestServer(Path directory, Repository repository) throws IOException {
     this(directory, repository, AdmissionLimits.of(2, 256 << 20));
@@ -199,7 +200,7 @@ final class TestServer implements AutoCloseable {
     @Override
     public NodeStatus getStatus() {
       return new NodeStatus(
-          config.name(), "host", 0, config.epoch(), isReady, false, false, 0, 0, 0, null);
+          config.name(), "host", 0, config.epoch(), isReady, isLeader, false, 0, 0, 0, null);
     }
 
     @Override

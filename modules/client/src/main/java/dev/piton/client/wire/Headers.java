@@ -10,6 +10,9 @@ public final class Headers {
   /** The milliseconds within which the sender needs an answer or an error. */
   public static final String TIMEOUT = "Piton-Timeout";
 
+  /** In the answer to a node's probe of {@code /healthz}, marks the store that leads. */
+  public static final String LEADER = "Piton-Leader";
+
   public static final String BINARY_TYPE = "application/octet-stream";
   public static final String JSON_TYPE = "application/json";
 

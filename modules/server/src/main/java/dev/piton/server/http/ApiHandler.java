@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -45,10 +45,13 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   private static final Pattern REQUEST_ID = Pattern.compile("[A-Za-z0-9._:-]{1,64}");
   private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(UTF_8);
 
+  /** What {@code /healthz} reports. */
+  public record Health(boolean isReady, boolean isLeader) {}
+
   private final Router router;
   private final Authenticator authenticator;
   private final AdmissionController admission;
-  private final BooleanSupplier readiness;
+  private final Supplier<Health> health;
   private final Consumer<RequestRecord> observer;
   private final AtomicInteger unfinishedCount = new AtomicInteger();
   private volatile boolean isDraining;
@@ -58,12 +61,12 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       List<Route> routes,
       Authenticator authenticator,
       AdmissionController admission,
-      BooleanSupplier readiness,
+      Supplier<Health> health,
       Consumer<RequestRecord> observer) {
     this.router = new Router(routes);
     this.authenticator = authenticator;
     this.admission = admission;
-    this.readiness = readiness;
+    this.health = health;
     this.observer = observer;
   }
 
@@ -79,7 +82,11 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   }
 
   private void reportHealth(Request request, Response response, Callback callback) {
-    if (!isDraining && readiness.getAsBoolean()) {
+    Health current = isDraining ? new Health(false, false) : health.get();
+    if (current.isReady()) {
+      if (current.isLeader() && Authenticator.findCertificate(request) != null) {
+        response.getHeaders().put(Headers.LEADER, "true");
+      }
       response.getHeaders().put(HttpHeader.CONTENT_TYPE, Headers.JSON_TYPE);
       response.write(true, ByteBuffer.wrap(READY_BODY), callback);
     } else {

@@ -11,6 +11,7 @@ import java.security.cert.X509Certificate;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies the sender of a request, offline. Thread-safe. */
 public final class Authenticator {
@@ -49,13 +50,20 @@ public final class Authenticator {
       }
       return verifier.verify(authorization.substring(BEARER_PREFIX.length()).strip());
     }
-    if (request.getAttribute(EndPoint.SslSessionData.ATTRIBUTE)
-        instanceof EndPoint.SslSessionData session) {
-      X509Certificate[] chain = session.peerCertificates();
-      if (chain != null && chain.length > 0) {
-        return new Caller("node:" + NodeIdentity.of(chain[0]).name(), Scope.READ, "");
-      }
+    X509Certificate certificate = findCertificate(request);
+    if (certificate == null) {
+      throw new PitonException(ErrorCode.UNAUTHENTICATED, "the Authorization header is absent");
     }
-    throw new PitonException(ErrorCode.UNAUTHENTICATED, "the Authorization header is absent");
+    return new Caller("node:" + NodeIdentity.of(certificate).name(), Scope.READ, "");
+  }
+
+  /** Returns the node certificate that the TLS handshake verified, or null. */
+  static @Nullable X509Certificate findCertificate(Request request) {
+    X509Certificate[] chain =
+        request.getAttribute(EndPoint.SslSessionData.ATTRIBUTE)
+                instanceof EndPoint.SslSessionData session
+            ? session.peerCertificates()
+            : null;
+    return chain == null || chain.length == 0 ? null : chain[0];
   }
 }
