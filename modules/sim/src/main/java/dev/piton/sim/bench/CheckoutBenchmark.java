@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.history.ContentDigest;
-import dev.piton.sim.run.ProcessReadExecutor;
+import dev.piton.sim.run.CheckoutInspector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,7 +113,7 @@ final class CheckoutBenchmark {
     ContentDigest digest = new ContentDigest();
     for (String prefix :
         method.isExact() ? List.of("") : job.paths().stream().map(path -> path + "/").toList()) {
-      ProcessReadExecutor.digestDirectory(output.resolve(prefix), prefix, digest, () -> {});
+      CheckoutInspector.digestDirectory(output.resolve(prefix), prefix, digest);
     }
     job.checkDigest(method.name(), digest.getSum());
     return durationNanos;

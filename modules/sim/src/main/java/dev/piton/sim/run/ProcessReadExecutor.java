@@ -24,7 +24,9 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,7 +48,6 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   private static final int EXIT_UNAVAILABLE = 4;
   private static final long MAX_INSPECTION_DELAY_MICROS = 20_000_000;
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(10);
-  private static final String METADATA_DIRECTORY = ".piton";
 
   /** The process exited with code 1: the path is absent, or the request is invalid. */
   static final class RejectedException extends IOException {
@@ -58,7 +59,8 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   }
 
   private final Path executable;
-  private final String token;
+  private final List<String> sharedEnvironment;
+  private final ProcessSpawner spawner = new ProcessSpawner();
   private final Path workDirectory;
   private final AtomicInteger runningJobCount = new AtomicInteger();
   private final AtomicLong jobCounter = new AtomicLong();
@@ -76,8 +78,14 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
 
   /** Creates {@code workDirectory}, which {@link #close} deletes. */
   public ProcessReadExecutor(Path executable, String token, Path workDirectory) throws IOException {
-    this.executable = executable;
-    this.token = token;
+    this.executable = executable.toAbsolutePath();
+    Map<String, String> variables = new HashMap<>(System.getenv());
+    variables.put("PITON_TOKEN", token);
+    variables.remove("PITON_URL");
+    // The simulator's own JVM options are not the job's.
+    variables.remove("PITON_JAVA_OPTIONS");
+    sharedEnvironment =
+        variables.entrySet().stream().map(entry -> entry.getKey() + "=" + entry.getValue()).toList();
     this.workDirectory = Files.createDirectories(workDirectory);
   }
 
@@ -100,21 +108,19 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       command.add("files");
     }
     read.paths().forEach(path -> command.add(path.isEmpty() ? "." : path));
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .directory(jobDirectory.toFile())
-            .redirectInput(new File("/dev/null"))
-            .redirectOutput(jobDirectory.resolve("output").toFile())
-            .redirectError(jobDirectory.resolve("error").toFile());
-    builder.environment().put("PITON_URL", host.getUrl());
-    builder.environment().put("PITON_TOKEN", token);
-    // The simulator's own JVM options are not the job's.
-    builder.environment().remove("PITON_JAVA_OPTIONS");
-    int exitCode = runProcess(builder);
+    List<String> environment = new ArrayList<>(sharedEnvironment);
+    environment.add("PITON_URL=" + host.getUrl());
+    int exitCode;
+    runningJobCount.incrementAndGet();
+    try {
+      exitCode = spawner.runProcess(command, environment, jobDirectory);
+    } finally {
+      runningJobCount.decrementAndGet();
+    }
     if (exitCode == 0) {
       return () -> inspectAtLowPriority(read.operation(), jobDirectory);
     }
-    String message = new String(Files.readAllBytes(jobDirectory.resolve("error")), UTF_8).strip();
+    String message = new String(Files.readAllBytes(jobDirectory.resolve(ProcessSpawner.ERROR_FILE)), UTF_8).strip();
     FileOperations.deleteRecursively(jobDirectory);
     switch (exitCode) {
       case EXIT_UNAVAILABLE -> throw PitonException.unavailable(message);
@@ -124,21 +130,6 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
         read.paths().forEach(RepositoryPath::of);
         throw new IOException("exit_code=" + exitCode + ": " + message);
       }
-    }
-  }
-
-  private int runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
-    runningJobCount.incrementAndGet();
-    try {
-      Process process = builder.start();
-      try {
-        return process.waitFor();
-      } catch (InterruptedException e) {
-        process.destroyForcibly();
-        throw e;
-      }
-    } finally {
-      runningJobCount.decrementAndGet();
     }
   }
 
@@ -171,7 +162,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
 
   private static Answer inspectJob(Operation operation, Path jobDirectory, Runnable yieldToJobs)
       throws IOException {
-    Path output = jobDirectory.resolve("output");
+    Path output = jobDirectory.resolve(ProcessSpawner.OUTPUT_FILE);
     if (operation == Operation.CAT) {
       return new Answer(null, hashFile(output, Files.size(output)), 1, Files.size(output), null);
     }
@@ -190,37 +181,10 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
               .toArray();
       return new Answer(position, 0, 0, 0, ranges);
     }
-    ContentDigest digest = new ContentDigest();
-    Path root = jobDirectory.resolve("files");
-    digestDirectory(root, "", digest, yieldToJobs);
+    ContentDigest digest =
+        CheckoutInspector.consumeDirectory(jobDirectory.resolve("files"), yieldToJobs);
     return new Answer(
         position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
-  }
-
-  /** Adds the files under {@code directory}, each as {@code prefix} and its relative path. */
-  public static void digestDirectory(
-      Path directory, String prefix, ContentDigest digest, Runnable yieldToJobs)
-      throws IOException {
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
-      for (Path child : children) {
-        yieldToJobs.run();
-        String path = prefix + child.getFileName();
-        PosixFileAttributes attributes =
-            Files.readAttributes(child, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-        if (attributes.isSymbolicLink()) {
-          byte[] target = Files.readSymbolicLink(child).toString().getBytes(UTF_8);
-          digest.addFile(path, Mode.SYMLINK, ContentDigest.hashContent(target), target.length);
-        } else if (!attributes.isDirectory()) {
-          Mode mode =
-              attributes.permissions().contains(PosixFilePermission.OWNER_EXECUTE)
-                  ? Mode.EXECUTABLE
-                  : Mode.FILE;
-          digest.addFile(path, mode, hashFile(child, attributes.size()), attributes.size());
-        } else if (!path.equals(METADATA_DIRECTORY)) {
-          digestDirectory(child, path + "/", digest, yieldToJobs);
-        }
-      }
-    }
   }
 
   private static long hashFile(Path file, long sizeBytes) throws IOException {
@@ -249,6 +213,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    spawner.close();
     inspectors.shutdownNow();
     FileOperations.deleteRecursively(workDirectory);
   }
