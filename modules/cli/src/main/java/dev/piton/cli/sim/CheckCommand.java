@@ -4,6 +4,8 @@ import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.sim.OptionRanges;
+import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import dev.piton.sim.report.ReportText;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,17 +47,29 @@ final class CheckCommand implements Subcommand {
   @Option(
       names = "--clock-error",
       paramLabel = "MS",
-      description = "The largest difference between two machines' clocks (default: 100).")
-  int clockErrorMillis = 100;
+      description =
+          "The largest difference between two machines' clocks, if it is known (default: any).")
+  @Nullable Integer clockErrorMillis;
+
+  @Option(
+      names = "--clock-drift",
+      paramLabel = "PPM",
+      description =
+          "The largest difference between the rates of two clocks (default: "
+              + ClockBounds.DEFAULT_DRIFT_PPM
+              + ").")
+  int clockDriftPpm = ClockBounds.DEFAULT_DRIFT_PPM;
 
   @Mixin ReportOptions output;
 
   @Override
   public void run(Invocation invocation) throws IOException {
-    if (clockErrorMillis < 0) {
+    if (clockErrorMillis != null && clockErrorMillis < 0) {
       throw new CommandException(
           ExitCode.USAGE, "--clock-error=" + clockErrorMillis + " is negative");
     }
+    OptionRanges.checkRange("--clock-drift", clockDriftPpm, 0, ClockBounds.MAX_DRIFT_PPM);
+    Duration clockError = clockErrorMillis == null ? null : Duration.ofMillis(clockErrorMillis);
     Set<Path> histories = new TreeSet<>();
     for (Path location : locations) {
       Path root = location.toRealPath();
@@ -72,7 +87,7 @@ final class CheckCommand implements Subcommand {
     output.prepareOutput();
     Report report =
         ReportBuilder.buildReport(
-            repository, List.copyOf(histories), Duration.ofMillis(clockErrorMillis));
+            repository, List.copyOf(histories), new ClockBounds(clockError, clockDriftPpm));
     output.publishReport(invocation, report, ReportText.formatSummary(report));
   }
 }

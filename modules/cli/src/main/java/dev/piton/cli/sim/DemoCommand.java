@@ -10,6 +10,7 @@ import dev.piton.sim.generate.TraceShape;
 import dev.piton.sim.generate.Workload;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
+import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import dev.piton.sim.report.ReportText;
@@ -69,7 +70,8 @@ public final class DemoCommand implements Subcommand {
               null,
               null),
           steps);
-      Report report = ReportBuilder.buildReport(repository, List.of(history), Duration.ZERO);
+      Report report =
+          ReportBuilder.buildReport(repository, List.of(history), ClockBounds.SINGLE_CLOCK);
       output.publishReport(invocation, report, formatResults(report));
     }
   }

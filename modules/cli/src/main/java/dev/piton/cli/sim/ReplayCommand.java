@@ -2,15 +2,20 @@ package dev.piton.cli.sim;
 
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.config.HostPort;
 import dev.piton.sim.machine.MachineOptions;
 import dev.piton.sim.machine.MachineReplay;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
     name = "replay",
@@ -73,6 +78,32 @@ final class ReplayCommand implements Subcommand {
       description = "Where checkouts are written (default: TMPDIR).")
   @Nullable Path workParent;
 
+  @Option(
+      names = "--clock-listen",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "Answer other machines' clock probes on this UDP address.")
+  @Nullable HostPort clockListener;
+
+  @Option(
+      names = "--clock-reference",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      converter = AddressConverter.class,
+      description = "Measure this machine's clock against each of these --clock-listen addresses.")
+  List<HostPort> clockReferences = new ArrayList<>();
+
+  static final class AddressConverter implements ITypeConverter<HostPort> {
+    @Override
+    public HostPort convert(String text) {
+      try {
+        return HostPort.parse(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException("'" + text + "': " + e.getMessage());
+      }
+    }
+  }
+
   @Override
   public void run(Invocation invocation) throws IOException, InterruptedException {
     String token = invocation.requireVariable("PITON_TOKEN");
@@ -89,7 +120,9 @@ final class ReplayCommand implements Subcommand {
                   history,
                   work.path(),
                   Duration.ofSeconds(Math.max(0, warmUpSeconds)),
-                  jobMode == JobMode.PROCESS));
+                  jobMode == JobMode.PROCESS,
+                  clockListener,
+                  clockReferences));
       ReportOptions.createStepPrinter(invocation)
           .accept("Recorded " + jobCount + " jobs in " + history);
     }

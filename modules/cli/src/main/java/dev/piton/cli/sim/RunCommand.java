@@ -4,6 +4,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
+import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import dev.piton.sim.report.ReportText;
@@ -125,7 +126,8 @@ final class RunCommand implements Subcommand {
               maxRateP99Millis == null ? null : Duration.ofMillis(maxRateP99Millis)),
           steps);
       steps.accept("Checking the history");
-      Report report = ReportBuilder.buildReport(repository, List.of(historyFile), Duration.ZERO);
+      Report report =
+          ReportBuilder.buildReport(repository, List.of(historyFile), ClockBounds.SINGLE_CLOCK);
       output.publishReport(invocation, report, ReportText.formatSummary(report));
     }
   }

@@ -2,9 +2,7 @@ package dev.piton.sim.check;
 
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -12,19 +10,8 @@ import java.util.stream.Stream;
  * {@link Promise#ATOMIC_STACK}: a stack lands as consecutive changesets or not at all, a conflict
  * in any draft rejects all of them, and main's tip is never inside a stack.
  */
-final class AtomicStackValidator implements Validator {
-  private final HistoryIndex index;
-  private final MainModel model;
-  private final Violations violations;
-  private final Map<String, Long> sequenceByKey = new HashMap<>();
-
-  AtomicStackValidator(HistoryIndex index, MainModel model, Violations violations) {
-    this.index = index;
-    this.model = model;
-    this.violations = violations;
-    model.getLandedMerges().forEach((sequence, merge) -> sequenceByKey.put(merge.key(), sequence));
-  }
-
+record AtomicStackValidator(HistoryIndex index, MainModel model, Violations violations)
+    implements Validator {
   @Override
   public void checkRead(Read read, TipWindow window) {
     if (read.pinnedSequence() == null && read.position() != null) {
@@ -41,7 +28,7 @@ final class AtomicStackValidator implements Validator {
   public void checkMerge(Merge merge, TipWindow window) {
     List<Long> sequences =
         merge.drafts().stream()
-            .flatMap(draft -> Stream.ofNullable(sequenceByKey.get(draft.message())))
+            .flatMap(draft -> Stream.ofNullable(model.findSequence(draft.message())))
             .toList();
     if (sequences.isEmpty() || !model.isKnown(sequences.getFirst())) {
       return;

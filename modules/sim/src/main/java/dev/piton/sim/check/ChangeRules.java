@@ -3,6 +3,7 @@ package dev.piton.sim.check;
 import dev.piton.sim.check.FileVersion.Blob;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.trace.ScriptedEdit;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,20 @@ record ChangeRules(MainModel model) {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the first sequence after {@code base} that justifies a conflict on {@code path}. A
+   * merge that listed the path but left it as it was may count as a touch.
+   */
+  long findFirstCause(String path, long base) {
+    long conflict = model.findFirstConflict(path, base);
+    return model.getLandedMerges().subMap(base, false, conflict, true).entrySet().stream()
+        .filter(
+            landed -> landed.getValue().files().stream().anyMatch(edit -> edit.path().equals(path)))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(conflict);
   }
 
   /** Whether the edit writes what the base has already. Such a file need not count as touched. */

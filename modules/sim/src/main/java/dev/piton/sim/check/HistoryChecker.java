@@ -7,94 +7,149 @@ import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Watch;
+import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockOffset;
+import dev.piton.sim.order.RealTimeOrder;
+import dev.piton.sim.order.Timeline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Checks histories against every {@link Promise}, in two streaming passes. The first keeps the
- * merges and builds the model; the second judges each job. This package uses no code of the server.
+ * merges and builds the model. The second judges each job by itself, and collects the times of the
+ * jobs that pass, which {@link RealTimeOrder} then judges together. This package uses no code of
+ * the server.
  */
 public final class HistoryChecker {
-  private HistoryChecker() {}
+  /** Stands for an unknown clock error, and can be added to any time. */
+  private static final long UNBOUNDED_MICROS = Long.MAX_VALUE / 4;
+
+  /**
+   * A replay's audit begins this long after the trace ends, by the auditor's clock. So even without
+   * a stated clock error, a run depends on clocks that agree that well.
+   */
+  public static final long AUDIT_DELAY_MICROS = 5_000_000;
+
+  /**
+   * The outcome of a check.
+   *
+   * @param failures evidence that the assumed {@link ClockBounds} are false
+   * @param unanchoredCount the histories whose freshness is checked only up to a constant delay
+   */
+  public record Result(
+      Violations violations,
+      List<String> failures,
+      List<ClockOffset> clockOffsets,
+      long unanchoredCount) {}
+
+  private final HistoryIndex index;
+  private final MainModel model;
+  private final ReadModel reads;
+  private final long clockErrorMicros;
+  private final Violations violations = new Violations();
+  private final List<Validator> validators;
+
+  private HistoryChecker(HistoryIndex index, GitHistory git, ClockBounds bounds) {
+    this.index = index;
+    model = new MainModel(git, index);
+    reads = new ReadModel(model, new BlameModel(model, git));
+    Duration maxError = bounds.maxError();
+    clockErrorMicros =
+        maxError == null ? UNBOUNDED_MICROS : TimeUnit.MICROSECONDS.convert(maxError);
+    long auditErrorMicros = maxError == null ? AUDIT_DELAY_MICROS : clockErrorMicros;
+    validators =
+        List.of(
+            new DurabilityValidator(index, auditErrorMicros, violations),
+            new LinearHistoryValidator(index, model, violations),
+            new ExactContentValidator(model, reads, new DraftModel(index, model), violations),
+            new MonotonicMainValidator(model, reads, violations),
+            new ExplicitFailureValidator(index, model, violations),
+            new AtomicStackValidator(index, model, violations),
+            new CompleteWatchValidator(index, model, auditErrorMicros, violations));
+  }
 
   /**
    * Checks the histories of all machines, and of all runs since the import.
    *
-   * @param clockError the largest difference between any two machines' clocks
    * @param firstPassObserver also gets each record of the first pass, to spare it a pass of its own
    * @param secondPassObserver likewise for the second pass
    */
-  public static Violations checkHistories(
+  public static Result checkHistories(
       Path gitDirectory,
       List<Path> histories,
-      Duration clockError,
+      ClockBounds clockBounds,
       Consumer<HistoryRecord> firstPassObserver,
       Consumer<HistoryRecord> secondPassObserver)
       throws IOException {
-    long clockErrorMicros = TimeUnit.MICROSECONDS.convert(clockError);
+    ClockBounds bounds = histories.size() == 1 ? ClockBounds.SINGLE_CLOCK : clockBounds;
     HistoryIndex index = new HistoryIndex();
-    for (int next = 0; next < histories.size(); next++) {
-      int historyIndex = next;
-      HistoryReader.readRecords(
-          histories.get(next),
-          firstPassObserver.andThen(record -> index.addRecord(historyIndex, record)));
-    }
-    Violations violations = new Violations();
+    HistoryReader.readHistories(
+        histories,
+        historyIndex -> firstPassObserver.andThen(record -> index.addRecord(historyIndex, record)));
+    List<Timeline> timelines = new ArrayList<>();
+    Violations violations;
     try (GitHistory git = new GitHistory(gitDirectory)) {
-      MainModel model = new MainModel(git, index);
-      ReadModel reads = new ReadModel(model, new BlameModel(model, git));
-      List<Validator> validators =
-          List.of(
-              new DurabilityValidator(index, clockErrorMicros, violations),
-              new LinearHistoryValidator(index, model, violations),
-              new ExactContentValidator(model, reads, new DraftModel(index, model), violations),
-              new MonotonicMainValidator(model, reads, violations),
-              new ExplicitFailureValidator(index, model, violations),
-              new AtomicStackValidator(index, model, violations),
-              new CompleteWatchValidator(index, model, clockErrorMicros, violations));
-      validators.forEach(Validator::checkMain);
-      for (int next = 0; next < histories.size(); next++) {
-        ObservedTips localObservations =
-            histories.size() == 1
-                ? index.getAllObservations()
-                : readObservations(histories.get(next));
-        TipWindows windows =
-            new TipWindows(index, model, next, localObservations, clockErrorMicros);
-        HistoryReader.readRecords(
-            histories.get(next),
-            secondPassObserver.andThen(record -> checkRecord(record, windows, validators)));
-      }
+      HistoryChecker checker = new HistoryChecker(index, git, bounds);
+      violations = checker.violations;
+      checker.validators.forEach(Validator::checkMain);
+      HistoryReader.readHistories(
+          histories,
+          historyIndex -> {
+            timelines.add(new Timeline(index.getMachine(historyIndex)));
+            return secondPassObserver.andThen(
+                checker.createRecordChecker(historyIndex, timelines.getLast()));
+          });
     }
-    return violations;
+    return checkOrder(timelines, bounds, violations);
   }
 
-  /**
-   * Costs another read: kept from the first pass, these would take a step for nearly every job of a
-   * fleet.
-   */
-  private static ObservedTips readObservations(Path history) throws IOException {
-    ObservedTips observations = new ObservedTips();
-    HistoryReader.readRecords(history, observations::addRecord);
-    return observations;
+  private Consumer<HistoryRecord> createRecordChecker(int historyIndex, Timeline timeline) {
+    TipWindows windows = new TipWindows(index, model, historyIndex, clockErrorMicros);
+    TimelineBuilder builder = new TimelineBuilder(model, reads, timeline);
+    return record -> {
+      switch (record) {
+        case Job job -> checkJob(job, windows.getWindow(job.call()), builder);
+        case DraftRead read -> validators.forEach(validator -> validator.checkDraftRead(read));
+        default -> builder.addRecord(record);
+      }
+    };
   }
 
-  private static void checkRecord(
-      HistoryRecord record, TipWindows windows, List<Validator> validators) {
-    if (record instanceof Job job) {
-      TipWindow window = windows.getWindow(job.call());
-      for (Validator validator : validators) {
-        switch (job) {
-          case Read read -> validator.checkRead(read, window);
-          case Merge merge -> validator.checkMerge(merge, window);
-          case Watch watch -> validator.checkWatch(watch);
-        }
+  private void checkJob(Job job, TipWindow window, TimelineBuilder builder) {
+    long violationCount = violations.getTotalCount();
+    for (Validator validator : validators) {
+      switch (job) {
+        case Read read -> validator.checkRead(read, window);
+        case Merge merge -> validator.checkMerge(merge, window);
+        case Watch watch -> validator.checkWatch(watch);
       }
-    } else if (record instanceof DraftRead read) {
-      validators.forEach(validator -> validator.checkDraftRead(read));
     }
+    // A job that is wrong by itself would be reported again, as part of a cycle.
+    if (violations.getTotalCount() == violationCount) {
+      builder.addJob(job, window);
+    }
+  }
+
+  private static Result checkOrder(
+      List<Timeline> timelines, ClockBounds bounds, Violations violations) {
+    long unanchoredCount =
+        bounds.maxError() == null ? timelines.stream().filter(Timeline::isUnanchored).count() : 0;
+    RealTimeOrder order = RealTimeOrder.solve(timelines, bounds);
+    List<String> failures = new ArrayList<>();
+    for (RealTimeOrder.Contradiction contradiction : order.contradictions()) {
+      if (contradiction.operations().isEmpty()) {
+        failures.add("the clocks exceed the assumed error or drift: " + contradiction.message());
+      } else {
+        boolean isLoss = contradiction.operations().contains(TimelineBuilder.AUDIT_OPERATION);
+        violations.add(
+            isLoss ? Promise.DURABILITY : Promise.MONOTONIC_MAIN, contradiction.message());
+      }
+    }
+    return new Result(violations, failures, order.offsets(), unanchoredCount);
   }
 }

@@ -1,8 +1,11 @@
 package dev.piton.sim.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Audit;
 import dev.piton.sim.history.HistoryRecord.Fault;
+import dev.piton.sim.history.HistoryRecord.Header;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.MainEntry;
 import dev.piton.sim.history.HistoryRecord.Merge;
@@ -20,7 +23,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What the first pass over the histories keeps: the merges, and nothing per read. */
+/**
+ * What the first pass over the histories keeps: the merges, and when each history saw a new tip.
+ */
 final class HistoryIndex {
   static final Set<Outcome> MAY_HAVE_LANDED =
       Set.of(Outcome.OK, Outcome.UNKNOWN, Outcome.TIMEOUT, Outcome.FAILED);
@@ -33,11 +38,14 @@ final class HistoryIndex {
   private final List<Fault> faults = new ArrayList<>();
   private final ObservedTips allObservations = new ObservedTips();
 
+  private final Map<Integer, ObservedTips> observationsByHistory = new HashMap<>();
+  private final Map<Integer, String> machineByHistory = new HashMap<>();
   private @Nullable Audit lastAudit;
   private long lowestSequence = Long.MAX_VALUE;
 
   void addRecord(int historyIndex, HistoryRecord record) {
     allObservations.addRecord(record);
+    observationsByHistory.computeIfAbsent(historyIndex, _ -> new ObservedTips()).addRecord(record);
     if (record instanceof Job job && job.position() != null) {
       lowestSequence = Math.min(lowestSequence, job.position().sequence());
     }
@@ -60,6 +68,7 @@ final class HistoryIndex {
       case Audit audit when lastAudit == null || audit.startMicros() > lastAudit.startMicros() ->
           lastAudit = audit;
       case Fault fault -> faults.add(fault);
+      case Header header -> machineByHistory.put(historyIndex, header.machine());
       default -> {}
     }
   }
@@ -112,6 +121,15 @@ final class HistoryIndex {
 
   boolean isInHistory(Merge merge, int historyIndex) {
     return historyIndexByKey.getOrDefault(merge.key(), -1) == historyIndex;
+  }
+
+  String getMachine(int historyIndex) {
+    return machineByHistory.getOrDefault(historyIndex, "history-" + historyIndex);
+  }
+
+  /** Returns a history's own observations once, since a fleet has one for nearly every job. */
+  ObservedTips takeObservations(int historyIndex) {
+    return requireNonNull(observationsByHistory.remove(historyIndex));
   }
 
   ObservedTips getAllObservations() {

@@ -122,7 +122,7 @@ final class LinearHistoryValidator implements Validator {
               "the conflict omits path=%s, changed at sequence=%d"
                   .formatted(edit.path(), conflict));
         }
-      } else if (conflict > window.max() && !isNamedByLandedMerge(edit.path(), merge, window)) {
+      } else if (rules.findFirstCause(edit.path(), merge.baseSequence()) > window.max()) {
         addViolation(
             merge, "path=" + edit.path() + " conflicts, but did not change since the base");
       }
@@ -130,14 +130,6 @@ final class LinearHistoryValidator implements Validator {
     if (!reported.isEmpty()) {
       addViolation(merge, "the conflict names paths=" + reported + " outside the change");
     }
-  }
-
-  /** Covers a merge that listed the path but left it as it was, which may count as a touch. */
-  private boolean isNamedByLandedMerge(String path, Merge merge, TipWindow window) {
-    long base = Math.min(merge.baseSequence(), window.max());
-    return model.getLandedMerges().subMap(base, false, window.max(), true).values().stream()
-        .flatMap(landed -> landed.files().stream())
-        .anyMatch(edit -> edit.path().equals(path));
   }
 
   private void addViolation(Job job, String message) {

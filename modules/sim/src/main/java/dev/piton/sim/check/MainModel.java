@@ -38,6 +38,7 @@ final class MainModel {
   private final Map<String, NavigableMap<Long, Optional<FileVersion>>> fileVersions =
       new HashMap<>();
   private final Map<String, Long> contentDigestByKey = new HashMap<>();
+  private final Map<String, Long> sequenceByKey = new HashMap<>();
   private final Cache<String, PathTotals> originTotals =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_PATH_COUNT).build();
   private final Cache<Long, byte[]> contentByHash =
@@ -91,6 +92,7 @@ final class MainModel {
       }
     }
     contentDigestByKey.put(merge.key(), contentDigest);
+    sequenceByKey.put(merge.key(), sequence);
   }
 
   private void putFile(String path, long sequence, @Nullable FileVersion version) {
@@ -128,6 +130,11 @@ final class MainModel {
 
   NavigableMap<Long, Merge> getLandedMerges() {
     return landedMerges;
+  }
+
+  /** Returns where the merge or draft with {@code key} landed; null if it did not. */
+  @Nullable Long findSequence(String key) {
+    return sequenceByKey.get(key);
   }
 
   /** Returns the sum of the content hashes that a merge must have sent; null unless it landed. */

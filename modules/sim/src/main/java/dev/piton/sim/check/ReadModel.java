@@ -1,15 +1,26 @@
 package dev.piton.sim.check;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.sim.check.FileVersion.Blob;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.Outcome;
+import dev.piton.sim.order.SequenceRange;
 import dev.piton.sim.trace.Operation;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a read's answer is right at a given sequence. Not thread-safe. */
 final class ReadModel {
   private static final int MAX_BLAME_SIZE_BYTES = 16 << 20;
+  private static final int MAX_CACHED_ANSWER_COUNT = 200_000;
+
+  private record CatAnswer(List<String> paths, Outcome outcome, long digest) {}
+
+  /** Without a bound on the clocks, a window may cover hundreds of versions of a popular file. */
+  private final Cache<CatAnswer, List<SequenceRange>> rangesByAnswer =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_ANSWER_COUNT).build();
 
   private final MainModel model;
   private final BlameModel blame;
@@ -21,16 +32,39 @@ final class ReadModel {
 
   /** Whether the answer is right at some sequence from {@code min} to {@code max}. */
   boolean isRightBetween(Read read, long min, long max) {
-    List<String> paths = PathRules.removeOverlaps(read.paths());
-    for (long sequence = min; sequence <= max; ) {
-      if (findError(read, sequence) == null) {
-        return true;
-      }
-      long checked = sequence;
-      sequence =
-          paths.stream().mapToLong(path -> model.findNextTouch(path, checked)).min().orElseThrow();
+    return !findRightRanges(read, min, max).isEmpty();
+  }
+
+  /**
+   * Returns the ascending ranges in which the answer is right, as far as they overlap {@code min}
+   * to {@code max}. {@code min} is not below the imported count.
+   */
+  List<SequenceRange> findRightRanges(Read read, long min, long max) {
+    if (read.operation() != Operation.CAT) {
+      return computeRightRanges(read, min, max);
     }
-    return false;
+    return rangesByAnswer
+        .get(
+            new CatAnswer(read.paths(), read.call().outcome(), read.digest()),
+            _ -> computeRightRanges(read, model.getImportedCount(), Long.MAX_VALUE))
+        .stream()
+        .filter(range -> Math.max(range.first(), min) <= Math.min(range.end() - 1, max))
+        .toList();
+  }
+
+  private List<SequenceRange> computeRightRanges(Read read, long min, long max) {
+    List<String> paths = PathRules.removeOverlaps(read.paths());
+    List<SequenceRange> ranges = new ArrayList<>();
+    for (long next = min; next <= max && next != SequenceRange.NO_END; ) {
+      long sequence = next;
+      next =
+          paths.stream().mapToLong(path -> model.findNextTouch(path, sequence)).min().orElseThrow();
+      if (findError(read, sequence) == null) {
+        boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().end() == sequence;
+        ranges.add(new SequenceRange(isAdjacent ? ranges.removeLast().first() : sequence, next));
+      }
+    }
+    return ranges;
   }
 
   /** Returns how the answer differs from main at {@code sequence}, or null if it does not. */

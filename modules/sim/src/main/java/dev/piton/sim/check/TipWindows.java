@@ -20,14 +20,9 @@ final class TipWindows {
   /** The highest sequence that can exist, by local time. */
   private final NavigableMap<Long, Long> maxSequenceByMicros = new TreeMap<>();
 
-  TipWindows(
-      HistoryIndex index,
-      MainModel model,
-      int historyIndex,
-      ObservedTips localObservations,
-      long clockErrorMicros) {
+  TipWindows(HistoryIndex index, MainModel model, int historyIndex, long clockErrorMicros) {
     this.clockErrorMicros = clockErrorMicros;
-    this.localObservations = localObservations;
+    localObservations = index.takeObservations(historyIndex);
     allObservations = index.getAllObservations();
     importedCount = model.getImportedCount();
     long earliestMicros = Long.MIN_VALUE;

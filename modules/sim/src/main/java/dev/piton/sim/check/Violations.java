@@ -18,8 +18,10 @@ public final class Violations {
 
   private final Map<Promise, Long> counts = new EnumMap<>(Promise.class);
   private final Map<Promise, List<String>> examples = new EnumMap<>(Promise.class);
+  private long totalCount;
 
   void add(Promise promise, String message) {
+    totalCount++;
     if (counts.merge(promise, 1L, Long::sum) <= MAX_EXAMPLES_PER_PROMISE) {
       examples.computeIfAbsent(promise, _ -> new ArrayList<>()).add(message);
     }
@@ -55,7 +57,7 @@ public final class Violations {
   }
 
   public long getTotalCount() {
-    return counts.values().stream().mapToLong(Long::longValue).sum();
+    return totalCount;
   }
 
   public List<String> getExamples(Promise promise) {

@@ -7,7 +7,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import tools.jackson.core.JacksonException;
@@ -18,6 +22,7 @@ import tools.jackson.databind.ObjectReader;
 /** Streams a history that {@link HistoryWriter} wrote. */
 public final class HistoryReader {
   private static final int BUFFER_SIZE_BYTES = 1 << 16;
+  private static final int MAX_PREFETCH_COUNT = 4;
   private static final ObjectReader JSON =
       SimJson.MAPPER
           .readerFor(HistoryRecord.class)
@@ -53,6 +58,27 @@ public final class HistoryReader {
     if (!ended) {
       throw PitonException.invalidRequest(
           "history=" + file + " has no end record: its run was aborted");
+    }
+  }
+
+  /**
+   * Passes the records of each file in turn to the consumer that {@code createConsumer} returns for
+   * its index. Both run on the calling thread, while other threads parse ahead.
+   */
+  public static void readHistories(
+      List<Path> files, IntFunction<Consumer<HistoryRecord>> createConsumer) throws IOException {
+    Deque<HistoryPrefetch> prefetches = new ArrayDeque<>();
+    try {
+      for (int index = 0; index < files.size(); index++) {
+        while (prefetches.size() < Math.min(MAX_PREFETCH_COUNT, files.size() - index)) {
+          prefetches.add(new HistoryPrefetch(files.get(index + prefetches.size())));
+        }
+        try (HistoryPrefetch prefetch = prefetches.remove()) {
+          prefetch.consumeRecords(createConsumer.apply(index));
+        }
+      }
+    } finally {
+      prefetches.forEach(HistoryPrefetch::close);
     }
   }
 }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "draft_read", value = HistoryRecord.DraftRead.class),
   @JsonSubTypes.Type(name = "watch", value = HistoryRecord.Watch.class),
   @JsonSubTypes.Type(name = "fault", value = HistoryRecord.Fault.class),
+  @JsonSubTypes.Type(name = "node_exit", value = HistoryRecord.NodeExit.class),
+  @JsonSubTypes.Type(name = "clock_probe", value = HistoryRecord.ClockProbe.class),
   @JsonSubTypes.Type(name = "sample", value = HistoryRecord.Sample.class),
   @JsonSubTypes.Type(name = "main", value = HistoryRecord.MainEntry.class),
   @JsonSubTypes.Type(name = "audit", value = HistoryRecord.Audit.class),
@@ -162,6 +164,20 @@ public sealed interface HistoryRecord {
       String target,
       List<String> nodes,
       @Nullable String error)
+      implements HistoryRecord {}
+
+  /** A node was found dead at {@code atMicros}, although no fault held it. */
+  record NodeExit(long atMicros, String node, String logFile) implements HistoryRecord {}
+
+  /**
+   * The clock of another process read {@code referenceMicros} at some time from {@code sendMicros}
+   * to {@code receiveMicros}.
+   *
+   * @param reference that process's address
+   * @param clockId identifies that process
+   */
+  record ClockProbe(
+      String reference, long clockId, long sendMicros, long referenceMicros, long receiveMicros)
       implements HistoryRecord {}
 
   /** A node's counters since its start. */

@@ -117,8 +117,8 @@ public final class ReportPage {
               String.join(", ", fault.nodes()),
               Math.round(fault.atMs()),
               Math.round(fault.durationMs()),
-              formatMillis(fault.readResumeMs()),
-              formatMillis(fault.landResumeMs()),
+              formatMillis(fault.readStallMs()),
+              formatMillis(fault.landStallMs()),
               formatMillis(fault.recoveryMs())));
     }
     page.appendTable(
@@ -128,8 +128,8 @@ public final class ReportPage {
             "nodes",
             "start, ms",
             "duration, ms",
-            "reads resumed, ms",
-            "lands resumed, ms",
+            "reads stalled, ms",
+            "lands stalled, ms",
             "recovered, ms"),
         rows);
   }

@@ -3,6 +3,7 @@ package dev.piton.sim.local;
 import dev.piton.cluster.LocalNode;
 import dev.piton.config.Role;
 import dev.piton.sim.history.HistoryRecord.Fault;
+import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.Tasks;
@@ -67,6 +68,18 @@ final class FaultInjector implements AutoCloseable {
     executor.awaitTermination(Long.MAX_VALUE, TimeUnit.MILLISECONDS);
   }
 
+  /**
+   * Records which of {@code subjects} are nodes that do not run. No fault may have stopped them.
+   */
+  void recordNodeExits(List<? extends FaultSubject> subjects) throws IOException {
+    for (FaultSubject subject : subjects) {
+      if (subject instanceof NodeProcess node && !node.isRunning()) {
+        history.writeRecord(
+            new NodeExit(RunClock.readMicros(), node.getName(), node.node().logFile().toString()));
+      }
+    }
+  }
+
   private void runFault(TraceEvent.Fault fault, long dueMicros) {
     List<FaultSubject> subjects = new ArrayList<>();
     long startMicros = dueMicros;
@@ -82,6 +95,8 @@ final class FaultInjector implements AutoCloseable {
       if (subjects.isEmpty() && !cutsRegion) {
         throw new IOException("skipped, since no such node was running and free of other faults");
       }
+      // Undoing the fault would restart a node that had died by itself.
+      recordNodeExits(subjects);
       Undo undo = applyFault(fault, subjects);
       startMicros = RunClock.readMicros();
       Thread.sleep(fault.durationMillis());

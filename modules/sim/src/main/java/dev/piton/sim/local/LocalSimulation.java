@@ -178,6 +178,7 @@ public final class LocalSimulation {
               : replay.findMaxRate(maxP99, sources, setup);
       MainAudit.auditMain(stores, history, importedCount);
       runner.auditDrafts(stores);
+      faults.recordNodeExits(nodes);
       history.writeRecord(end);
     }
   }

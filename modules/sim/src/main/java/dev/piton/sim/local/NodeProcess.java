@@ -61,6 +61,10 @@ record NodeProcess(LocalCluster cluster, NodeLauncher launcher, LocalNode node)
     }
   }
 
+  boolean isRunning() throws IOException {
+    return cluster.getNode(node.name()).findProcess().isPresent();
+  }
+
   NodeMonitor getMonitor() {
     return new NodeMonitor(node.url(), cluster.getToken());
   }

@@ -6,6 +6,7 @@ import dev.piton.client.PitonClient;
 import dev.piton.config.HostPort;
 import dev.piton.config.NodeConfig;
 import dev.piton.model.PitonException;
+import dev.piton.sim.check.HistoryChecker;
 import dev.piton.sim.history.Counters;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryRecord.Fault;
@@ -47,8 +48,8 @@ public final class MachineReplay {
    */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
 
-  /** The audit waits for the other machines' last merges. */
-  private static final long AUDIT_DELAY_MICROS = 5_000_000;
+  /** At the default drift, a bound on an offset widens by about 1 ms between two probes. */
+  private static final Duration CLOCK_PROBE_PERIOD = Duration.ofSeconds(5);
 
   /** A scrape takes the CPU time of half a checkout from the core that is being measured. */
   private static final long HOST_SCRAPE_PERIOD_SECONDS = 10;
@@ -85,7 +86,9 @@ public final class MachineReplay {
     if (RunClock.readMicros() > machine.startMicros) {
       throw PitonException.invalidRequest("start=" + options.start() + " has passed");
     }
-    try (HistoryWriter history = new HistoryWriter(options.history(), options.node());
+    HostPort clockListener = options.clockListener();
+    try (ClockReference _ = clockListener == null ? null : new ClockReference(clockListener);
+        HistoryWriter history = new HistoryWriter(options.history(), options.node());
         CounterSampler _ =
             new CounterSampler(machine.listCounterSources(), history, machine.startMicros)) {
       Map<String, String> setup = new LinkedHashMap<>();
@@ -121,7 +124,9 @@ public final class MachineReplay {
   private void runJobs(HistoryWriter history) throws IOException, InterruptedException {
     Path socket = config.listeners().socket();
     String url = socket == null ? getLoopbackUrl().toString() : "unix://" + socket;
-    try (PitonClient client = PitonClient.connect(url, options.token());
+    try (ClockProber _ =
+            new ClockProber(options.clockReferences(), CLOCK_PROBE_PERIOD, history::writeRecord);
+        PitonClient client = PitonClient.connect(url, options.token());
         ProcessReadExecutor processes =
             new ProcessReadExecutor(
                 options.executable(), options.token(), options.workDirectory().resolve("jobs"))) {
@@ -153,7 +158,8 @@ public final class MachineReplay {
       }
       if (totals.auditor().equals(config.name())) {
         recordFaultMarks(history);
-        RunClock.sleepUntil(getEndMicros() + AUDIT_DELAY_MICROS);
+        // The audit waits for the other machines' last merges.
+        RunClock.sleepUntil(getEndMicros() + HistoryChecker.AUDIT_DELAY_MICROS);
         MainAudit.auditMain(client, history, firstSequence);
       }
     }

@@ -1,6 +1,7 @@
 package dev.piton.sim.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.piton.sim.order.ClockOffset;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public record Report(
     Latency startDelay,
     Map<String, Map<String, Long>> counts,
     List<FaultResult> faults,
+    List<ClockOffset> clockOffsets,
     Map<String, Map<String, Double>> tiers,
     List<Interval> timeline) {
 
@@ -59,10 +61,11 @@ public record Report(
   /**
    * A fault, and the jobs that were due from its start until 5 seconds after its end.
    *
-   * @param readResumeMs until a read of main that was due after the fault was answered, in the
-   *     slowest region; null if none was
-   * @param landResumeMs until a merge that was due after the fault landed
-   * @param recoveryMs until the last job ended that failed or took over a second
+   * @param readStallMs the longest time for which most reads of main in one region got no answer;
+   *     see {@link StallMeter}
+   * @param landStallMs likewise for the merges of all regions
+   * @param recoveryMs until the end of the last second's jobs of which over 1% failed or took over
+   *     a second; the median of those decides
    */
   public record FaultResult(
       double atMs,
@@ -70,8 +73,8 @@ public record Report(
       String action,
       String target,
       List<String> nodes,
-      @Nullable Double readResumeMs,
-      @Nullable Double landResumeMs,
+      @Nullable Double readStallMs,
+      @Nullable Double landStallMs,
       double recoveryMs,
       Map<String, Latency> operations) {}
 

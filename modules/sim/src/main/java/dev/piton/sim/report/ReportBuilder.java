@@ -6,23 +6,25 @@ import dev.piton.sim.check.Violations;
 import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Audit;
 import dev.piton.sim.history.HistoryRecord.Call;
+import dev.piton.sim.history.HistoryRecord.ClockProbe;
 import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Sample;
 import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.history.Outcome;
+import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report.Latency;
 import dev.piton.sim.report.Report.PromiseResult;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -42,6 +44,7 @@ public final class ReportBuilder {
   private static final int MAX_NAME_COUNT = 50;
 
   private final List<FaultImpact> faults = new ArrayList<>();
+  private final List<NodeExit> nodeExits = new ArrayList<>();
   private final OperationLatencies operations = new OperationLatencies(3);
   private final Map<String, OperationLatencies> regions = new TreeMap<>();
   private final Map<String, OperationLatencies> groups = new TreeMap<>();
@@ -56,19 +59,14 @@ public final class ReportBuilder {
   private ReportBuilder() {}
 
   /** See {@link HistoryChecker#checkHistories} for the parameters. */
-  public static Report buildReport(Path gitDirectory, List<Path> histories, Duration clockError)
+  public static Report buildReport(Path gitDirectory, List<Path> histories, ClockBounds clockBounds)
       throws IOException {
     ReportBuilder builder = new ReportBuilder();
-    Violations violations =
+    HistoryChecker.Result result =
         HistoryChecker.checkHistories(
-            gitDirectory, histories, clockError, builder::findRun, builder::addRecord);
-    if (histories.size() > 1) {
-      builder.setup.put(
-          "histories",
-          "%d, checked with a clock error of %d ms"
-              .formatted(histories.size(), clockError.toMillis()));
-    }
-    return builder.toReport(violations);
+            gitDirectory, histories, clockBounds, builder::findRun, builder::addRecord);
+    return builder.toReport(
+        result, ClockSummary.describeClocks(histories.size(), clockBounds, result, builder.setup));
   }
 
   private void findRun(HistoryRecord record) {
@@ -82,6 +80,7 @@ public final class ReportBuilder {
       case End end when end.startMicros() == run.startMicros() ->
           end.setup().forEach(setup::putIfAbsent);
       case Audit audit -> lastAuditMicros = Math.max(lastAuditMicros, audit.startMicros());
+      case NodeExit exit -> nodeExits.add(exit);
       case Fault fault -> faults.add(new FaultImpact(fault));
       default -> {}
     }
@@ -92,6 +91,8 @@ public final class ReportBuilder {
       addJob(job);
     } else if (record instanceof DraftRead read && isInRun(read.call())) {
       addCount("draft_read", read.call().outcome().getWireName());
+    } else if (record instanceof ClockProbe probe) {
+      addCount("clock_probe", probe.reference());
     } else if (record instanceof Sample sample) {
       timeline.addSample(sample);
     }
@@ -181,7 +182,8 @@ public final class ReportBuilder {
         .getOrDefault(outcome.getWireName(), 0L);
   }
 
-  private Report toReport(Violations violations) {
+  private Report toReport(HistoryChecker.Result result, List<String> clockWarnings) {
+    Violations violations = result.violations();
     operations.includeAllOperations();
     Map<String, Latency> latencies = operations.toMap();
     Map<String, PromiseResult> promises = new LinkedHashMap<>();
@@ -194,6 +196,9 @@ public final class ReportBuilder {
     long errorCount = latencies.values().stream().mapToLong(Latency::errorCount).sum();
     faults.removeIf(impact -> impact.getFault().startMicros() < run.startMicros());
     List<String> failures = listFailures(jobCount, jobCount - errorCount);
+    failures.addAll(result.failures());
+    List<String> warnings = listWarnings();
+    warnings.addAll(clockWarnings);
     long landCount = getMergeCount(Outcome.OK);
     long conflictCount = getMergeCount(Outcome.CONFLICT);
     double seconds = (double) timeline.getDurationSeconds();
@@ -203,7 +208,7 @@ public final class ReportBuilder {
         violations.getTotalCount() == 0 && failures.isEmpty(),
         violations.getTotalCount(),
         failures,
-        listWarnings(),
+        warnings,
         promises,
         setup,
         seconds,
@@ -217,6 +222,7 @@ public final class ReportBuilder {
         startDelay.toLatency(),
         counts,
         faults.stream().map(impact -> impact.toResult(run.startMicros())).toList(),
+        result.clockOffsets(),
         timeline.getTierRates(),
         timeline.listIntervals());
   }
@@ -239,6 +245,12 @@ public final class ReportBuilder {
               jobCount,
               faults.isEmpty() ? "without" : "with",
               100 * minFraction));
+    }
+    for (NodeExit exit : nodeExits) {
+      failures.add(
+          "node=%s was dead at_ms=%d, although no fault held it; --keep keeps log_file=%s"
+              .formatted(
+                  exit.node(), (exit.atMicros() - run.startMicros()) / 1000, exit.logFile()));
     }
     if (lastAuditMicros < run.startMicros()) {
       failures.add(

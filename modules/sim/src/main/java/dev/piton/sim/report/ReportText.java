@@ -64,13 +64,13 @@ public final class ReportText {
   public static List<String> formatFaults(Report report) {
     return report.faults().stream()
         .map(fault ->
-            "%s %s at %s ms: reads resumed after %s ms, lands after %s ms; recovered after %s ms"
+            "%s %s at %s ms: reads stalled for %s ms, lands for %s ms; recovered after %s ms"
                 .formatted(
                     fault.action(),
                     fault.target(),
                     formatMillis(fault.atMs()),
-                    formatMillis(fault.readResumeMs()),
-                    formatMillis(fault.landResumeMs()),
+                    formatMillis(fault.readStallMs()),
+                    formatMillis(fault.landStallMs()),
                     formatMillis(fault.recoveryMs())))
         .toList();
   }

@@ -43,27 +43,30 @@ public final class CheckoutInspector {
   /** Adds the files under {@code directory}, each as {@code prefix} and its relative path. */
   public static void digestDirectory(Path directory, String prefix, ContentDigest digest)
       throws IOException {
-    new CheckoutInspector(digest, false, () -> {})
-        .visitDirectory(Files.newDirectoryStream(directory), prefix);
+    new CheckoutInspector(digest, false, () -> {}).visitRoot(directory, prefix);
   }
 
   /** Returns the digest of the files under {@code directory}, and deletes them. */
   static ContentDigest consumeDirectory(Path directory, Runnable beforeEntry) throws IOException {
     ContentDigest digest = new ContentDigest();
-    new CheckoutInspector(digest, true, beforeEntry)
-        .visitDirectory(Files.newDirectoryStream(directory), "");
+    new CheckoutInspector(digest, true, beforeEntry).visitRoot(directory, "");
     return digest;
   }
 
-  private void visitDirectory(DirectoryStream<Path> children, String prefix) throws IOException {
-    try (children) {
+  private void visitRoot(Path root, String prefix) throws IOException {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(root)) {
       if (!(children instanceof SecureDirectoryStream<Path> directory)) {
-        throw new IOException("the file system does not support openat");
+        throw new IOException("the file system of directory=" + root + " does not support openat");
       }
-      for (Path child : directory) {
-        beforeEntry.run();
-        visitEntry(directory, child, prefix);
-      }
+      visitDirectory(directory, prefix);
+    }
+  }
+
+  private void visitDirectory(SecureDirectoryStream<Path> directory, String prefix)
+      throws IOException {
+    for (Path child : directory) {
+      beforeEntry.run();
+      visitEntry(directory, child, prefix);
     }
   }
 
@@ -77,7 +80,10 @@ public final class CheckoutInspector {
             .readAttributes();
     if (attributes.isDirectory()) {
       if (!path.equals(METADATA_DIRECTORY)) {
-        visitDirectory(directory.newDirectoryStream(name, NOFOLLOW_LINKS), path + "/");
+        try (SecureDirectoryStream<Path> subdirectory =
+            directory.newDirectoryStream(name, NOFOLLOW_LINKS)) {
+          visitDirectory(subdirectory, path + "/");
+        }
         if (deletesEntries) {
           directory.deleteDirectory(name);
         }

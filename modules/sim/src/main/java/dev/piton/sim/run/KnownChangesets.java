@@ -27,7 +27,12 @@ final class KnownChangesets {
     skippedThrough = throughSequence;
   }
 
-  long subtractLag(long sequence, long lag) {
+  /** Returns the sequence that is {@code lag} behind the last that {@code host} saw. */
+  long subtractLag(SimulatedHost host, long lag) {
+    return subtractLag(host.getLastSeenSequence(), lag);
+  }
+
+  private long subtractLag(long sequence, long lag) {
     boolean crossesSkipped = sequence >= skippedThrough && sequence - lag <= skippedThrough;
     return Math.max(0, sequence - lag - (crossesSkipped ? skippedThrough - skippedAfter : 0));
   }

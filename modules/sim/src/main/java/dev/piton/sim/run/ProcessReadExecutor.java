@@ -9,19 +9,13 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.sim.SimJson;
 import dev.piton.sim.history.ContentDigest;
-import dev.piton.sim.history.ContentDigest.Mode;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,7 +79,9 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     // The simulator's own JVM options are not the job's.
     variables.remove("PITON_JAVA_OPTIONS");
     sharedEnvironment =
-        variables.entrySet().stream().map(entry -> entry.getKey() + "=" + entry.getValue()).toList();
+        variables.entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + entry.getValue())
+            .toList();
     this.workDirectory = Files.createDirectories(workDirectory);
   }
 
@@ -120,7 +116,9 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     if (exitCode == 0) {
       return () -> inspectAtLowPriority(read.operation(), jobDirectory);
     }
-    String message = new String(Files.readAllBytes(jobDirectory.resolve(ProcessSpawner.ERROR_FILE)), UTF_8).strip();
+    String message =
+        new String(Files.readAllBytes(jobDirectory.resolve(ProcessSpawner.ERROR_FILE)), UTF_8)
+            .strip();
     FileOperations.deleteRecursively(jobDirectory);
     switch (exitCode) {
       case EXIT_UNAVAILABLE -> throw PitonException.unavailable(message);

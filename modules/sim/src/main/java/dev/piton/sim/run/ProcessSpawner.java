@@ -14,13 +14,13 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.Map;
-import java.util.Optional;
 
 /**
  * Runs processes with one {@code posix_spawn} each, as a shell or a CI agent does. {@link
@@ -71,7 +71,8 @@ final class ProcessSpawner implements AutoCloseable {
   int runProcess(List<String> command, List<String> environment, Path directory)
       throws IOException, InterruptedException {
     int processId = spawnProcess(command, environment, directory);
-    CompletableFuture<Void> exit = CompletableFuture.runAsync(() -> waitForExit(processId), waiters);
+    CompletableFuture<Void> exit =
+        CompletableFuture.runAsync(() -> waitForExit(processId), waiters);
     try {
       exit.get();
     } catch (InterruptedException e) {
@@ -171,10 +172,9 @@ final class ProcessSpawner implements AutoCloseable {
   private int callFunction(String name, long... arguments) {
     MemorySegment function =
         findFunction(name)
-            .orElseThrow(
-                () ->
-                    new UnsupportedOperationException(
-                        "the C library lacks function=" + name + "; glibc 2.29 has it"));
+            .orElseThrow(() ->
+                new UnsupportedOperationException(
+                    "the C library lacks function=" + name + "; glibc 2.29 has it"));
     long[] padded = Arrays.copyOf(arguments, 6);
     try {
       return (int)

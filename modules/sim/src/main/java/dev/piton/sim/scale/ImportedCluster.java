@@ -19,6 +19,7 @@ import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.local.ClusterProcesses;
+import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.run.FileTrees;
 import dev.piton.sim.run.JobRunner;
 import dev.piton.sim.run.MainAudit;
@@ -159,7 +160,9 @@ final class ImportedCluster implements AutoCloseable {
       histories = files.sorted().toList();
     }
     Violations violations =
-        HistoryChecker.checkHistories(gitDirectory, histories, Duration.ZERO, _ -> {}, _ -> {});
+        HistoryChecker.checkHistories(
+                gitDirectory, histories, ClockBounds.SINGLE_CLOCK, _ -> {}, _ -> {})
+            .violations();
     if (violations.getTotalCount() > 0) {
       throw new IOException(
           "violation_count=%d; `piton sim check %s --repository %s` lists them"

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.Outcome;
+import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.RateCriterion;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
@@ -36,7 +37,8 @@ class AnswerThresholdTest {
     Path history =
         ScriptedHistory.writeHistory(
             directory.resolve("history"), 2L, records.toArray(HistoryRecord[]::new));
-    Report report = ReportBuilder.buildReport(repository, List.of(history), Duration.ZERO);
+    Report report =
+        ReportBuilder.buildReport(repository, List.of(history), ClockBounds.SINGLE_CLOCK);
     assertThat(report.violationCount()).isZero();
     assertThat(report.passed()).isEqualTo(expectedPass);
   }

@@ -25,9 +25,11 @@ import dev.piton.sim.SimJson;
 import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.Outcome;
+import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.Report.Latency;
 import dev.piton.sim.report.ReportBuilder;
@@ -327,7 +329,8 @@ class HistoryCheckerTest {
             refused,
             refused,
             createCat(10, "a/x", 2L, SECOND_TEXT));
-    Report report = ReportBuilder.buildReport(repository, List.of(history), Duration.ZERO);
+    Report report =
+        ReportBuilder.buildReport(repository, List.of(history), ClockBounds.SINGLE_CLOCK);
     Latency cat = report.operations().get("cat");
     assertThat(cat.errorCount()).isEqualTo(2);
     assertThat(cat.p50Ms()).isEqualTo(Latency.INFINITE_MS);
@@ -336,6 +339,25 @@ class HistoryCheckerTest {
     assertThat(report.passed()).isFalse();
     assertThat(SimJson.MAPPER.valueToTree(report).at("/operations/merge").propertyNames())
         .contains("count", "error_count", "p50_ms", "p99_ms", "max_ms");
+  }
+
+  @Test
+  void reportFailsRunWithDeadNode() throws IOException {
+    Path history =
+        writeHistory(
+            directory.resolve("history"),
+            2L,
+            createCat(10, "a/x", 2L, SECOND_TEXT),
+            new NodeExit(500_001, "store-2", "store-2.log"));
+
+    Report report =
+        ReportBuilder.buildReport(repository, List.of(history), ClockBounds.SINGLE_CLOCK);
+
+    assertThat(report.passed()).isFalse();
+    assertThat(report.failures())
+        .singleElement()
+        .asString()
+        .contains("node=store-2 was dead at_ms=500");
   }
 
   @Test

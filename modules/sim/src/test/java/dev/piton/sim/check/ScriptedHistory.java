@@ -17,6 +17,7 @@ import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.history.Outcome;
+import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.ScriptedEdit;
 import java.io.IOException;
@@ -190,7 +191,9 @@ final class ScriptedHistory {
   static List<Promise> findBrokenPromises(
       Path repository, List<Path> histories, Duration clockError) throws IOException {
     Violations violations =
-        HistoryChecker.checkHistories(repository, histories, clockError, _ -> {}, _ -> {});
+        HistoryChecker.checkHistories(
+                repository, histories, new ClockBounds(clockError, 0), _ -> {}, _ -> {})
+            .violations();
     return Stream.of(Promise.values()).filter(promise -> violations.getCount(promise) > 0).toList();
   }
 

@@ -83,6 +83,7 @@ class ReportPageTest {
         ANSWERED,
         Map.of(text, Map.of(text, 1L)),
         List.of(new FaultResult(1000, 9000, text, text, List.of(text), null, 5.0, 7, operations)),
+        List.of(),
         tiers,
         List.of(
             new Interval(0, operations, tiers),

@@ -8,6 +8,9 @@ import dev.piton.systemtests.harness.ScratchDirectory;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -226,6 +229,7 @@ class SimulatorTest {
       createCommand(
               "sim", "split", shares, "--deployment", cluster.getDirectory(), "--trace", trace)
           .runSuccessfully();
+      String reference = findUnusedUdpAddress();
       long start = Instant.now().getEpochSecond() + 30;
       List<RunningCommand> replays =
           Stream.of("host-0", "host-1", "host-2")
@@ -240,6 +244,10 @@ class SimulatorTest {
                           node,
                           "--trace",
                           node.equals("host-1") ? trace : shares,
+                          "--clock-reference",
+                          reference,
+                          "--clock-listen",
+                          node.equals("host-0") ? reference : findUnusedUdpAddress(),
                           "--start",
                           start,
                           "--warm-up",
@@ -259,6 +267,11 @@ class SimulatorTest {
             .runSuccessfully()
             .parseJson();
     assertThat(report.get("regions")).hasSize(3);
+    assertThat(report.at("/counts/clock_probe")).hasSize(1);
+    assertThat(report.get("warnings").toString()).doesNotContain("clock");
+    assertThat(report.get("clock_offsets"))
+        .hasSize(4)
+        .allMatch(offset -> offset.get("min_ms").asDouble() <= offset.get("max_ms").asDouble());
     Files.delete(histories.resolve("host-1.jsonl.gz"));
     assertThat(
             createCommand("sim", "check", histories, "--repository", repository)
@@ -266,6 +279,14 @@ class SimulatorTest {
                 .assertExitCode(1)
                 .stderr())
         .contains("but the trace has");
+  }
+
+  private static String findUnusedUdpAddress() {
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"))) {
+      return "127.0.0.1:" + socket.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static JsonNode runSimulation(Path trace, Object... options) {

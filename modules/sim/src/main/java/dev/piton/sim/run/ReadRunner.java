@@ -1,0 +1,58 @@
+package dev.piton.sim.run;
+
+import dev.piton.api.Repository;
+import dev.piton.model.ChangesetId;
+import dev.piton.sim.history.HistoryRecord.Call;
+import dev.piton.sim.history.HistoryRecord.Position;
+import dev.piton.sim.history.HistoryRecord.Read;
+import dev.piton.sim.history.Outcome;
+import dev.piton.sim.trace.Operation;
+import dev.piton.sim.trace.TraceEvent;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Runs checkouts, cats and blames. Thread-safe. */
+record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
+  Read runRead(JobAttempt attempt, Repository repository, TraceEvent.Read read) {
+    Long pinned = findPinnedSequence(attempt, read);
+    try {
+      attempt.getHost().waitUntilResumed();
+      ChangesetId pinnedId = pinned == null ? null : knownChangesets.resolveId(repository, pinned);
+      ReadExecutor.Inspection inspection =
+          reads.runRead(attempt.getHost(), repository, read, pinnedId);
+      Call call = attempt.finishCall(Outcome.OK, null);
+      if (read.operation() == Operation.CHECKOUT) {
+        attempt.getHost().markWarm();
+      }
+      ReadExecutor.Answer answer = inspection.inspectAnswer();
+      Position position =
+          pinned == null || answer.tip() != null
+              ? answer.tip()
+              : new Position(pinned, String.valueOf(pinnedId));
+      return new Read(
+          call,
+          read.operation(),
+          read.paths(),
+          pinned,
+          position,
+          answer.digest(),
+          answer.fileCount(),
+          answer.sizeBytes(),
+          answer.blameRanges());
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      return createFailedRead(attempt.failCall(repository, e, false), read, pinned);
+    }
+  }
+
+  Read skipRead(JobAttempt attempt, TraceEvent.Read read, Call call) {
+    return createFailedRead(call, read, findPinnedSequence(attempt, read));
+  }
+
+  private @Nullable Long findPinnedSequence(JobAttempt attempt, TraceEvent.Read read) {
+    return read.lag() == null ? null : knownChangesets.subtractLag(attempt.getHost(), read.lag());
+  }
+
+  private static Read createFailedRead(Call call, TraceEvent.Read read, @Nullable Long pinned) {
+    return new Read(call, read.operation(), read.paths(), pinned, null, 0, 0, 0, null);
+  }
+}
