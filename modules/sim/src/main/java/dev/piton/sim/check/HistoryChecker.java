@@ -50,6 +50,7 @@ public final class HistoryChecker {
   private final HistoryIndex index;
   private final MainModel model;
   private final ReadModel reads;
+  private final TipWindows.Sends sends;
   private final long clockErrorMicros;
   private final Violations violations = new Violations();
   private final List<Validator> validators;
@@ -58,6 +59,7 @@ public final class HistoryChecker {
     this.index = index;
     model = new MainModel(git, index);
     reads = new ReadModel(model, new BlameModel(model, git));
+    sends = TipWindows.Sends.of(index, model);
     Duration maxError = bounds.maxError();
     clockErrorMicros =
         maxError == null ? UNBOUNDED_MICROS : TimeUnit.MICROSECONDS.convert(maxError);
@@ -109,7 +111,8 @@ public final class HistoryChecker {
   }
 
   private Consumer<HistoryRecord> createRecordChecker(int historyIndex, Timeline timeline) {
-    TipWindows windows = new TipWindows(index, model, historyIndex, clockErrorMicros);
+    TipWindows windows =
+        new TipWindows(index, model.getImportedCount(), sends, historyIndex, clockErrorMicros);
     TimelineBuilder builder = new TimelineBuilder(model, reads, timeline);
     return record -> {
       switch (record) {

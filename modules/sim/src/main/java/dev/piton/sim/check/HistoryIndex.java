@@ -119,8 +119,8 @@ final class HistoryIndex {
     return mergesByKey.get(entry.message().strip());
   }
 
-  boolean isInHistory(Merge merge, int historyIndex) {
-    return historyIndexByKey.getOrDefault(merge.key(), -1) == historyIndex;
+  int getHistoryIndex(Merge merge) {
+    return requireNonNull(historyIndexByKey.get(merge.key()));
   }
 
   String getMachine(int historyIndex) {

@@ -1,9 +1,10 @@
 package dev.piton.sim.check;
 
 import dev.piton.sim.history.HistoryRecord.Call;
-import dev.piton.sim.history.HistoryRecord.Merge;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -12,6 +13,23 @@ import java.util.TreeMap;
  * they are further apart than the clock error.
  */
 final class TipWindows {
+  /** What the windows of all histories share: when and where each changeset was sent. */
+  record Sends(List<Send> landed, OptionalLong firstUndecidedMicros) {
+    static Sends of(HistoryIndex index, MainModel model) {
+      return new Sends(
+          model.getLandedMerges().entrySet().stream()
+              .map(entry ->
+                  new Send(
+                      entry.getKey(),
+                      index.getHistoryIndex(entry.getValue()),
+                      entry.getValue().call().startMicros()))
+              .toList(),
+          index.findFirstUndecidedMicros());
+    }
+  }
+
+  record Send(long sequence, int historyIndex, long startMicros) {}
+
   private final ObservedTips localObservations;
   private final ObservedTips allObservations;
   private final long clockErrorMicros;
@@ -20,20 +38,30 @@ final class TipWindows {
   /** The highest sequence that can exist, by local time. */
   private final NavigableMap<Long, Long> maxSequenceByMicros = new TreeMap<>();
 
-  TipWindows(HistoryIndex index, MainModel model, int historyIndex, long clockErrorMicros) {
+  TipWindows(
+      HistoryIndex index,
+      long importedCount,
+      Sends sends,
+      int historyIndex,
+      long clockErrorMicros) {
     this.clockErrorMicros = clockErrorMicros;
+    this.importedCount = importedCount;
     localObservations = index.takeObservations(historyIndex);
     allObservations = index.getAllObservations();
-    importedCount = model.getImportedCount();
     long earliestMicros = Long.MIN_VALUE;
-    for (Map.Entry<Long, Merge> landed : model.getLandedMerges().entrySet()) {
-      Merge merge = landed.getValue();
-      long errorMicros = index.isInHistory(merge, historyIndex) ? 0 : clockErrorMicros;
-      earliestMicros = Math.max(earliestMicros, merge.call().startMicros() - errorMicros);
-      maxSequenceByMicros.put(earliestMicros, landed.getKey());
+    long sequence = importedCount;
+    for (Send send : sends.landed()) {
+      long sendMicros =
+          send.startMicros() - (send.historyIndex() == historyIndex ? 0 : clockErrorMicros);
+      if (sendMicros > earliestMicros) {
+        maxSequenceByMicros.put(earliestMicros, sequence);
+        earliestMicros = sendMicros;
+      }
+      sequence = send.sequence();
     }
-    index
-        .findFirstUndecidedMicros()
+    maxSequenceByMicros.put(earliestMicros, sequence);
+    sends
+        .firstUndecidedMicros()
         .ifPresent(startMicros -> {
           maxSequenceByMicros.tailMap(startMicros - clockErrorMicros).clear();
           maxSequenceByMicros.put(startMicros - clockErrorMicros, Long.MAX_VALUE);
