@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout how long a call may go without an answer
  * @param monitorsConnections whether quiet connections are probed twice a second, and silent ones
  *     redialed. It suits the few central and region caches; the handshakes of a thousand hosts
- *     would overload a cache that had only paused
+ *     would overload a cache that had only paused. See journal/upstream-failover.md
  */
 public record ClientOptions(
     List<String> urls,

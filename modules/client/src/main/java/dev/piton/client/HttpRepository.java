@@ -236,7 +236,7 @@ public class HttpRepository implements Repository {
     try {
       answer = dispatch.readAnswer();
     } catch (PitonException e) {
-      // Of the refusals, only INVALID_REQUEST holds indefinitelyy attempt with this key.
+      // Of the refusals, only INVALID_REQUEST holds for every attempt with this key.
       if (dispatch.hasUnansweredAttempt() && e.getCode() != ErrorCode.INVALID_REQUEST) {
         return new LandResult.Unknown(String.valueOf(e.getMessage()));
       }

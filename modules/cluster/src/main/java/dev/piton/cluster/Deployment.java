@@ -3,6 +3,7 @@ package dev.piton.cluster;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,12 +129,9 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
   private static List<String> findRemovedNodes(Path directory, Topology topology)
       throws IOException {
     Set<String> names = topology.nodes().stream().map(NodeSpec::name).collect(Collectors.toSet());
-    try (Stream<Path> paths = Files.list(NodeDirectory.getParentDirectory(directory))) {
-      return paths
-          .map(path -> path.getFileName().toString())
-          .filter(name -> !names.contains(name))
-          .sorted()
-          .toList();
-    }
+    return FileOperations.listDirectory(NodeDirectory.getParentDirectory(directory)).stream()
+        .map(path -> path.getFileName().toString())
+        .filter(name -> !names.contains(name))
+        .toList();
   }
 }

@@ -4,10 +4,8 @@ import dev.piton.io.AtomicFiles;
 import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 
 /**
@@ -119,21 +117,9 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private static FileChannel acquireLock(Path directory) throws IOException {
-    FileChannel channel =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    boolean isLocked = false;
-    try {
-      isLocked = channel.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      throw new ConfigException(directory, "another node in this process uses it", e);
-    } finally {
-      if (!isLocked) {
-        channel.close();
-      }
-    }
-    if (!isLocked) {
-      throw new ConfigException(directory, "another process uses this data directory");
+    FileChannel channel = FileOperations.tryLockFile(directory.resolve("lock"), false);
+    if (channel == null) {
+      throw new ConfigException(directory, "another node uses this data directory");
     }
     return channel;
   }

@@ -55,7 +55,9 @@ public record NodeConfig(
    * @param trustStore PKCS12: the Raft authority, which signs for stores only
    * @param stores every store, this one included
    * @param lostStores the operator's override: stores that are permanently lost, for which recovery
-   *     does not wait
+   *     does not wait. It restores a leader when too few stores remain to pass the recovery gate.
+   *     Empty by default, because a write is lost if such a store held its last copy. See
+   *     journal/recovery-gate.md
    */
   public record Raft(
       HostPort listen,

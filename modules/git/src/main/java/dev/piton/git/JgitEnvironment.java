@@ -51,7 +51,7 @@ public final class JgitEnvironment extends SystemReader.Delegate {
     return new FixedConfig(fileSystem);
   }
 
-  /** Has no file, and states the coarsest timestamp resolution indefinitelyy file system. */
+  /** Has no file, and states the coarsest timestamp resolution for every file system. */
   private static final class FixedConfig extends FileBasedConfig {
     FixedConfig(FS fileSystem) {
       super(null, null, fileSystem);

@@ -2,12 +2,15 @@ package dev.piton.io;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** File system operations that {@link Files} lacks. */
 public final class FileOperations {
@@ -30,6 +33,28 @@ public final class FileOperations {
     if (!Files.isDirectory(directory)) {
       Files.createDirectories(directory);
       syncParent(directory);
+    }
+  }
+
+  /**
+   * Locks {@code file} until the returned channel is closed. Returns null if this process or
+   * another holds a conflicting lock. An exclusive lock creates the file if it is absent.
+   */
+  public static @Nullable FileChannel tryLockFile(Path file, boolean isShared) throws IOException {
+    FileChannel channel =
+        isShared
+            ? FileChannel.open(file)
+            : FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    boolean isLocked = false;
+    try {
+      isLocked = channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
+      return isLocked ? channel : null;
+    } catch (OverlappingFileLockException _) {
+      return null;
+    } finally {
+      if (!isLocked) {
+        channel.close();
+      }
     }
   }
 

@@ -26,6 +26,10 @@ public final class ServeCommand implements Subcommand {
       description = "The node's configuration.")
   private Path configFile;
 
+  /**
+   * Lets one request id be followed through every tier. Off by default, because each request then
+   * writes a line of about 400 bytes; turn it on to debug a node. See journal/design-review.md.
+   */
   @Option(
       names = "--log-requests",
       description =

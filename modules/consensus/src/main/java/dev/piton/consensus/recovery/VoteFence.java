@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica that recovers without an answer from some peer cannot know whether that peer is a
  * candidate that holds its vote. So the replicas that did answer deny that peer their votes until
- * they have probed it themselves, and then indefinitelyy term up to the one that it reported.
+ * they have probed it themselves, and then for every term up to the one that it reported.
  * Thread-safe.
  */
 final class VoteFence {

@@ -7,10 +7,8 @@ import dev.piton.consensus.Voter;
 import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -33,11 +31,8 @@ public final class ReplicaStorage implements AutoCloseable {
       throws IOException {
     Path directory = options.dataDirectory();
     FileOperations.createDirectory(directory);
-    lockFile =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lockFile = lockDirectory(directory);
     try {
-      lockDirectory(lockFile, directory);
       checkIdentity(directory, options.nodeId());
       term = new TermStorage(directory.resolve("term"), failureHandler);
       snapshots = new SnapshotStore(directory.resolve("snapshots"));
@@ -57,14 +52,12 @@ public final class ReplicaStorage implements AutoCloseable {
     }
   }
 
-  private static void lockDirectory(FileChannel lockFile, Path directory) throws IOException {
-    try {
-      if (lockFile.tryLock() == null) {
-        throw new IOException("dataDirectory=" + directory + " is in use by another process");
-      }
-    } catch (OverlappingFileLockException e) {
-      throw new IOException("dataDirectory=" + directory + " is in use by this process", e);
+  private static FileChannel lockDirectory(Path directory) throws IOException {
+    FileChannel channel = FileOperations.tryLockFile(directory.resolve("lock"), false);
+    if (channel == null) {
+      throw new IOException("dataDirectory=" + directory + " is in use by another replica");
     }
+    return channel;
   }
 
   private static void checkIdentity(Path directory, String nodeId) throws IOException {

@@ -9,11 +9,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
@@ -49,11 +47,7 @@ public final class BackupDirectory implements AutoCloseable {
             .anyMatch(entry -> !entry.endsWith("lost+found"))) {
       throw new ConfigException(directory, "is neither empty nor a backup");
     }
-    return lockDirectory(
-        directory,
-        FileChannel.open(
-            directory.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE),
-        false);
+    return lockDirectory(directory, false);
   }
 
   /** Opens a backup, which may be on a read-only file system. */
@@ -64,21 +58,16 @@ public final class BackupDirectory implements AutoCloseable {
             "directory=" + directory + " is not a complete backup: it has no " + name);
       }
     }
-    return lockDirectory(directory, FileChannel.open(directory.resolve(LOCK_NAME)), true);
+    return lockDirectory(directory, true);
   }
 
-  private static BackupDirectory lockDirectory(
-      Path directory, FileChannel channel, boolean isShared) throws IOException {
-    String message = "another backup or restore uses directory=" + directory;
-    try {
-      if (channel.tryLock(0, Long.MAX_VALUE, isShared) == null) {
-        throw new IOException(message);
-      }
-      return new BackupDirectory(directory, channel);
-    } catch (IOException | OverlappingFileLockException e) {
-      channel.close();
-      throw e instanceof IOException failure ? failure : new IOException(message, e);
+  private static BackupDirectory lockDirectory(Path directory, boolean isShared)
+      throws IOException {
+    FileChannel channel = FileOperations.tryLockFile(directory.resolve(LOCK_NAME), isShared);
+    if (channel == null) {
+      throw new IOException("another backup or restore uses directory=" + directory);
     }
+    return new BackupDirectory(directory, channel);
   }
 
   /** Returns the size of the files that were downloaded so far. Thread-safe. */

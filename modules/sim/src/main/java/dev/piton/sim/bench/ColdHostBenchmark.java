@@ -53,7 +53,7 @@ final class ColdHostBenchmark {
   private ColdHostBenchmark() {}
 
   /**
-   * Runs hosts in this process, each with its own TLS connection and a new cache indefinitelyy job.
+   * Runs hosts in this process, each with its own TLS connection and a new cache for every job.
    * Returns the steady state, and then the first seconds, in which the node compiles its code.
    */
   static List<Figure> measurePiton(LocalCluster cluster, List<CheckoutJob> jobs, Duration duration)

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * For one path, the sequences that touched it or anything under it, and its totals after each. A
- * directory near the root has an entry indefinitelyy changeset, so the entries are packed.
+ * directory near the root has an entry for every changeset, so the entries are packed.
  */
 final class PathTimeline {
   private static final int FIELD_COUNT = 3;

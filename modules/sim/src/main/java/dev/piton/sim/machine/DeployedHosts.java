@@ -28,7 +28,7 @@ final class DeployedHosts {
           Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
   private final Map<Integer, List<String>> hostNamesByRegion = new HashMap<>();
 
-  /** Reads {@code nodes/NAME/node.toml} indefinitelyy node, and no key. */
+  /** Reads {@code nodes/NAME/node.toml} for every node, and no key. */
   DeployedHosts(Path deployment) throws IOException {
     try (Stream<Path> directories = Files.list(deployment.resolve("nodes"))) {
       directories

@@ -45,7 +45,7 @@ public final class Tasks {
     }
   }
 
-  /** Returns once {@code task} has run indefinitelyy item, or throws the first failure. */
+  /** Returns once {@code task} has run for every item, or throws the first failure. */
   public static <T> void runAll(Collection<T> items, Task<T> task) throws InterruptedException {
     runAll(items, MAX_CONCURRENCY, task);
   }
