@@ -28,6 +28,12 @@ public record TipBundle(Tip tip, List<StoredObject> objects) {
       paths = List.copyOf(paths.subList(0, Math.min(paths.size(), MAX_PATH_COUNT)));
     }
 
+    /** Asks for what has changed since {@code knownTip}, or for nothing if that is null. */
+    public static List<Request> listChangesSince(
+        @Nullable Tip knownTip, List<RepositoryPath> paths) {
+      return knownTip == null ? List.of() : List.of(new Request(knownTip.changeset(), paths));
+    }
+
     public void writeTo(Encoder encoder) {
       encoder
           .writeOptional(base, (id, output) -> output.writeDigest(id.digest()))

@@ -138,15 +138,13 @@ public final class CacheRepository implements Repository, AutoCloseable {
 
   @Override
   public Tip readMain(ReadHint hint) {
-    Tip known = findKnownTip();
     // The prefetch loads the paths at the known tip, and the bundle what has changed since.
     Future<Tip> read =
         mainReader.startRead(
             feed == null
-                    && known != null
                     && hint instanceof ReadHint.Files files
                     && files.depth() == Want.Depth.CONTENT
-                ? List.of(new TipBundle.Request(known.changeset(), files.paths().toPaths()))
+                ? TipBundle.Request.listChangesSince(findKnownTip(), files.paths().toPaths())
                 : List.of());
     startPrefetch(hint);
     return mainReader.awaitRead(read);

@@ -78,9 +78,7 @@ public final class Download implements AutoCloseable {
   }
 
   private TipBundle readMain() {
-    return knownTip == null
-        ? new TipBundle(repository.readMain(), List.of())
-        : repository.readMainBundle(List.of(new TipBundle.Request(knownTip.changeset(), paths)));
+    return repository.readMainBundle(TipBundle.Request.listChangesSince(knownTip, paths));
   }
 
   /** Runs a whole download. Throws NOT_FOUND if one of {@code paths} is absent. */
