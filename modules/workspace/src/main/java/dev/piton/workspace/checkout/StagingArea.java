@@ -132,12 +132,13 @@ final class StagingArea implements AutoCloseable {
   /** Removes the unpublished files, or the workspace that they replaced. */
   @Override
   public void close() {
-    try (container;
-        directory) {
+    try (directory) {
       Directories.removeTree(container, name);
       parent.removeEmptyDirectory(containerName);
     } catch (SystemCallException _) {
       // The checkout's outcome stands, and a later one retries the removal.
+    } finally {
+      container.closeInBackground();
     }
   }
 }

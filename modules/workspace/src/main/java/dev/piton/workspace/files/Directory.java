@@ -299,6 +299,14 @@ public final class Directory implements AutoCloseable {
     }
   }
 
+  /**
+   * Closes a directory that holds no lock and may have been removed. Its last close frees its
+   * block, for which ext4 without a journal waits until the device has discarded it.
+   */
+  public void closeInBackground() {
+    TaskGroup.startDetachedTask(this::close);
+  }
+
   SystemCalls getCalls() {
     return calls;
   }
