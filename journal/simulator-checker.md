@@ -98,3 +98,5 @@ found by reading; the old version was not measured at this size.
 `FleetHistoryTest` with `-Dpiton.fleet.seconds=600 -Dpiton.fleet.scale=1` writes 1,000 histories of the peak trace with right answers:
 3.33 million jobs and 30,000 merges. `piton sim check` passed them in 185 s in a 1 GiB heap, on the shared machine at a load average above 100.
 The repository has one commit and no merge conflicts, so real blames and conflicts cost somewhat more.
+
+[Unknown clock offsets](unknown-clock-offsets.md) later gave up that bound on memory for a stricter check.

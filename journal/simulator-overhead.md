@@ -35,7 +35,21 @@ Replaying part of the trace would warm up best, but would fill caches with the a
 
 Hashing and deleting a checkout costs about as much as writing it. It runs after the timed part at nice 19. Because of
 autogroups, a nice value does not yield to processes of other sessions, so it also waits, for up to 5 s, until no job runs.
-This has not been measured on a one-core machine.
+
+Two replays, each pinned to a core, ran the same 291 reads (182 checkouts) in 49.5 s at the same time, on ext4 and without an AOT cache. The table has the CPU ms of
+the replay and its child processes in three such pairs, with the cores swapped each time, on the shared machine.
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| Hashing and deleting, at nice 19 | 5,109, 4,953, 4,355 | 3,924, 3,624, 3,432 | One walk instead of two, with every call relative to an open directory. Three `statx` of a full path per file became one of a name |
+| Child processes, the `piton` launcher included | 860, 820, 720 | 430, 450, 380 | One `posix_spawn`. The JDK first executes its dynamically linked `jspawnhelper`, which cost more than the launcher, inside the measured latency |
+| The rest of the JVM | 1,041, 1,107, 945 | 846, 866, 728 | No reaper thread of the JDK, and less garbage |
+| Sum | 7,010, 6,880, 6,020 | 5,200, 4,940, 4,540 | From 33 to 39 ms per checkout, to 25 to 29 |
+
+The wrong guess was that starting processes mattered most: the inspection was three quarters. Of what remains, 37% is the kernel's `unlinkat`, which a real job's cleanup pays too.
+
+Left as it was: each job's own directory and output files, created inside the timed part. A directory shared by all jobs would also share the checkout's staging
+container, and spare the job work that a real one does. The workspace module's directory class would be as cheap as NIO's `SecureDirectoryStream`, but it wrote the files under test.
 
 ## Where it stands
 

@@ -44,7 +44,7 @@ With the disputed reads left out and 40 ms each way between regions, the other r
 accused hosts. Without the 40 ms they force only 92 and 97, which is inconclusive. The method catches a median staleness of 6 changesets, against 7 for the
 100 ms bound, but is weaker on 11% of the reads. It leaves out `piton cat`, which prints no sequence and is checked only by its content.
 
-The checker should solve those constraints itself, beside the bound. That is not built.
+The checker [now solves those constraints itself](unknown-clock-offsets.md).
 
 ## Faults
 
@@ -58,4 +58,4 @@ caches. Its last waiting read ended 3.4 s after the heal.
   coincided with merges of over 100 files. Central caches read main from followers, which took 8 to 10 ms against the leader's 6, and which apply a large
   merge later. Preferring the leader is the first thing to try.
 - One host was still saturated 80 s after the load rose 17-fold on cold JVMs. Its jobs took up to 19 s, and none failed.
-- In the report, "recovered after" follows the last slow job of any host, which at this size is noise.
+- In the report, "recovered after" follows the last slow job of any host, which at this size is noise. It has [a new definition](unknown-clock-offsets.md#the-effect-of-a-fault).
