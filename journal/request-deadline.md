@@ -79,3 +79,13 @@ Every refusal was a 429. Resident memory went from 235 to 254 MB over the three.
 A refusal costs about 0.12 ms, against 10 ms for this archive. In a profile nearly all of it is Jetty's parsing and the system
 calls, so it was left alone. Goodput at N times capacity is therefore about 1 − N × refusal cost / request cost. That keeps 80%
 at ten times for any request above about 6 ms, and cannot for a read of one small file, which costs little more than its refusal.
+
+## Uploads of inline content
+
+A node buffers each inline file of a JSON change, because its id must be known first, and then uploads it to the tier above. Only
+the client's body restarted the deadline, so the upload used it up. A change whose upload took over 8 s got a 503, "no answer
+within 0 ms", on every attempt: 64 MiB could never land over a link slower than 8 MB/s. `LargeContentTest` found it on two shared cores.
+
+The upload's progress now restarts the deadline too. With the region cache paused 98% of the time, two lands of a 47 MB file failed
+after 67 and 20 s before the change, and succeeded after 34 and 19 s with it (shared machine). Adding 1 s per MiB to the deadline
+would also have worked, but only down to that rate.

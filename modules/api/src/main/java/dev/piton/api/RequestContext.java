@@ -22,6 +22,9 @@ public interface RequestContext {
   /** Returns the time by which the request must make progress or fail explicitly. */
   Deadline getDeadline();
 
+  /** Starts the caller's timeout again, after the request's content has made progress. */
+  default void restartDeadline() {}
+
   /**
    * Waits for capacity to work with the tier above, which the request keeps until it ends. Call it
    * before claiming a load that others may join, since they hold that capacity while they wait.

@@ -11,9 +11,11 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainUnavailableException;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
@@ -24,6 +26,7 @@ import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -32,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -53,6 +57,7 @@ class FailureTest {
   private static final class FaultyRepository extends InMemoryRepository {
     volatile Runnable beforeMain = () -> {};
     volatile Consumer<StoredObject> beforeObject = _ -> {};
+    volatile Runnable duringUpload = () -> {};
     volatile Supplier<LandResult> landResult;
 
     @Override
@@ -64,6 +69,14 @@ class FailureTest {
     @Override
     public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
       super.fetch(wants, beforeObject.andThen(sink));
+    }
+
+    @Override
+    public synchronized BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
+      duringUpload.run();
+      BlobRef blob = super.putBlob(caller, id, content);
+      duringUpload.run();
+      return blob;
     }
 
     @Override
@@ -159,6 +172,23 @@ class FailureTest {
                 () -> new LandResult.Conflict(List.of(RepositoryPath.of("new"))),
                 ErrorCode.CONFLICT))
         .isEqualTo("no");
+  }
+
+  /** Otherwise a change whose upload takes longer than the timeout could never land. */
+  @Test
+  void uploadOfInlineContentRestartsTheDeadline() throws Exception {
+    List<Long> deadlineNanos = new CopyOnWriteArrayList<>();
+    Runnable recordDeadline =
+        () -> deadlineNanos.add(RequestContext.getCurrent().getDeadline().nanos());
+    repository.duringUpload = recordDeadline;
+    List<?> files = List.of(Map.of("path", "new", "content", "x".repeat(2 << 20)));
+
+    assertThat(
+            server
+                .sendPost("/v1/land", createChange(Changeset.GENESIS_ID, "key", files))
+                .statusCode())
+        .isEqualTo(200);
+    assertThat(deadlineNanos).hasSize(2).isSorted().doesNotHaveDuplicates();
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobWriter;
 import dev.piton.model.Digest;
@@ -11,13 +12,16 @@ import dev.piton.model.Limits;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Keeps the first 1 MiB of a change's contents in the change, and uploads the rest ahead of it, so
- * that no request, and no node's buffer, grows with the content. Not thread-safe.
+ * that no request, and no node's buffer, grows with the content. On a node, the progress of these
+ * uploads restarts the request's deadline, as that of its body does. Not thread-safe.
  */
 public final class ContentUploader {
   private static final int MAX_INLINE_BYTES = 1 << 20;
@@ -25,6 +29,7 @@ public final class ContentUploader {
 
   private final Repository repository;
   private final Caller caller;
+  private final RequestContext context = RequestContext.getCurrent();
   private List<StoredObject> batch = new ArrayList<>();
   private long batchBytes;
   private long inlineBytes;
@@ -79,12 +84,23 @@ public final class ContentUploader {
 
   /** Uploads a content at once, without holding it. */
   public FileEdit.Content uploadStream(BlobId id, InputStream content) {
-    return new FileEdit.Uploaded(repository.putBlob(caller, id, content).id());
+    InputStream reportingContent =
+        new FilterInputStream(content) {
+          @Override
+          public int read(byte[] bytes, int offset, int length) throws IOException {
+            context.restartDeadline();
+            return in.read(bytes, offset, length);
+          }
+        };
+    BlobId storedId = repository.putBlob(caller, id, reportingContent).id();
+    context.restartDeadline();
+    return new FileEdit.Uploaded(storedId);
   }
 
   public void flushBatch() {
     if (!batch.isEmpty()) {
       repository.putObjects(caller, batch);
+      context.restartDeadline();
       batch = new ArrayList<>();
       batchBytes = 0;
     }

@@ -53,7 +53,7 @@ public final class Ticket implements RequestContext {
     deadline = new Deadline(deadline.nanos() + durationNanos);
   }
 
-  /** Starts the caller's timeout again. */
+  @Override
   public void restartDeadline() {
     deadline = Deadline.after(request.getTimeout());
   }
