@@ -131,7 +131,11 @@ final class Dispatch {
       return;
     }
     attemptCount++;
-    pending.add(Attempt.start(endpoint, call, getRemainingTime(), completions));
+    SocketPool sockets = endpoint.getSocketPool();
+    pending.add(
+        sockets != null && endpoints.size() == 1 && SocketAttempt.canSend(call)
+            ? SocketAttempt.run(endpoint, sockets, call, getRemainingTime(), completions)
+            : AsyncAttempt.start(endpoint, call, getRemainingTime(), completions));
     if (call.bodyStream() != null) {
       // The timeout counts from the end of an upload.
       timeout = computeTimeout();

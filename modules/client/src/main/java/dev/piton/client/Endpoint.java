@@ -21,8 +21,10 @@ import java.util.function.Consumer;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Transport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's connections and health. A node that failed or went silent is suspect, and so ranks
@@ -57,6 +59,7 @@ final class Endpoint {
   private final String url;
   private final ClientOptions options;
   private final HttpClient client;
+  private final @Nullable SocketPool socketPool;
   private final Consumer<Endpoint> leaderListener;
   private final Map<Call.Lane, LanePool> pools = new EnumMap<>(Call.Lane.class);
   private final AtomicLong nextProbeNanos = new AtomicLong(System.nanoTime());
@@ -77,10 +80,9 @@ final class Endpoint {
     String unixPrefix = "unix://";
     boolean isUnix = url.regionMatches(true, 0, unixPrefix + "/", 0, unixPrefix.length() + 1);
     URI origin = isUnix ? URI.create("http://localhost") : parseOrigin(url);
-    Transport transport =
-        isUnix
-            ? new Transport.TCPUnix(Path.of(url.substring(unixPrefix.length())))
-            : Transport.TCP_IP;
+    Path socket = isUnix ? Path.of(url.substring(unixPrefix.length())) : null;
+    Transport transport = socket != null ? new Transport.TCPUnix(socket) : Transport.TCP_IP;
+    this.socketPool = socket != null ? httpTransport.getSocketPool(socket) : null;
     this.client = httpTransport.getClient(origin.getScheme().equalsIgnoreCase("https"));
     for (Call.Lane lane : Call.Lane.values()) {
       pools.put(
@@ -113,24 +115,33 @@ final class Endpoint {
   /** {@code timeout} is how long the caller will wait for the answer. */
   Request createRequest(Call call, Duration timeout) {
     Request request = getPool(call.kind().lane).createRequest(call.target()).method(call.method());
-    String token = call.token() != null ? call.token() : options.token();
-    long timeoutMillis = Math.max(timeout.toMillis() - ERROR_MARGIN_MILLIS, timeout.toMillis() / 2);
-    request.headers(headers -> {
-      // Rounded, so that HTTP/2 finds the value in its header table.
-      headers.put(Headers.TIMEOUT, Math.ceilDiv(timeoutMillis, 100) * 100);
-      if (token != null) {
-        headers.put(HttpHeader.AUTHORIZATION, "Bearer " + token);
-      }
-      if (options.epoch() != null) {
-        headers.put(Headers.EPOCH, options.epoch());
-      }
-      if (Headers.CURRENT_REQUEST_ID.isBound()) {
-        headers.put(Headers.REQUEST_ID, Headers.CURRENT_REQUEST_ID.get());
-      }
-    });
+    request.headers(headers -> headers.add(createHeaders(call, timeout)));
     return call.body() == null
         ? request
         : request.body(new BytesRequestContent(call.contentType(), call.body()));
+  }
+
+  HttpFields.Mutable createHeaders(Call call, Duration timeout) {
+    String token = call.token() != null ? call.token() : options.token();
+    long timeoutMillis = Math.max(timeout.toMillis() - ERROR_MARGIN_MILLIS, timeout.toMillis() / 2);
+    HttpFields.Mutable headers = HttpFields.build();
+    // Rounded, so that HTTP/2 finds the value in its header table.
+    headers.put(Headers.TIMEOUT, Math.ceilDiv(timeoutMillis, 100) * 100);
+    if (token != null) {
+      headers.put(HttpHeader.AUTHORIZATION, "Bearer " + token);
+    }
+    if (options.epoch() != null) {
+      headers.put(Headers.EPOCH, options.epoch());
+    }
+    if (Headers.CURRENT_REQUEST_ID.isBound()) {
+      headers.put(Headers.REQUEST_ID, Headers.CURRENT_REQUEST_ID.get());
+    }
+    return headers;
+  }
+
+  /** Returns null unless the node is behind a Unix socket. */
+  @Nullable SocketPool getSocketPool() {
+    return socketPool;
   }
 
   LanePool getPool(Call.Lane lane) {

@@ -1,6 +1,9 @@
 package dev.piton.client;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.client.HttpClient;
@@ -63,6 +66,7 @@ public final class HttpTransport implements AutoCloseable {
   }
 
   private final @Nullable SSLContext sslContext;
+  private final Map<Path, SocketPool> socketPools = new HashMap<>();
   private @Nullable HttpClient plainClient;
   private @Nullable HttpClient tlsClient;
 
@@ -78,6 +82,11 @@ public final class HttpTransport implements AutoCloseable {
     }
     plainClient = plainClient != null ? plainClient : startPlainClient();
     return plainClient;
+  }
+
+  /** Clients share these connections, since a host's jobs have many tokens. */
+  synchronized SocketPool getSocketPool(Path socket) {
+    return socketPools.computeIfAbsent(socket, SocketPool::new);
   }
 
   private static HttpClient startPlainClient() {
@@ -139,6 +148,7 @@ public final class HttpTransport implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    socketPools.values().forEach(SocketPool::close);
     LifeCycle.stop(plainClient);
     LifeCycle.stop(tlsClient);
   }
