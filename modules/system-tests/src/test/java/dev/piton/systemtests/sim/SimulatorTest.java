@@ -2,6 +2,7 @@ package dev.piton.systemtests.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.RunningCommand;
 import dev.piton.systemtests.harness.ScratchDirectory;
@@ -307,9 +308,15 @@ class SimulatorTest {
             1,
             "--region-caches",
             1);
-    return createCommand(Stream.concat(arguments, Stream.of(options)).toArray())
-        .runSuccessfully()
-        .parseJson();
+    CommandResult result =
+        createCommand(Stream.concat(arguments, Stream.of(options)).toArray()).run();
+    JsonNode report = result.parseJson();
+    assertThat(result.exitCode())
+        .as(
+            "exit code, with promises=%s, failures=%s and stderr: %s",
+            report.path("promises"), report.path("failures"), result.stderr())
+        .isZero();
+    return report;
   }
 
   private static TestCommand createCommand(Object... arguments) {

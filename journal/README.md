@@ -1,0 +1,93 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry
+describes the code of its time; [docs/](../docs) describes today's. Each topic starts with the entry to read first.
+
+## Objects and storage
+
+- [Object format](object-format.md)
+- [Compressing each object alone, against a dictionary or a stream](compression.md)
+- [Storage layout and derived trees](derived-trees.md)
+- [Staging large writes](staging.md)
+- [Collecting uploads that nothing refers to](upload-collection.md)
+- [Verifying a store](store-verification.md)
+- [Backup, restore and membership commands](backup.md)
+- [Repository size](repository-size.md)
+
+## Landing
+
+- [The sequencer](sequencer.md)
+- [Holding the land rate](land-rate.md)
+- [Large changes on a small host](large-changes.md)
+- [Small lands beside large binaries](large-binaries.md)
+
+## Consensus and recovery
+
+- [The Raft library, and how much of it to use](raft-library.md)
+- [The recovery gate](recovery-gate.md)
+- [Failover time](failover.md)
+- [A leader with a wrong clock or a slow disk](leader-handover.md)
+- [When a damaged store may discard its state](damaged-store-recovery.md)
+- [Full and unusable disks](full-disk.md)
+
+## Caches and the read of main
+
+- [Fetch and the cache's miss path](fetch-and-cache.md)
+- [Pushing the feed to regions, against single flight alone](feed-push.md)
+- [Sending a job's changes with the tip](tip-bundle.md)
+- [One request for a whole subtree, against trees and then missing blobs](subtree-request.md)
+- [Every region cache holding everything, against sharding](region-sharding.md)
+- [The miss path of a host cache](host-miss-path.md)
+- [The CPU cost of a fetch at a region cache](fetch-path-cpu.md)
+- [The CPU cost of a checkout](checkout-cpu.md)
+- [Cold checkouts of a large repository](cold-checkout-at-scale.md)
+- [Memory of a path selection](path-selection.md)
+- [Reaching the tier above](upstream-failover.md)
+- [The tail of a read from another region](far-tail.md)
+
+## Serving
+
+- [The HTTP server and the database](libraries.md)
+- [Admission control](admission-control.md)
+- [One deadline, and requests that wait without a slot](request-deadline.md)
+- [Writing archives](archive-format.md)
+- [Local clusters, deployment and keys](local-cluster-and-keys.md)
+
+## Checkout on a host
+
+- [Process start: a native launcher, a daemon and AOT caches](process-start.md)
+- [Overlapping a checkout with the read of main](checkout-overlap.md)
+- [Writing a checkout's files](checkout-file-writing.md)
+- [The checkout process and cold checkouts, against the baseline](checkout-process.md)
+- [The tail on a one-core host](host-tail.md)
+- [Compiling once on a one-core host](host-compilation.md)
+- [What a workspace records](workspace-state.md)
+
+## History and Git
+
+- [The diff behind blame](blame-diff.md)
+- [History queries on a cold cache](history-queries.md)
+- [Rebase and revert](three-way-merge.md)
+- [Git import](git-import.md)
+
+## The simulator
+
+- [How the simulator checks answers](simulator-checker.md)
+- [Keeping the simulator out of its own latencies](simulator-overhead.md)
+- [Checking freshness without a bound on the clocks](unknown-clock-offsets.md)
+- [Measuring Git and the floors in the same run](peer-benchmark.md)
+
+## Whole-system runs
+
+- [Baseline](baseline.md)
+- [The three failures: naive designs against Piton](three-failures.md)
+- [Every interface, from one file to the whole repository](interfaces.md)
+- [The first run on separate machines](first-fleet-run.md)
+- [From 30 machines to 1,000](thousand-machines.md)
+- [Faults and operations on real machines](real-machine-faults.md)
+
+## Checks and reviews
+
+- [Independent check of the promises](independent-check.md)
+- [Independent review of the changes after 1f240f8](independent-review.md)
+- [Design review](design-review.md)
