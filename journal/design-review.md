@@ -8,7 +8,7 @@ ran CI on two cores. The machine was shared, at a load average of 30 to 160 on 3
 | Defect | How it showed | Change |
 |---|---|---|
 | A JSON change whose inline content took over 8 s to reach the stores failed on every attempt | `LargeContentTest` on two cores | [The upload restarts the deadline](request-deadline.md#uploads-of-inline-content) |
-| Flight Recorder on a store wrote two dump files a second into the working directory | The JVM samples a thread with SIGUSR2, whose handler SOFAJRaft replaces | `SuspendSignal` restores the JVM's handler; `ProfilingTest` |
+| Flight Recorder on a store wrote dump files every second into the working directory | The JVM samples a thread with SIGUSR2, whose handler SOFAJRaft replaces | `SuspendSignal` restores the JVM's handler; `ProfilingTest` |
 | The architecture page put the idempotency check and the history lookup in `Sequencer`, and omitted `LeaderLander` | Following a land | Rewritten as one table for each path |
 
 The dumps first looked like a harmless diagnostic, which removing the library's service file would have ended. That would have left
