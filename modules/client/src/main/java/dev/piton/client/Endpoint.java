@@ -40,7 +40,7 @@ final class Endpoint {
   /** A probe has then been unanswered for at least one {@link #MONITOR_INTERVAL}. */
   private static final long REDIAL_SILENCE_NANOS = Duration.ofMillis(1250).toNanos();
 
-  /** The node gives up this much sooner than its caller, so that its own error arrives. */
+  /** The node times out this much sooner than its caller, so that its own error arrives. */
   private static final long ERROR_MARGIN_MILLIS = 500;
 
   /** Clients return to a node that was down at random times within this, while its JVM is cold. */

@@ -21,7 +21,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class CommandRunner {
   private static final int MAX_IDLE_PARSERS_PER_COMMAND = 32;
 
-  /** The JVM ignores SIGPIPE, of which the launcher dies when its reader is gone. */
+  /** The JVM ignores SIGPIPE, which terminates the launcher when its reader has exited. */
   private static final int SIGPIPE_EXIT_CODE = 128 + 13;
 
   /** Building a parser costs far more than using one, so the daemon reuses them. */
@@ -34,10 +34,10 @@ public final class CommandRunner {
       try (invocation) {
         dispatchCommand(arguments, invocation);
       } finally {
-        invocation.out().flush();
+        invocation.getStdout().flush();
       }
     } catch (Exception e) {
-      if (invocation.out().isReaderGone()) {
+      if (invocation.getStdout().isReaderGone()) {
         return SIGPIPE_EXIT_CODE;
       }
       exitCode = ExitCode.forFailure(e);
@@ -54,7 +54,8 @@ public final class CommandRunner {
       runParser(CommandParser.createForAll(), arguments, invocation);
       return;
     }
-    Subcommand command = CommandRegistry.findJobCommand(arguments, invocation.workingDirectory());
+    Subcommand command =
+        CommandRegistry.findJobCommand(arguments, invocation.getWorkingDirectory());
     if (command != null) {
       command.run(invocation);
       return;
@@ -74,11 +75,11 @@ public final class CommandRunner {
   private static void runParser(CommandParser parser, List<String> arguments, Invocation invocation)
       throws Exception {
     try {
-      CommandLine selected = parser.parseArguments(arguments, invocation.workingDirectory());
+      CommandLine selected = parser.parseArguments(arguments, invocation.getWorkingDirectory());
       if (selected.isUsageHelpRequested()) {
-        invocation.out().print(selected.getUsageMessage(Ansi.OFF));
+        invocation.getStdout().print(selected.getUsageMessage(Ansi.OFF));
       } else if (selected.isVersionHelpRequested()) {
-        invocation.out().printLine("piton " + getVersion());
+        invocation.getStdout().printLine("piton " + getVersion());
       } else {
         selected.<Subcommand>getCommand().run(invocation);
       }
@@ -109,8 +110,8 @@ public final class CommandRunner {
 
   private static void printError(Invocation invocation, String message) {
     try {
-      invocation.err().printLine("piton: " + TerminalText.escapeText(message));
-      invocation.err().flush();
+      invocation.getStderr().printLine("piton: " + TerminalText.escapeText(message));
+      invocation.getStderr().flush();
     } catch (UncheckedIOException _) {
       // Standard error is closed; the exit code still reports the failure.
     }

@@ -13,7 +13,7 @@ final class CompletionCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) {
     invocation
-        .out()
+        .getStdout()
         .print(AutoComplete.bash("piton", CommandParser.createForAll().getCommandLine()));
   }
 }

@@ -45,27 +45,27 @@ public final class Invocation implements AutoCloseable {
     this.clients = clients;
   }
 
-  public Path workingDirectory() {
+  public Path getWorkingDirectory() {
     return workingDirectory;
   }
 
-  public Map<String, String> environment() {
+  public Map<String, String> getEnvironment() {
     return environment;
   }
 
-  public InputStream in() {
+  public InputStream getStdin() {
     return in;
   }
 
-  public Output out() {
+  public Output getStdout() {
     return out;
   }
 
-  public Output err() {
+  public Output getStderr() {
     return err;
   }
 
-  public Path home() {
+  public Path getHome() {
     return home;
   }
 

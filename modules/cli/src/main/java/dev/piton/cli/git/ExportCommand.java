@@ -16,14 +16,14 @@ import picocli.CommandLine.Command;
 public final class ExportCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) throws IOException {
-    if (invocation.out().isTerminal()) {
+    if (invocation.getStdout().isTerminal()) {
       throw new CommandException(
           ExitCode.USAGE, "the stream is binary; use `piton export | git -C DIR fast-import`");
     }
     try (ProgressReporter reporter = invocation.startProgress()) {
       GitExporter.exportMain(
           invocation.getRepository(),
-          invocation.out().getStream(),
+          invocation.getStdout().getStream(),
           (sequence, tipSequence) ->
               reporter.updateStatus(
                   () -> "Exported " + sequence + " of " + tipSequence + " changesets"));

@@ -55,7 +55,7 @@ public final class ImportCommand implements Subcommand {
     double seconds = Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1000.0;
     if (json.isEnabled()) {
       invocation
-          .out()
+          .getStdout()
           .printJson(
               new Summary(
                   result.importedCount(),
@@ -65,7 +65,7 @@ public final class ImportCommand implements Subcommand {
                   result.sequence()));
     } else {
       invocation
-          .out()
+          .getStdout()
           .printLine(
               String.format(
                   Locale.ROOT,

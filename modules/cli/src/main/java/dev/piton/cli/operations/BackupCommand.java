@@ -53,10 +53,10 @@ public final class BackupCommand implements Subcommand {
               backup.getTransferredBytes());
     }
     if (json.isEnabled()) {
-      invocation.out().printJson(summary);
+      invocation.getStdout().printJson(summary);
     } else {
       invocation
-          .out()
+          .getStdout()
           .printLine(
               "The backup holds sequence %d (%s): %d bytes, %d transferred"
                   .formatted(

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class ClusterCommand {
   static NodeLauncher createLauncher(Invocation invocation) {
-    return new NodeLauncher(invocation.getExecutable(), invocation.environment());
+    return new NodeLauncher(invocation.getExecutable(), invocation.getEnvironment());
   }
 
   @Command(name = "start", description = "Start one stopped node, without waiting for it.")

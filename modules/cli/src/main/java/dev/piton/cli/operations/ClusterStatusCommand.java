@@ -21,7 +21,7 @@ final class ClusterStatusCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) throws Exception {
-    printStatus(ClusterStatus.read(directory), json, invocation.out());
+    printStatus(ClusterStatus.read(directory), json, invocation.getStdout());
   }
 
   static void printStatus(ClusterStatus status, JsonOption json, Output output) {

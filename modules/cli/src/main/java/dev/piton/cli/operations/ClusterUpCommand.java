@@ -70,10 +70,10 @@ final class ClusterUpCommand implements Subcommand {
       cluster.start(
           ClusterCommand.createLauncher(invocation), line -> progress.updateStatus(() -> line));
     }
-    ClusterStatusCommand.printStatus(cluster.readStatus(), json, invocation.out());
+    ClusterStatusCommand.printStatus(cluster.readStatus(), json, invocation.getStdout());
     if (!json.isEnabled()) {
       invocation
-          .out()
+          .getStdout()
           .printLine(
               "\nSet PITON_URL to a host's URL, and PITON_TOKEN to the token in "
                   + TerminalText.quotePath(directory.resolve("cluster.json")));

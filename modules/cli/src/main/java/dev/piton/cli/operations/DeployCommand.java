@@ -38,7 +38,7 @@ public final class DeployCommand implements Subcommand {
   public void run(Invocation invocation) throws Exception {
     Deployment deployment = Deployment.write(topologyFile, outputDirectory, renewCertificates);
     if (json.isEnabled()) {
-      invocation.out().printJson(deployment);
+      invocation.getStdout().printJson(deployment);
       return;
     }
     TextTable table = new TextTable("NODE", "ADDRESS", "ACTION", "FILES WRITTEN");
@@ -46,6 +46,6 @@ public final class DeployCommand implements Subcommand {
       table.addRow(node.name(), node.address(), node.action(), String.join(" ", node.files()));
     }
     deployment.removedNodes().forEach(name -> table.addRow(name, null, "remove", ""));
-    table.printTo(invocation.out());
+    table.printTo(invocation.getStdout());
   }
 }

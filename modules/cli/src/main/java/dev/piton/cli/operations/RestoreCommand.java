@@ -69,10 +69,10 @@ public final class RestoreCommand implements Subcommand {
       }
     }
     if (json.isEnabled()) {
-      invocation.out().printJson(new Summary(manifest.changeset(), manifest.sequence()));
+      invocation.getStdout().printJson(new Summary(manifest.changeset(), manifest.sequence()));
     } else {
       invocation
-          .out()
+          .getStdout()
           .printLine(
               "Restored sequence %d (%s)".formatted(manifest.sequence(), manifest.changeset()));
     }

@@ -41,7 +41,7 @@ public final class ServeCommand implements Subcommand {
     ReloadingFile<NodeConfig> config = new ReloadingFile<>(configFile, NodeConfigFile::read);
     LogConfigurator.startLogging(
         config.getValue().name(),
-        invocation.err().getStream(),
+        invocation.getStderr().getStream(),
         logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
     Node.runNode(config);
   }

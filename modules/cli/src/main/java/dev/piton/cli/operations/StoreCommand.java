@@ -29,11 +29,11 @@ public final class StoreCommand {
     PitonClient client = invocation.getClient();
     Membership membership = operation.sendRequest(client, client.getCaller(), name);
     if (json.isEnabled()) {
-      invocation.out().printJson(membership);
+      invocation.getStdout().printJson(membership);
     } else {
       for (String voter : membership.voters()) {
         invocation
-            .out()
+            .getStdout()
             .printLine(
                 TerminalText.escapeLine(voter)
                     + (voter.equals(membership.leader()) ? " (leader)" : ""));

@@ -58,14 +58,14 @@ public final class TokenCommand {
         LocalCluster.open(directory).renewToken();
       } else {
         invocation
-            .err()
+            .getStderr()
             .printLine("Copy nodes/NAME/token-keys.json to every node; no restart is needed.");
       }
       if (json.isEnabled()) {
-        invocation.out().printJson(new KeySummary(keyIds.getLast(), keyIds));
+        invocation.getStdout().printJson(new KeySummary(keyIds.getLast(), keyIds));
       } else {
-        invocation.out().printLine("Signing key: " + keyIds.getLast());
-        invocation.out().printLine("Accepted keys: " + String.join(" ", keyIds));
+        invocation.getStdout().printLine("Signing key: " + keyIds.getLast());
+        invocation.getStdout().printLine("Accepted keys: " + String.join(" ", keyIds));
       }
     }
   }

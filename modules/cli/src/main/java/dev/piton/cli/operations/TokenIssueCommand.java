@@ -64,9 +64,9 @@ final class TokenIssueCommand implements Subcommand {
     String token =
         ClusterAuthority.open(directory).readTokenIssuer().issueToken(subject, scope, expiry);
     if (json.isEnabled()) {
-      invocation.out().printJson(new IssuedToken(token, subject, expiry.toString()));
+      invocation.getStdout().printJson(new IssuedToken(token, subject, expiry.toString()));
     } else {
-      invocation.out().printLine(token);
+      invocation.getStdout().printLine(token);
     }
   }
 

@@ -51,11 +51,11 @@ public final class VerifyCommand implements Subcommand {
         reports.add(VerificationReport.verifyStore(client, name, checkCount::set));
       }
       if (!json.isEnabled()) {
-        printReport(invocation.out(), reports.getLast());
+        printReport(invocation.getStdout(), reports.getLast());
       }
     }
     if (json.isEnabled()) {
-      invocation.out().printJson(new Result(reports));
+      invocation.getStdout().printJson(new Result(reports));
     }
     List<String> damagedNames =
         reports.stream()

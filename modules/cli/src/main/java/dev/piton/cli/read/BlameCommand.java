@@ -24,13 +24,13 @@ public final class BlameCommand extends FileCommand {
   public void run(Invocation invocation) {
     BlameResult blame = invocation.getQueries().blameFile(revision.getRevision(), path);
     if (json.isEnabled()) {
-      invocation.out().printJson(blame);
+      invocation.getStdout().printJson(blame);
     } else if (!blame.ranges().isEmpty()) {
       // The server blames at most Limits.MAX_BLAME_BYTES.
       ByteArrayOutputStream content = new ByteArrayOutputStream();
       FileContent.visitFile(
           invocation.getRepository(), blame.changeset(), path, _ -> {}, content::writeBytes);
-      printLines(invocation.out(), blame.ranges(), content.toString(UTF_8));
+      printLines(invocation.getStdout(), blame.ranges(), content.toString(UTF_8));
     }
   }
 

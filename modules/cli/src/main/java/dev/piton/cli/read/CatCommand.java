@@ -34,11 +34,11 @@ public final class CatCommand extends FileCommand {
   private void printFile(Invocation invocation, ObjectSource source, ChangesetId changeset)
       throws IOException {
     if (json.isEnabled()) {
-      FileJsonPrinter printer = new FileJsonPrinter(invocation.out(), changeset, path);
+      FileJsonPrinter printer = new FileJsonPrinter(invocation.getStdout(), changeset, path);
       FileContent.visitFile(source, changeset, path, printer::printHeader, printer::printChunk);
       printer.printEnd();
     } else {
-      FileContent.visitFile(source, changeset, path, _ -> {}, invocation.out()::printBytes);
+      FileContent.visitFile(source, changeset, path, _ -> {}, invocation.getStdout()::printBytes);
     }
   }
 }

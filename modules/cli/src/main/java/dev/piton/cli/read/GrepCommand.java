@@ -45,7 +45,7 @@ public final class GrepCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) {
     Queries queries = invocation.getQueries();
-    Output output = invocation.out();
+    Output output = invocation.getStdout();
     String expression = ignoresCase ? "(?i)" + pattern : pattern;
     PagedListing<GrepPage, GrepPage.Match> listing =
         PagedListing.of(

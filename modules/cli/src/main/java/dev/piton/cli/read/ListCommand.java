@@ -46,9 +46,9 @@ public final class ListCommand implements Subcommand {
             "entries",
             ListPage::entries);
     if (json.isEnabled()) {
-      listing.printJson(invocation.out());
+      listing.printJson(invocation.getStdout());
     } else {
-      listing.printText(invocation.out(), this::formatEntry);
+      listing.printText(invocation.getStdout(), this::formatEntry);
     }
   }
 

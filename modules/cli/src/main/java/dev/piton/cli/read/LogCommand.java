@@ -54,10 +54,10 @@ public final class LogCommand implements Subcommand {
             PageRequest.DEFAULT_LIMIT,
             maxCount);
     if (json.isEnabled()) {
-      listing.printJson(invocation.out());
+      listing.printJson(invocation.getStdout());
     } else {
       listing.printText(
-          invocation.out(),
+          invocation.getStdout(),
           entry ->
               isOneLine
                   ? ChangesetText.formatSummary(entry)

@@ -27,9 +27,9 @@ public final class ShowCommand implements Subcommand {
         PagedListing.of(
             page -> queries.showChangeset(revision.getRevision(), page), "files", ShowPage::files);
     if (json.isEnabled()) {
-      listing.printJson(invocation.out());
+      listing.printJson(invocation.getStdout());
     } else {
-      listing.printText(invocation.out(), ShowCommand::formatHeader, ShowCommand::formatFile);
+      listing.printText(invocation.getStdout(), ShowCommand::formatHeader, ShowCommand::formatFile);
     }
   }
 

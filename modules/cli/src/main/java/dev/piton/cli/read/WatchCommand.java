@@ -40,7 +40,7 @@ public final class WatchCommand implements Subcommand {
     if (afterSequence != null && afterSequence < 0) {
       throw new CommandException(ExitCode.USAGE, "--after=" + afterSequence + " is negative");
     }
-    Output output = invocation.out();
+    Output output = invocation.getStdout();
     invocation
         .getQueries()
         .watchChangesets(

@@ -113,11 +113,11 @@ final class BenchCommand implements Subcommand {
     BenchmarkReport report =
         isDeployment ? measureDeployment(invocation, steps) : measureOwnCluster(invocation, steps);
     if (json.isEnabled()) {
-      invocation.out().printJson(report);
+      invocation.getStdout().printJson(report);
     } else {
       report
           .formatLines()
-          .forEach(line -> invocation.out().printLine(TerminalText.escapeLine(line)));
+          .forEach(line -> invocation.getStdout().printLine(TerminalText.escapeLine(line)));
     }
   }
 
@@ -130,7 +130,7 @@ final class BenchCommand implements Subcommand {
             invocation
                 .getVariable("PITON_CA_FILE")
                 .map(file ->
-                    TlsContexts.createClientContext(invocation.workingDirectory().resolve(file)))
+                    TlsContexts.createClientContext(invocation.getWorkingDirectory().resolve(file)))
                 .orElse(null))) {
       return LandSections.measureDeployment(
           stores,

@@ -51,9 +51,9 @@ final class CompareCommand implements Subcommand {
               work.path().resolve("cluster"),
               ReportOptions.createStepPrinter(invocation));
       if (json.isEnabled()) {
-        invocation.out().printLine(SimJson.MAPPER.writeValueAsString(comparison));
+        invocation.getStdout().printLine(SimJson.MAPPER.writeValueAsString(comparison));
       } else {
-        comparison.formatTable().forEach(invocation.out()::printLine);
+        comparison.formatTable().forEach(invocation.getStdout()::printLine);
       }
     }
   }

@@ -133,10 +133,10 @@ final class GenerateCommand implements Subcommand {
       traces.add(trace.toString());
     }
     if (json.isEnabled()) {
-      invocation.out().printJson(new Result(gitDirectory.toString(), traces));
+      invocation.getStdout().printJson(new Result(gitDirectory.toString(), traces));
     } else {
-      invocation.out().printLine(TerminalText.escapeLine(gitDirectory.toString()));
-      traces.forEach(trace -> invocation.out().printLine(TerminalText.escapeLine(trace)));
+      invocation.getStdout().printLine(TerminalText.escapeLine(gitDirectory.toString()));
+      traces.forEach(trace -> invocation.getStdout().printLine(TerminalText.escapeLine(trace)));
     }
   }
 }

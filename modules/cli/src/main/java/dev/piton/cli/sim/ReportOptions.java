@@ -53,9 +53,9 @@ final class ReportOptions {
       }
     }
     if (json.isEnabled()) {
-      invocation.out().printLine(SimJson.MAPPER.writeValueAsString(report));
+      invocation.getStdout().printLine(SimJson.MAPPER.writeValueAsString(report));
     } else {
-      summary.forEach(line -> invocation.out().printLine(TerminalText.escapeLine(line)));
+      summary.forEach(line -> invocation.getStdout().printLine(TerminalText.escapeLine(line)));
     }
     if (!report.passed()) {
       throw new CommandException(
@@ -71,8 +71,8 @@ final class ReportOptions {
   /** Returns a sink for the steps of a run, which go to standard error. */
   static Consumer<String> createStepPrinter(Invocation invocation) {
     return step -> {
-      invocation.err().printLine(TerminalText.escapeLine(step));
-      invocation.err().flush();
+      invocation.getStderr().printLine(TerminalText.escapeLine(step));
+      invocation.getStderr().flush();
     };
   }
 }

@@ -96,9 +96,9 @@ final class ScaleCommand implements Subcommand {
                 Duration.ofSeconds(idleTimeoutSeconds)),
             ReportOptions.createStepPrinter(invocation));
     if (json.isEnabled()) {
-      invocation.out().printLine(SimJson.MAPPER.writeValueAsString(report));
+      invocation.getStdout().printLine(SimJson.MAPPER.writeValueAsString(report));
     } else {
-      report.formatLines().forEach(invocation.out()::printLine);
+      report.formatLines().forEach(invocation.getStdout()::printLine);
     }
   }
 

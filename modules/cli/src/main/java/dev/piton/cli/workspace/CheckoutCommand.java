@@ -63,7 +63,7 @@ public final class CheckoutCommand implements JobCommand {
   public void run(Invocation invocation) {
     CheckoutRequest request =
         new CheckoutRequest(
-            directory, paths, revision.getRevision(), isClean, invocation.workingDirectory());
+            directory, paths, revision.getRevision(), isClean, invocation.getWorkingDirectory());
     Base base;
     try (ProgressReporter progress = invocation.startProgress()) {
       base =

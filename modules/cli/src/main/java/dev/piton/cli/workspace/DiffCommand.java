@@ -73,14 +73,14 @@ public final class DiffCommand implements Subcommand {
             "files",
             DiffPage::files);
     if (json.isEnabled()) {
-      listing.printJson(invocation.out());
+      listing.printJson(invocation.getStdout());
     } else if (isListing) {
       listing.printText(
-          invocation.out(), file -> StatusCommand.formatLine(file.status(), file.path()));
+          invocation.getStdout(), file -> StatusCommand.formatLine(file.status(), file.path()));
     } else {
       invocation
           .getQueries()
-          .writePatch(oldRevision, newRevision, paths, openPatchStream(invocation.out()));
+          .writePatch(oldRevision, newRevision, paths, openPatchStream(invocation.getStdout()));
     }
   }
 
@@ -98,9 +98,9 @@ public final class DiffCommand implements Subcommand {
                       || (file.from() != null && selection.contains(file.from())))
               .toList();
       if (json.isEnabled()) {
-        invocation.out().printJson(new Report(base, files));
+        invocation.getStdout().printJson(new Report(base, files));
       } else if (isListing) {
-        files.forEach(file -> invocation.out().printLine(StatusCommand.formatFile(file)));
+        files.forEach(file -> invocation.getStdout().printLine(StatusCommand.formatFile(file)));
       } else if (!files.isEmpty()) {
         LocalPatch.writePatch(
             workspace.getRepository(),
@@ -109,7 +109,7 @@ public final class DiffCommand implements Subcommand {
                 .filter(change -> selection.contains(change.path()))
                 .toList(),
             localFiles,
-            openPatchStream(invocation.out()));
+            openPatchStream(invocation.getStdout()));
       }
     }
   }

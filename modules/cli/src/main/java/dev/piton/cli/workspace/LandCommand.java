@@ -68,7 +68,7 @@ public final class LandCommand implements Subcommand {
               invocation, json, new Base(landed.changeset(), landed.sequence()));
       case LandResult.Conflict conflict -> {
         if (json.isEnabled()) {
-          invocation.out().printJson(new Conflicts(conflict.paths()));
+          invocation.getStdout().printJson(new Conflicts(conflict.paths()));
         }
         throw new CommandException(
             ExitCode.CONFLICT,

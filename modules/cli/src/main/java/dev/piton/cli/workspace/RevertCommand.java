@@ -35,7 +35,7 @@ public final class RevertCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) {
-    if (Workspace.findRoot(invocation.workingDirectory()) == null) {
+    if (Workspace.findRoot(invocation.getWorkingDirectory()) == null) {
       Workspaces.printChangeset(
           invocation, json, new Base(createRevert(invocation, Revision.main()), null));
       return;

@@ -65,9 +65,9 @@ public final class StatusCommand implements Subcommand {
                   .toList(),
               state.pendingLand() != null);
       if (json.isEnabled()) {
-        invocation.out().printJson(report);
+        invocation.getStdout().printJson(report);
       } else {
-        printText(invocation.out(), report);
+        printText(invocation.getStdout(), report);
       }
       Workspaces.warnOfSavedFiles(invocation, workspace);
     }

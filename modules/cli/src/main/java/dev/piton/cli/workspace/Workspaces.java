@@ -22,14 +22,14 @@ final class Workspaces {
 
   static Workspace openWorkspace(Invocation invocation) {
     return Workspace.open(
-        invocation.workingDirectory(), invocation::getRepository, SystemCalls.getNative());
+        invocation.getWorkingDirectory(), invocation::getRepository, SystemCalls.getNative());
   }
 
   static void printChangeset(Invocation invocation, JsonOption json, Base base) {
     if (json.isEnabled()) {
-      invocation.out().printJson(base);
+      invocation.getStdout().printJson(base);
     } else {
-      invocation.out().printLine(base.changeset().toString());
+      invocation.getStdout().printLine(base.changeset().toString());
     }
   }
 
@@ -44,7 +44,7 @@ final class Workspaces {
         List<RepositoryPath> conflicts) {}
     if (json.isEnabled()) {
       invocation
-          .out()
+          .getStdout()
           .printJson(
               new Report(
                   result.base().changeset(),
@@ -53,13 +53,15 @@ final class Workspaces {
                   result.mergedPaths(),
                   result.conflictPaths()));
     } else {
-      invocation.out().printLine(result.base().changeset().toString());
+      invocation.getStdout().printLine(result.base().changeset().toString());
       result
           .mergedPaths()
-          .forEach(path -> invocation.out().printLine("merged   " + TerminalText.quotePath(path)));
+          .forEach(
+              path -> invocation.getStdout().printLine("merged   " + TerminalText.quotePath(path)));
       result
           .conflictPaths()
-          .forEach(path -> invocation.out().printLine("conflict " + TerminalText.quotePath(path)));
+          .forEach(
+              path -> invocation.getStdout().printLine("conflict " + TerminalText.quotePath(path)));
     }
     warnOfSavedFiles(invocation, workspace);
     if (!result.conflictPaths().isEmpty()) {
@@ -88,8 +90,8 @@ final class Workspaces {
   }
 
   static void printWarning(Invocation invocation, String warning) {
-    invocation.err().printLine("piton: warning: " + TerminalText.escapeLine(warning));
-    invocation.err().flush();
+    invocation.getStderr().printLine("piton: warning: " + TerminalText.escapeLine(warning));
+    invocation.getStderr().flush();
   }
 
   /** Returns {@code option}, or else the author that the environment names. */

@@ -63,7 +63,7 @@ final class CheckoutBenchmark {
 
   /**
    * Returns the median of the first of {@code pitonMethods} against the others' and its peers'. The
-   * methods take turns on the same jobs.
+   * methods alternate on the same jobs.
    */
   Comparison compareMethods(
       List<Method> pitonMethods, GitOrigin origin, List<CheckoutJob> jobs, int sampleCount)

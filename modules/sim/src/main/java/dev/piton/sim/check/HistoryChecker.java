@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 
 /**
  * Checks histories against every {@link Promise}, in two streaming passes. The first keeps the
- * merges and builds the model. The second judges each job by itself, and collects the times of the
+ * merges and builds the model. The second checks each job by itself, and collects the times of the
  * jobs that pass, which {@link RealTimeOrder} then judges together. This package uses no code of
  * the server.
  */

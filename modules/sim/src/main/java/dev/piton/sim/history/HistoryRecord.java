@@ -35,7 +35,7 @@ public sealed interface HistoryRecord {
   /** The first record. */
   record Header(int version, String machine) implements HistoryRecord {}
 
-  /** Only jobs of the replay count for latency. The checker judges all of them. */
+  /** Only jobs of the replay count for latency. The checker checks all of them. */
   enum Phase {
     WARM_UP,
     REPLAY,

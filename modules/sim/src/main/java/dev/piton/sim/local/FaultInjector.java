@@ -24,8 +24,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out the faults of a trace, each on a thread of its own. A node is under one fault at a
- * time: a target that leaves a choice picks another node, and a fault that finds none is reported.
+ * Injects the faults of a trace, each on a thread of its own. A node is under one fault at a time:
+ * a target that leaves a choice picks another node, and a fault that finds none is reported.
  */
 final class FaultInjector implements AutoCloseable {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);

@@ -165,7 +165,7 @@ public final class MachineReplay {
     }
   }
 
-  /** The operator carries out the trace's faults; the history only marks when they were due. */
+  /** The operator injects the trace's faults; the history only marks when they were due. */
   private void recordFaultMarks(HistoryWriter history) {
     for (TraceEvent.Fault fault : faults) {
       long dueMicros = startMicros + fault.atMicros();

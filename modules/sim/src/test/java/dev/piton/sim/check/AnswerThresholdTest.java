@@ -53,7 +53,7 @@ class AnswerThresholdTest {
 
   @ParameterizedTest
   @CsvSource({"10,true", "9,false"})
-  void carriesRateOnlyWithinP99(int maxP99Millis, boolean expectedMet) {
+  void sustainsRateOnlyWithinP99(int maxP99Millis, boolean expectedMet) {
     RateCriterion criterion = new RateCriterion(Duration.ofMillis(maxP99Millis), JOB_COUNT);
     criterion.addRecord(ScriptedHistory.createCheckout(1, List.of("a"), 2, Map.of()));
     assertThat(criterion.isMet()).isEqualTo(expectedMet);

@@ -92,7 +92,8 @@ final class Sequencer implements AutoCloseable {
   }
 
   /**
-   * Waits for room in the pipeline, and drops the speculative state if it has diverged from main.
+   * Waits for a free slot in the pipeline, and drops the speculative state if it has diverged from
+   * main.
    */
   private void retireBatches() throws InterruptedException {
     boolean hasFailed = false;

@@ -144,7 +144,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     }
   }
 
-  /** Returns true for a write that a collection has overtaken, and for the reverse. */
+  /** Returns true for a write prepared before an applied collection, and for the reverse. */
   private boolean isInvalidatedByCollection(LogEntry entry) {
     return switch (entry) {
       case LogEntry.Upload upload -> !storage.uploads().hasAllChunks(upload.objects());
