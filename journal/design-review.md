@@ -20,7 +20,7 @@ its handler in place of the JVM's. A store's Flight Recorder profile from before
 |---|---|
 | Recursive deletion was written six times, the sync of a path and the attempt to lock a file three times each | The module `io`. No existing module could hold them: `consensus` depends on none, and `model` does no I/O |
 | The root packages of `cli`, `consensus` and `workspace` each formed a cycle with their subpackages | Six classes and two factory methods moved; `ModuleDependencyTest` forbids a cycle |
-| One unused method; no unused option | Removed |
+| The launcher and the daemon relayed standard input, which no command reads; two unused methods | Removed |
 | About 100 lines had an everyday word for a technical term | Replaced. The first pass replaced substrings and damaged two comments |
 
 These were left, because each pair differs in what it must guarantee:

@@ -14,7 +14,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-enum { FRAME_STARTED = 'S', FRAME_STDOUT = 'O', FRAME_STDERR = 'E', FRAME_READ = 'R', FRAME_EXIT = 'X' };
+enum { FRAME_STARTED = 'S', FRAME_STDOUT = 'O', FRAME_STDERR = 'E', FRAME_EXIT = 'X' };
 
 enum {
   BUFFER_SIZE = 64 * 1024,
@@ -57,10 +57,10 @@ static bool receive_bytes(int connection, void *bytes, size_t length) {
   return true;
 }
 
-/* Returns whether to repeat a read or write that failed. The caller's streams may be non-blocking. */
-static bool wait_for_retry(int descriptor, short event) {
+/* Returns whether to repeat a write that failed. The caller's streams may be non-blocking. */
+static bool wait_for_retry(int descriptor) {
   if (errno != EAGAIN) return errno == EINTR;
-  poll(&(struct pollfd){.fd = descriptor, .events = event}, 1, -1);
+  poll(&(struct pollfd){.fd = descriptor, .events = POLLOUT}, 1, -1);
   return true;
 }
 
@@ -68,21 +68,10 @@ static bool wait_for_retry(int descriptor, short event) {
 static bool write_output(int descriptor, size_t length) {
   for (size_t offset = 0; offset < length && !received_signal;) {
     ssize_t count = write(descriptor, buffer + offset, length - offset);
-    if (count < 0 && !wait_for_retry(descriptor, POLLOUT)) return false;
+    if (count < 0 && !wait_for_retry(descriptor)) return false;
     if (count > 0) offset += (size_t)count;
   }
   return true;
-}
-
-static void forward_input(int connection) {
-  ssize_t count = -1;
-  while (!received_signal && (count = read(STDIN_FILENO, buffer, BUFFER_SIZE)) < 0 &&
-         wait_for_retry(STDIN_FILENO, POLLIN)) {
-  }
-  uint32_t length = htonl((uint32_t)count);
-  if (send_bytes(connection, &length, sizeof length) && count > 0) {
-    send_bytes(connection, buffer, (size_t)count);
-  }
 }
 
 static bool send_request(int connection, uint64_t key, char **arguments) {
@@ -155,9 +144,7 @@ static int relay_frames(int connection, int lost_exit_code) {
   while (receive_bytes(connection, &frame, sizeof frame)) {
     uint32_t value = ntohl(frame.value);
     if (frame.type == FRAME_EXIT) return (int)value;
-    if (frame.type == FRAME_READ) {
-      forward_input(connection);
-    } else if (value > BUFFER_SIZE || !receive_bytes(connection, buffer, value)) {
+    if (value > BUFFER_SIZE || !receive_bytes(connection, buffer, value)) {
       break;
     } else if (frame.type == FRAME_STDERR) {
       write_output(STDERR_FILENO, value);

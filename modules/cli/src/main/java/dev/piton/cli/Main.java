@@ -88,7 +88,6 @@ public final class Main {
     return new Invocation(
         Path.of("").toAbsolutePath(),
         System.getenv(),
-        System.in,
         new Output(
             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES),
             Boolean.getBoolean("piton.stdout.terminal")),

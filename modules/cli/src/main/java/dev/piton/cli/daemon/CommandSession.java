@@ -34,7 +34,7 @@ final class CommandSession {
             : ExitCode.UNAVAILABLE;
     connection.sendStarted(lostExitCode.getValue());
     executor.execute(() -> {
-      connection.receiveUntilCancelled();
+      connection.awaitCancellation();
       cancelCommand();
     });
     int exitCode;
@@ -50,7 +50,6 @@ final class CommandSession {
     return new Invocation(
         request.workingDirectory(),
         request.environment(),
-        connection.openStdin(),
         new Output(
             new BufferedOutputStream(connection.openStdout(), LauncherConnection.MAX_FRAME_BYTES),
             request.isStdoutTerminal()),

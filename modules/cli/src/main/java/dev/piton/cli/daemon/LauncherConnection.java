@@ -2,15 +2,10 @@ package dev.piton.cli.daemon;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 
 /**
  * The daemon's side of the protocol with {@code launcher/relay.c}. Both come from one build, so the
@@ -23,12 +18,11 @@ import java.util.concurrent.BlockingQueue;
  * <ul>
  *   <li>{@code S}: the command starts. The value is the exit code if the connection is lost.
  *   <li>{@code O}, {@code E}: that many bytes of standard output or standard error follow.
- *   <li>{@code R}: asks for standard input. The launcher answers with a count (4; 0 at the end, -1
- *       on an error) and the bytes. Input is read only on demand, so a shell loop keeps its own.
  *   <li>{@code X}: the exit code.
  * </ul>
  *
- * <p>The end of the launcher's stream cancels the command. Frames may be sent from any thread.
+ * <p>The end of the launcher's stream cancels the command. No command reads standard input, so it
+ * is not relayed. Frames may be sent from any thread.
  */
 final class LauncherConnection {
   static final int MAX_FRAME_BYTES = 64 * 1024;
@@ -40,7 +34,6 @@ final class LauncherConnection {
   private static final int MAX_REQUEST_BYTES = 8 * 1024 * 1024;
 
   private final SocketChannel channel;
-  private final BlockingQueue<Optional<ByteBuffer>> inputChunks = new ArrayBlockingQueue<>(1);
 
   LauncherConnection(SocketChannel channel) {
     this.channel = channel;
@@ -55,14 +48,10 @@ final class LauncherConnection {
         readFully(header.getInt(), MAX_REQUEST_BYTES).array());
   }
 
-  /** Passes standard input on, and returns when the launcher cancels or the channel is closed. */
-  void receiveUntilCancelled() {
+  /** Returns when the launcher cancels or the channel is closed. */
+  void awaitCancellation() {
     try {
-      Optional<ByteBuffer> chunk;
-      do {
-        int count = readFully(Integer.BYTES, Integer.BYTES).getInt();
-        chunk = count < 0 ? Optional.empty() : Optional.of(readFully(count, MAX_FRAME_BYTES));
-      } while (inputChunks.offer(chunk));
+      readFully(1, 1);
     } catch (IOException _) {
       // The end of the stream is the cancellation.
     }
@@ -82,10 +71,6 @@ final class LauncherConnection {
 
   OutputStream openStderr() {
     return new FrameOutputStream('E');
-  }
-
-  InputStream openStdin() {
-    return new DemandInputStream();
   }
 
   private synchronized void sendFrame(char type, int value, ByteBuffer payload) throws IOException {
@@ -129,39 +114,6 @@ final class LauncherConnection {
         int count = Math.min(length - sent, MAX_FRAME_BYTES);
         sendFrame(frameType, count, ByteBuffer.wrap(bytes, offset + sent, count));
         sent += count;
-      }
-    }
-  }
-
-  private final class DemandInputStream extends InputStream {
-    private ByteBuffer chunk = ByteBuffer.allocate(0);
-
-    @Override
-    public int read() throws IOException {
-      byte[] bytes = new byte[1];
-      return read(bytes, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
-    }
-
-    @Override
-    public synchronized int read(byte[] bytes, int offset, int length) throws IOException {
-      if (length == 0) {
-        return 0;
-      }
-      if (!chunk.hasRemaining()) {
-        chunk = requestChunk();
-      }
-      int count = Math.min(length, chunk.remaining());
-      chunk.get(bytes, offset, count);
-      return count == 0 ? -1 : count;
-    }
-
-    private ByteBuffer requestChunk() throws IOException {
-      sendFrame('R', 0, ByteBuffer.allocate(0));
-      try {
-        return inputChunks.take().orElseThrow(() -> new IOException("cannot read standard input"));
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException();
       }
     }
   }

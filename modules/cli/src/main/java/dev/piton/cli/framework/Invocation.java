@@ -4,7 +4,6 @@ import dev.piton.api.Caller;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.client.PitonClient;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Invocation implements AutoCloseable {
   private final Path workingDirectory;
   private final Map<String, String> environment;
-  private final InputStream in;
   private final Output out;
   private final Output err;
   private final Path home;
@@ -31,14 +29,12 @@ public final class Invocation implements AutoCloseable {
   public Invocation(
       Path workingDirectory,
       Map<String, String> environment,
-      InputStream in,
       Output out,
       Output err,
       Path home,
       ClientPool clients) {
     this.workingDirectory = workingDirectory;
     this.environment = environment;
-    this.in = in;
     this.out = out;
     this.err = err;
     this.home = home;
@@ -53,20 +49,12 @@ public final class Invocation implements AutoCloseable {
     return environment;
   }
 
-  public InputStream getStdin() {
-    return in;
-  }
-
   public Output getStdout() {
     return out;
   }
 
   public Output getStderr() {
     return err;
-  }
-
-  public Path getHome() {
-    return home;
   }
 
   /** Returns the value of an environment variable, treating a blank value as absent. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -14,7 +13,6 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,21 +55,6 @@ class LauncherConnectionTest {
   void oversizedRequestIsRefusedBeforeItIsRead() throws IOException {
     writeHeader(1, Integer.MAX_VALUE);
     assertThatThrownBy(connection::readRequest).hasMessageContaining("maxSizeBytes");
-  }
-
-  @Test
-  void standardInputIsRequestedAChunkAtATime() throws Exception {
-    Thread.startVirtualThread(connection::receiveUntilCancelled);
-    FutureTask<byte[]> input = new FutureTask<>(connection.openStdin()::readAllBytes);
-    Thread.startVirtualThread(input);
-
-    DataInputStream frames = new DataInputStream(Channels.newInputStream(launcherChannel));
-    for (String chunk : new String[] {"first ", "second", ""}) {
-      assertThat(frames.readNBytes(5)).containsExactly('R', 0, 0, 0, 0);
-      launcherOutput.writeInt(chunk.length());
-      launcherOutput.writeBytes(chunk);
-    }
-    assertThat(input.get()).asString(UTF_8).isEqualTo("first second");
   }
 
   private void writeHeader(int argumentCount, int stringBytes) throws IOException {
