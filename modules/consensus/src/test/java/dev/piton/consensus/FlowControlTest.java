@@ -1,5 +1,8 @@
 package dev.piton.consensus;
 
+import static dev.piton.consensus.TestCluster.awaitFailure;
+import static dev.piton.consensus.TestCluster.readValues;
+import static dev.piton.consensus.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +36,38 @@ class FlowControlTest {
         permission.complete(null);
       }
       timeCommits(leader, 200);
+    }
+  }
+
+  @Test
+  void stalledFollowerHoldsBoundedBacklogAndNeverConfirmsStaleRead() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      // The bound is twice this threshold. Waiting saves keep the leader's log whole.
+      cluster.snapshotThresholdBytes = 64 << 20;
+      TestNode leader = cluster.startAll();
+      TestNode slow = cluster.listOthers(leader).getFirst();
+      var permission = new CompletableFuture<Void>();
+      try {
+        slow.machine.applyPermission = permission;
+        leader.machine.savePermission = permission;
+        long startIndex = leader.log.getStatus().lastLogIndex();
+        String padding = "x".repeat(1 << 20);
+        for (int index = 0; index < 150; index++) {
+          cluster.commitValue(index + padding);
+        }
+        waitUntil("a full backlog", () -> slow.log.getStatus().lastLogIndex() > startIndex + 120);
+
+        // The read's timeout also gives the follower time to accept more, if it could.
+        assertThat(awaitFailure(slow.log.readIndex()))
+            .isEqualTo(ConsensusException.Reason.UNAVAILABLE);
+        assertThat(slow.log.getStatus().lastLogIndex()).isLessThan(startIndex + 135);
+      } finally {
+        permission.complete(null);
+      }
+      // Hash codes keep a failure's message short.
+      assertThat(readValues(slow).stream().map(String::hashCode))
+          .hasSize(150)
+          .isEqualTo(readValues(leader).stream().map(String::hashCode).toList());
     }
   }
 

@@ -17,9 +17,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * SOFAJRaft's log storage as append-only segment files: each byte is written once, compaction
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentedLog implements LogStorage, AutoCloseable {
   public static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
+
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
+  private static final long SLOW_APPEND_MILLIS = 250;
 
   private final Path directory;
   private final long segmentBytes;
@@ -161,6 +167,7 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
     if (entries.isEmpty()) {
       return 0;
     }
+    long startNanos = System.nanoTime();
     try {
       getWritableSegment(entries.getFirst().getId().getIndex())
           .appendRecords(entries.stream().map(CODEC.encoder()::encode).toList());
@@ -169,6 +176,10 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
       return 0;
     }
     entries.forEach(this::indexEntry);
+    long durationMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    if (durationMillis >= SLOW_APPEND_MILLIS) {
+      LOG.warn("appending entryCount={} took durationMillis={}", entries.size(), durationMillis);
+    }
     return entries.size();
   }
 
