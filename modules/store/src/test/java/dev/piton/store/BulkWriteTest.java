@@ -36,6 +36,7 @@ import dev.piton.model.Text;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeValue;
 import java.io.ByteArrayInputStream;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -72,6 +73,20 @@ class BulkWriteTest extends ClusterTestBase {
         ADMIN,
         new LandRequest.OfImport(
             expectedTip + "/" + commits.length, expectedTip, List.of(commits)));
+  }
+
+  @Test
+  void pacesLargeBlobAfterSmallLand() {
+    byte[] content = createRandomBytes(17 << 20);
+    BlobId id = new BlobId(Digest.compute(content));
+    long startNanos = System.nanoTime();
+    landOnTip(store, writeText("small", "small"));
+
+    BlobRef blob = store.putBlob(ADMIN, id, new ByteArrayInputStream(content));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(500));
+    assertThat(Blobs.readBytes(store, blob)).isEqualTo(content);
   }
 
   @Test

@@ -28,6 +28,9 @@ final class TreeStager {
    */
   private static final int MAX_ROUND_COUNT = 6;
 
+  /** Every replica applies the last gap on its serial path, at the cost of a diff and an edit. */
+  private static final int MAX_FINAL_GAP_FILE_COUNT = 8;
+
   private final ObjectTable objects;
   private final MainTable main;
   private final Uploader uploader;
@@ -53,7 +56,7 @@ final class TreeStager {
       if (tip == null || gapFileCount < 0) {
         return null;
       }
-      if (gapFileCount <= PreparedLand.MAX_SMALL_FILE_COUNT / 4) {
+      if (gapFileCount <= MAX_FINAL_GAP_FILE_COUNT) {
         return staged;
       }
       staged = gapFileCount < land.countFiles() ? applyGap(staged, tip) : applyOwnFiles(land, tip);

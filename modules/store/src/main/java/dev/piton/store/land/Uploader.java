@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 /**
  * Replicates objects in bounded entries. All uploads share one small window of bytes in flight, so
  * a land never waits behind more than that in the log. While small lands arrive, the window shrinks
- * to about one entry of a few milliseconds. Leader only. Thread-safe.
+ * to about one entry of a few milliseconds, and each upload is paced. Leader only. Thread-safe.
  */
 public final class Uploader {
   private static final int WINDOW_BYTES = 4 << 20;
@@ -40,6 +40,12 @@ public final class Uploader {
 
   /** Applying so many objects takes about as long as replicating a full entry. */
   private static final int YIELDING_OBJECT_COUNT = 256;
+
+  /**
+   * Leaves the log and the disk idle for most of the time. It cuts small lands' p99 beside a large
+   * blob by more than half, and makes that blob three times as slow; see journal/large-binaries.md.
+   */
+  private static final long YIELDING_BYTES_PER_SECOND = 32 << 20;
 
   private static final Duration YIELD_DURATION = Duration.ofSeconds(1);
   private static final Duration WINDOW_TIMEOUT = Duration.ofSeconds(5);
@@ -120,6 +126,7 @@ public final class Uploader {
     private final Deque<CompletableFuture<Quorum.Outcome>> proposals = new ArrayDeque<>();
     private List<StoredObject> objects = new ArrayList<>();
     private int sizeBytes;
+    private Deadline pacingDeadline = Deadline.after(Duration.ZERO);
 
     @Override
     public void accept(StoredObject object) {
@@ -153,7 +160,17 @@ public final class Uploader {
       return (int) (WINDOW_BYTES * Math.min(1, fullness));
     }
 
+    /** Waits outside the window, so other uploads proceed. An upload of one entry never waits. */
+    private void paceEntry() {
+      if (!yieldDeadline.isExpired()) {
+        pacingDeadline.sleepUntilExpired();
+      }
+      pacingDeadline =
+          Deadline.after(Duration.ofSeconds(sizeBytes).dividedBy(YIELDING_BYTES_PER_SECOND));
+    }
+
     private void proposeObjects() {
+      paceEntry();
       while (!proposals.isEmpty() && proposals.getFirst().isDone()) {
         Quorum.awaitApplied(proposals.removeFirst(), Duration.ZERO);
       }
