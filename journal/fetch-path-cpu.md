@@ -74,7 +74,7 @@ once, and both reached only 400 checkouts/s, so neither node had finished compil
 | `1f240f8`, before | 381 | Not measured |
 | `531a944`, with other work of the same hour | 519 | 48 |
 
-Three alternating runs on an idle machine are still missing.
+[read-gains.md](read-gains.md#a-region-cache) has three rounds of each change on an idle machine. The pooled buffers gain nothing there.
 
 ## Distance to the roofline
 

@@ -9,7 +9,8 @@ On real 1-core hosts, the host cache took about 25 ms of CPU per checkout, on th
 A host cache pinned to one core, with 22 MiB for objects (10% of the tip) and no disk, below a region cache over TLS. A client
 replays the checkouts of `piton sim generate --seed 9 --commits 300` through `Download`, and lands 17 edits before each, which is
 what 50 lands/s are to a host with 3 checkouts/s. The variants ran at the same time on the same checkouts, without an AOT cache.
-The machine was shared, at a load average of 60 to 360, so only CPU time within one run is comparable. Each ran once.
+The machine was shared, at a load average of 60 to 360, so only CPU time within one run is comparable. Each ran once;
+[read-gains.md](read-gains.md#a-one-core-host) has five rounds of each change on an idle machine.
 
 ## Where the time went
 

@@ -73,7 +73,8 @@ Tip checkouts of up to 500 files, in ms. Each row is one run, with new daemons.
 
 The rows with the queue also measure later, and the tail falls for two minutes while C1 finishes, so they overstate its gain.
 In the periods that both runs share, from 30 to 90 s, the 5-second p99s were 219 to 609 ms without it and 191 to 367 with it.
-The queue was not run at peak from the start.
+A [later comparison](read-gains.md#a-one-core-host) times each change by itself. At peak from the start, the queue made no difference there,
+and the longest pause was 19 ms against 28.
 
 ## What failed
 

@@ -47,5 +47,5 @@ run, so only CPU time is comparable. Compiler threads are left out.
 | Host cache | 4,340 | 3,810 |
 | Command daemon | 6,740 | 6,460 |
 
-The second variant also had a smaller young generation in the daemon. [host-tail.md](host-tail.md) has the latency on
-separate machines.
+The second variant also had a smaller young generation in the daemon; [read-gains.md](read-gains.md#a-one-core-host) times the two separately.
+[host-tail.md](host-tail.md) has the latency on separate machines.
