@@ -2,7 +2,6 @@ package dev.piton.cache;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.model.CompressionExperiment;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,14 +16,11 @@ final class ObjectCache implements AutoCloseable {
   final LongAdder memoryHitCount = new LongAdder();
   final LongAdder diskHitCount = new LongAdder();
   private final ObjectMemory memory;
-  private final boolean compressesOnAdmission;
   private final @Nullable DiskCache disk;
   private final Function<StoredObject, CachedObject> verifier;
 
   ObjectCache(CacheOptions options, Function<StoredObject, CachedObject> verifier) {
     this.verifier = verifier;
-    compressesOnAdmission =
-        options.tier() == Tier.HOST && CompressionExperiment.DESIGN.equals("stream");
     memory =
         options.tier() == Tier.HOST
             ? new ClockMemory(options.memoryBytes())
@@ -74,13 +70,7 @@ final class ObjectCache implements AutoCloseable {
     return cached != null ? cached : verifier.apply(object);
   }
 
-  void admitObject(CachedObject received) {
-    CachedObject cached =
-        compressesOnAdmission
-                && received.tree() == null
-                && peekObject(received.object().id()) == null
-            ? new CachedObject(received.object().toCompressed(), null)
-            : received;
+  void admitObject(CachedObject cached) {
     if (memory.addObject(cached) && disk != null) {
       disk.writeObject(cached.object());
     }

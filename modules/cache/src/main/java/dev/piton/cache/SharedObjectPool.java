@@ -13,17 +13,11 @@ import java.util.Arrays;
  * something else refers to it. Thread-safe.
  */
 public final class SharedObjectPool {
-  /** In the experiment every host pays for its own decompression and hashing. */
-  private static final boolean IS_DISABLED = System.getProperty("piton.compression") != null;
-
   private final Cache<ObjectId, CachedObject> objects =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
   /** Equivalent to {@link CachedObject#verify}. */
   CachedObject verifyObject(StoredObject object) {
-    if (IS_DISABLED) {
-      return CachedObject.verify(object);
-    }
     // A quiet read takes no lock and writes to no buffer.
     CachedObject shared = objects.policy().getIfPresentQuietly(object.id());
     if (shared != null && Arrays.equals(shared.object().encoded(), object.encoded())) {

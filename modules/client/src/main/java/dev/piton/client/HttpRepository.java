@@ -23,7 +23,6 @@ import dev.piton.client.wire.Rpc;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.CompressionExperiment;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.ErrorCode;
@@ -31,11 +30,9 @@ import dev.piton.model.Manifest;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
-import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -145,32 +142,7 @@ public class HttpRepository implements Repository {
           }
 
           @Override
-          public void readAnswer(InputStream answer) throws IOException {
-            if (!CompressionExperiment.USES_STREAM) {
-              readObjects(answer);
-              return;
-            }
-            PushbackInputStream input = new PushbackInputStream(answer);
-            int tag = input.read();
-            if (tag != FetchProtocol.STREAM_TAG) {
-              if (tag >= 0) {
-                input.unread(tag);
-              }
-              readObjects(input);
-              return;
-            }
-            CompressionExperiment.Decompressor decompressor =
-                CompressionExperiment.acquireDecompressor(answer);
-            boolean isComplete = false;
-            try {
-              readObjects(new BufferedInputStream(decompressor.stream));
-              isComplete = true;
-            } finally {
-              decompressor.releaseStream(isComplete);
-            }
-          }
-
-          private void readObjects(InputStream input) throws IOException {
+          public void readAnswer(InputStream input) throws IOException {
             for (StoredObject object = FetchProtocol.readObject(input);
                 object != null;
                 object = FetchProtocol.readObject(input)) {

@@ -3,10 +3,6 @@ package dev.piton.model;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,33 +16,11 @@ final class Compression {
   private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
   private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
 
-  private static final byte[] DICTIONARY = readDictionary();
-
   private Compression() {}
-
-  private static byte[] readDictionary() {
-    try {
-      return CompressionExperiment.DESIGN.equals("dictionary")
-          ? Files.readAllBytes(Path.of(System.getProperty("piton.dictionary")))
-          : new byte[0];
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static ZstdCompressCtx createCompressor() {
-    ZstdCompressCtx context = new ZstdCompressCtx();
-    return DICTIONARY.length == 0 ? context : context.loadDict(DICTIONARY);
-  }
-
-  private static ZstdDecompressCtx createDecompressor() {
-    ZstdDecompressCtx context = new ZstdDecompressCtx();
-    return DICTIONARY.length == 0 ? context : context.loadDict(DICTIONARY);
-  }
 
   static byte[] compress(byte[] content) {
     ZstdCompressCtx context =
-        Objects.requireNonNullElseGet(COMPRESSORS.poll(), Compression::createCompressor);
+        Objects.requireNonNullElseGet(COMPRESSORS.poll(), ZstdCompressCtx::new);
     try {
       return context.compress(content);
     } finally {
@@ -59,7 +33,7 @@ final class Compression {
    */
   static byte[] decompress(byte[] source, int offset, int sizeBytes) {
     ZstdDecompressCtx context =
-        Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), Compression::createDecompressor);
+        Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
       byte[] content = new byte[sizeBytes];
       int actualBytes =

@@ -28,33 +28,6 @@ public record StoredObject(ObjectId id, byte[] encoded) {
    */
   public static StoredObject create(ObjectKind kind, byte[] content) {
     Limits.checkLimit("object size_bytes", content.length, Limits.MAX_OBJECT_BYTES);
-    return new StoredObject(kind.createId(Digest.compute(content)), encodeContent(kind, content));
-  }
-
-  /** Returns this object with {@code CODEC_NONE}, without hashing it. */
-  public StoredObject toUncompressed() {
-    if (encoded[0] != CODEC_ZSTD) {
-      return this;
-    }
-    int sizeBytes = getSizeBytes();
-    return new StoredObject(
-        id,
-        ByteBuffer.allocate(HEADER_BYTES + sizeBytes)
-            .putInt(sizeBytes)
-            .put(Compression.decompress(encoded, HEADER_BYTES, sizeBytes))
-            .array());
-  }
-
-  /** Returns this object as {@link #create} encodes it, without hashing it. */
-  public StoredObject toCompressed() {
-    return encoded[0] != CODEC_NONE
-        ? this
-        : new StoredObject(
-            id,
-            encodeContent(id.kind(), Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length)));
-  }
-
-  private static byte[] encodeContent(ObjectKind kind, byte[] content) {
     boolean isCompressible =
         (kind == ObjectKind.BLOB || kind == ObjectKind.FILE_LIST)
             && content.length >= MIN_COMPRESSIBLE_BYTES;
@@ -65,7 +38,7 @@ public record StoredObject(ObjectId id, byte[] encoded) {
     ByteBuffer.wrap(encoded)
         .putInt((isCompressed ? CODEC_ZSTD : CODEC_NONE) << 24 | content.length)
         .put(payload);
-    return encoded;
+    return new StoredObject(kind.createId(Digest.compute(content)), encoded);
   }
 
   /** Returns the stated uncompressed size, which {@link #decode} verifies. */

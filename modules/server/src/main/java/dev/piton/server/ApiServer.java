@@ -3,7 +3,6 @@ package dev.piton.server;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.config.NodeConfig;
-import dev.piton.config.Role;
 import dev.piton.history.RepositoryQueries;
 import dev.piton.security.TokenVerifier;
 import dev.piton.server.admission.AdmissionController;
@@ -85,7 +84,7 @@ final class ApiServer implements AutoCloseable {
             new ReadEndpoints(repository).getRoutes(),
             new QueryEndpoints(repository, queries).getRoutes(),
             new WriteEndpoints(repository, queries).getRoutes(),
-            new RpcEndpoints(repository, config.role() == Role.REGION).getRoutes(),
+            new RpcEndpoints(repository).getRoutes(),
             new NodeEndpoints(backend::getStatus, registry).getRoutes(),
             backend.getRoutes())
         .flatMap(List::stream)

@@ -2,7 +2,6 @@ package dev.piton.client.wire;
 
 import dev.piton.api.Repository;
 import dev.piton.api.Want;
-import dev.piton.model.CompressionExperiment;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Digest;
 import dev.piton.model.ObjectId;
@@ -16,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class FetchProtocol {
   public static final String PATH = "/v1/fetch";
   private static final int END_TAG = 0;
-  public static final int STREAM_TAG = 0xfe;
   private static final int ERROR_TAG = 0xff;
   private static final int FRAME_HEADER_BYTES = ObjectId.KEY_BYTES + Integer.BYTES;
 
@@ -51,15 +48,6 @@ public final class FetchProtocol {
    */
   public static void serveRequest(Repository repository, Request request, OutputStream output)
       throws IOException {
-    writeAnswer(repository, request, object -> object, output);
-  }
-
-  private static void writeAnswer(
-      Repository repository,
-      Request request,
-      UnaryOperator<StoredObject> transcoder,
-      OutputStream output)
-      throws IOException {
     AtomicLong objectCount = new AtomicLong();
     byte[] header = new byte[FRAME_HEADER_BYTES];
     try {
@@ -67,7 +55,7 @@ public final class FetchProtocol {
           request.wants(),
           object -> {
             if (objectCount.incrementAndGet() > request.skipCount()) {
-              writeObject(transcoder.apply(object), header, output);
+              writeObject(object, header, output);
             }
           });
       output.write(END_TAG);
@@ -79,21 +67,6 @@ public final class FetchProtocol {
       }
       output.write(ERROR_TAG);
       Frames.writeFrame(ErrorBody.of(e, null).toBytes(), output);
-    }
-  }
-
-  /** Answers with {@link #STREAM_TAG} and one zstd frame over the uncompressed objects. */
-  public static void serveStream(Repository repository, Request request, OutputStream output)
-      throws IOException {
-    output.write(STREAM_TAG);
-    CompressionExperiment.Compressor compressor = CompressionExperiment.acquireCompressor(output);
-    boolean isComplete = false;
-    try {
-      writeAnswer(repository, request, StoredObject::toUncompressed, compressor.stream);
-      compressor.stream.flush();
-      isComplete = true;
-    } finally {
-      compressor.releaseStream(isComplete);
     }
   }
 

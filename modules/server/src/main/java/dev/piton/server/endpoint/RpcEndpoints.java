@@ -8,7 +8,6 @@ import dev.piton.client.wire.FeedProtocol;
 import dev.piton.client.wire.FetchProtocol;
 import dev.piton.client.wire.Headers;
 import dev.piton.client.wire.Rpc;
-import dev.piton.model.CompressionExperiment;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
@@ -25,14 +24,7 @@ public final class RpcEndpoints {
 
   private final Repository repository;
 
-  private final boolean usesStream;
-
   public RpcEndpoints(Repository repository) {
-    this(repository, false);
-  }
-
-  public RpcEndpoints(Repository repository, boolean isRegionCache) {
-    usesStream = isRegionCache && CompressionExperiment.USES_STREAM;
     this.repository = repository;
   }
 
@@ -78,10 +70,6 @@ public final class RpcEndpoints {
     if (request.wants().size() > 1
         || request.wants().stream().anyMatch(RpcEndpoints::isUnbounded)) {
       exchange.reserveResponseMemory(Long.MAX_VALUE);
-    }
-    if (usesStream) {
-      FetchProtocol.serveStream(repository, request, exchange.openResponse(Headers.BINARY_TYPE));
-      return;
     }
     FetchProtocol.serveRequest(repository, request, exchange.openResponse(Headers.BINARY_TYPE));
   }

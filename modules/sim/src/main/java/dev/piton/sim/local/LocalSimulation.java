@@ -218,14 +218,13 @@ public final class LocalSimulation {
       setup.put("jobs", "piton processes that write real files");
       return;
     }
-    long defaultCacheBytes =
+    long cacheBytes =
         Objects.requireNonNullElseGet(
             options.hostCacheBytes(),
             () ->
                 Math.min(
                     Math.max(1 << 20, readRoot(stores).sizeBytes() / TIP_BYTES_PER_HOST_CACHE_BYTE),
                     Runtime.getRuntime().maxMemory() / 3 / hostCount));
-    long cacheBytes = Long.getLong("piton.hostCacheBytes", defaultCacheBytes);
     summary.getHosts().forEach(host -> fleet.addPackedHost(host, cacheBytes));
     long jobsPerSecond = summary.getJobCount() / summary.getDurationSeconds();
     long cachedBytes =

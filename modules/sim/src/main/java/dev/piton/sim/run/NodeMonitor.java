@@ -53,11 +53,6 @@ public record NodeMonitor(URI url, String token) {
         String counter =
             COUNTER_BY_METRIC.get(
                 series.group(1) + (series.group(2) == null ? "" : "/" + series.group(2)));
-        if (series.group(1).equals("piton_response_bytes_total")) {
-          String endpoint = line.replaceFirst(".*\\bendpoint=\"([^\"]*)\".*", "$1");
-          counters.merge(
-              "response_bytes:" + endpoint, Double.parseDouble(series.group(3)), Double::sum);
-        }
         if (counter != null) {
           counters.merge(counter, Double.parseDouble(series.group(3)), Double::sum);
         }
