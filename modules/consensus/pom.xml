@@ -16,10 +16,6 @@
       <artifactId>piton-io</artifactId>
     </dependency>
     <dependency>
-      <groupId>dev.piton</groupId>
-      <artifactId>piton-model</artifactId>
-    </dependency>
-    <dependency>
       <groupId>com.alipay.sofa</groupId>
       <artifactId>jraft-core</artifactId>
       <exclusions>

@@ -63,7 +63,7 @@ public final class TreeEditor {
 
   /** Returns the edited directory, or null if it is empty. */
   private TreeValue.@Nullable Directory closeDirectory(OpenDirectory directory) {
-    if (directory.edits().size() == 1 && !dev.piton.model.Experiment.isEnabled("whole-encoding")) {
+    if (directory.edits().size() == 1) {
       EntryEdit edit = directory.edits().getFirst();
       Tree tree =
           edit.value() == null ? null : directory.tree().replaceValue(edit.name(), edit.value());

@@ -30,7 +30,7 @@ final class FlowControl {
     long requiredIndex =
         Math.min(request.getCommittedIndex(), request.getPrevLogIndex())
             - MAX_UNAPPLIED_ENTRY_COUNT;
-    if (dev.piton.model.Experiment.isEnabled("no-flow") || request.getEntriesCount() == 0 || node.getLastAppliedLogIndex() >= requiredIndex) {
+    if (request.getEntriesCount() == 0 || node.getLastAppliedLogIndex() >= requiredIndex) {
       return response;
     }
     return CompletableFuture.runAsync(() -> awaitApplied(requiredIndex), Thread::startVirtualThread)
@@ -38,11 +38,9 @@ final class FlowControl {
   }
 
   private void awaitApplied(long index) {
-    long startNanos = System.nanoTime();
     long deadlineNanos = System.nanoTime() + MAX_DELAY.toNanos();
     while (node.getLastAppliedLogIndex() < index && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
-    dev.piton.model.Experiment.printIfSlow("flow", startNanos);
   }
 }

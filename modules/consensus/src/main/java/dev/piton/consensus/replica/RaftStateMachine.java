@@ -115,9 +115,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     if (lastProposal != null) {
       commitNotifier.recordCommit(lastProposal.term, lastDataIndex);
     }
-    long startNanos = System.nanoTime();
     machine.applyEntries(List.copyOf(entries));
-    dev.piton.model.Experiment.printIfSlow("apply " + batchBytes, startNanos);
     machineIndex = lastDataIndex;
     for (int i = 0; i < entries.size(); i++) {
       Proposal proposal = proposals.get(i);

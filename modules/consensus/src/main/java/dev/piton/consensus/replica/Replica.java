@@ -196,7 +196,7 @@ public final class Replica implements ReplicatedLog {
   }
 
   private void startSnapshotIfDue() {
-    if (dev.piton.model.Experiment.isEnabled("no-snapshot") || savingSnapshot
+    if (savingSnapshot
         || stateMachine.getBytesSinceSnapshot() < options.snapshotThresholdBytes()
         || System.nanoTime() - nextSnapshotNanos < 0) {
       return;

@@ -106,13 +106,9 @@ final class LogSegment implements AutoCloseable {
       bytes.putInt(Binary.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET));
       bytes.put(payload);
     }
-    long startNanos = System.nanoTime();
     writer.seek(getSizeBytes());
     writer.write(bytes.array());
-    dev.piton.model.Experiment.printIfSlow("write", startNanos);
-    startNanos = System.nanoTime();
     writer.getFD().sync();
-    dev.piton.model.Experiment.printIfSlow("sync " + bytes.limit(), startNanos);
     payloads.forEach(payload -> addRecord(HEADER_BYTES + payload.length));
   }
 
@@ -168,7 +164,7 @@ final class LogSegment implements AutoCloseable {
       writer.close();
       throw e;
     }
-    if (isOnlyLink && !dev.piton.model.Experiment.isEnabled("no-reclaimer")) {
+    if (isOnlyLink) {
       SpaceReclaimer.reclaimFile(writer);
     } else {
       writer.close(); // Truncation would damage a copy that was made with hard links.

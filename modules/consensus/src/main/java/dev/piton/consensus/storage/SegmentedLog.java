@@ -195,9 +195,7 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
     }
     var segment = new LogSegment(directory.resolve(IndexedFiles.formatIndex(nextIndex)));
     segments.put(nextIndex, segment);
-    long startNanos = System.nanoTime();
     FileOperations.syncPath(directory);
-    dev.piton.model.Experiment.printIfSlow("create", startNanos);
     return segment;
   }
 
@@ -253,9 +251,7 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
     synchronized (this) {
       segments.remove(segment.firstIndex);
     }
-    long startNanos = System.nanoTime();
     segment.deleteFile();
-    dev.piton.model.Experiment.printIfSlow("delete", startNanos);
   }
 
   @Override

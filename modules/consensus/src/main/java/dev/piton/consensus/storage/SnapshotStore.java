@@ -86,9 +86,7 @@ public final class SnapshotStore implements AutoCloseable {
     }
     deletionExecutor.execute(() -> {
       try {
-        long startNanos = System.nanoTime();
         FileOperations.deleteRecursively(path);
-        dev.piton.model.Experiment.printIfSlow("snapshot-delete", startNanos);
       } catch (IOException e) {
         LOG.warn("cannot delete snapshot directory={}: {}", path, e.toString());
       }

@@ -21,16 +21,11 @@ final class LandLoad {
   private final LandTarget target;
   private final String directory;
   private final long[] editCounts;
-  private final LandLedger ledger;
+  private final LandLedger ledger = new LandLedger();
   private final Map<String, Long> fileHashes = new ConcurrentHashMap<>();
 
   /** {@code directory} is a top-level directory that main does not have yet. */
   LandLoad(LandTarget target, String directory, int writerCount) {
-    this(target, directory, writerCount, new LandLedger());
-  }
-
-  LandLoad(LandTarget target, String directory, int writerCount, LandLedger ledger) {
-    this.ledger = ledger;
     this.target = target;
     this.directory = directory;
     editCounts = new long[writerCount];

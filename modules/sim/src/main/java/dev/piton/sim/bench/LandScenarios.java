@@ -47,8 +47,8 @@ final class LandScenarios {
 
   private final PitonLandTarget target;
   private final String directory;
-  private Duration duration;
-  final LandLoad load;
+  private final Duration duration;
+  private final LandLoad load;
   private int round;
 
   LandScenarios(PitonLandTarget target, String directory, Duration duration) {
@@ -58,7 +58,7 @@ final class LandScenarios {
     load = new LandLoad(target, directory + "-small", SMALL_WRITER_COUNT);
   }
 
-  private Map<String, Disturbance> createDisturbances() {
+  Comparison compareLargeChanges() throws IOException, InterruptedException {
     Disturbance refactoring =
         latencies ->
             landFiles(
@@ -77,18 +77,6 @@ final class LandScenarios {
           new SplittableRandom(round).nextBytes(content);
           landFiles(latencies, List.of(createWrite(directory + "/binary", content)));
         };
-    return Map.of("5k", refactoring, "150k", wideDirectory, "bin", binary, "idle", _ -> Thread.sleep(duration));
-  }
-
-  Figure measurePhase(String name, Duration phaseDuration) throws IOException, InterruptedException {
-    duration = phaseDuration;
-    return measureBeside(name, createDisturbances().get(name));
-  }
-
-  Comparison compareLargeChanges() throws IOException, InterruptedException {
-    Disturbance refactoring = createDisturbances().get("5k");
-    Disturbance wideDirectory = createDisturbances().get("150k");
-    Disturbance binary = createDisturbances().get("bin");
     Figure undisturbed = measureUndisturbed(refactoring);
     List<Figure> figures =
         List.of(

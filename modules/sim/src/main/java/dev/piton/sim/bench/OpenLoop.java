@@ -31,9 +31,6 @@ final class OpenLoop implements AutoCloseable {
                 offset += workerCount * intervalNanos) {
               Thread.sleep(Duration.ofNanos(startNanos + offset - System.nanoTime()));
               step.runOperation(workerIndex, Long.MAX_VALUE);
-              if (System.nanoTime() - startNanos - offset > 10_000_000) {
-                dev.piton.model.Experiment.printIfSlow("LAND", startNanos + offset);
-              }
               latencies.addNanos(System.nanoTime() - startNanos - offset);
             }
             return workerIndex;

@@ -26,9 +26,6 @@ final class RateTimeline {
   void addAcknowledgement() {
     long now = System.nanoTime();
     long gapNanos = now - lastNanos.getAndAccumulate(now, Math::max);
-    if (gapNanos > 100_000_000) {
-      dev.piton.model.Experiment.printIfSlow("GAP", now - gapNanos);
-    }
     if (gapNanos > maxGapNanos.getAndAccumulate(gapNanos, Math::max)) {
       maxGapEndNanos = now;
     }

@@ -61,7 +61,7 @@ final class ChangeResolver {
   /** Throws INVALID_REQUEST if {@code files} delete an absent file or put a file at a directory. */
   void checkApplicable(List<FileChange> files, TreeId root) {
     // Replacing or deleting existing files is always possible.
-    if (dev.piton.model.Experiment.isEnabled("no-shortcut") || !files.stream()
+    if (!files.stream()
         .allMatch(file -> objects.findValue(root, file.path()) instanceof TreeValue.File)) {
       TreeEditor.applyChanges(objects, root, files.iterator(), (_, _) -> {});
     }

@@ -226,7 +226,7 @@ final class LandPreparer {
     objects.prefetchTrees(
         tip.root(), request.commits().stream().map(ImportedCommit::files).toList());
     // Each file costs a random read, and nothing else of an import overlaps with this check.
-    (dev.piton.model.Experiment.isEnabled("serial-check") ? request.commits().stream() : request.commits().parallelStream()).forEach(this::checkReferences);
+    request.commits().parallelStream().forEach(this::checkReferences);
     Uploader.Staging staging = uploader.startStaging();
     List<ImportedCommit> commits = new ArrayList<>();
     for (ImportedCommit commit : request.commits()) {

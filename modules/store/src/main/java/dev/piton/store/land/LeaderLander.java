@@ -90,9 +90,7 @@ final class LeaderLander implements AutoCloseable {
       LandPreparer.Verdict verdict = null;
       PreparedLand land = null;
       try {
-        long startNanos = System.nanoTime();
         verdict = evaluateRequest(caller, request, key, fingerprint, attempt);
-        dev.piton.model.Experiment.printIfSlow("prepare", startNanos);
         if (verdict instanceof LandPreparer.Accepted(PreparedLand accepted)) {
           // Staging can fail on stale state too: the checked tip may precede the land's base.
           land = stageIfLarge(accepted, key, attempt);

@@ -32,7 +32,7 @@ record PreparedLand(
 
   /** An import is never large: nothing lands beside it. */
   boolean isLarge() {
-    return !dev.piton.model.Experiment.isEnabled("no-staging") && !requiresCheckedTip && countFiles() > (long) MAX_SMALL_FILE_COUNT * commits.size();
+    return !requiresCheckedTip && countFiles() > (long) MAX_SMALL_FILE_COUNT * commits.size();
   }
 
   PreparedLand withStagedEdits(Tip tip, List<StagedEdit> edits) {

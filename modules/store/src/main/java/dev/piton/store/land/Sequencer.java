@@ -82,9 +82,7 @@ final class Sequencer implements AutoCloseable {
       while (!isClosed) {
         queue.addFirst(queue.takeFirst());
         retireBatches();
-        long startNanos = System.nanoTime();
         sequenceBatch();
-        dev.piton.model.Experiment.printIfSlow("sequence", startNanos);
       }
     } catch (InterruptedException e) {
       LOGGER.debug("the sequencer has stopped");
@@ -101,7 +99,7 @@ final class Sequencer implements AutoCloseable {
     boolean hasFailed = false;
     while (!batchesInFlight.isEmpty()
         && (hasFailed
-            || batchesInFlight.size() >= (dev.piton.model.Experiment.isEnabled("one-batch") ? 1 : MAX_BATCHES_IN_FLIGHT)
+            || batchesInFlight.size() >= MAX_BATCHES_IN_FLIGHT
             || batchesInFlight.getFirst().getOutcome().isDone())) {
       try {
         hasFailed |= batchesInFlight.removeFirst().getOutcome().get() != Quorum.Outcome.APPLIED;
@@ -125,7 +123,6 @@ final class Sequencer implements AutoCloseable {
     // A batch that took every land would keep the sequencer, the log and the apply thread from
     // overlapping.
     int landCount =
-        dev.piton.model.Experiment.isEnabled("whole-queue") ? Integer.MAX_VALUE :
         Math.max(MIN_BATCH_LIMIT, (queue.size() + countLandsInFlight()) / MAX_BATCHES_IN_FLIGHT);
     for (QueuedLand queued; landCount > 0 && (queued = queue.poll()) != null; landCount--) {
       if (!batch.hasRoomFor(queued.land())) {

@@ -56,7 +56,7 @@ final class TreeStager {
       if (tip == null || gapFileCount < 0) {
         return null;
       }
-      if (gapFileCount <= (dev.piton.model.Experiment.isEnabled("large-gap") ? 64 : MAX_FINAL_GAP_FILE_COUNT)) {
+      if (gapFileCount <= MAX_FINAL_GAP_FILE_COUNT) {
         return staged;
       }
       staged = gapFileCount < land.countFiles() ? applyGap(staged, tip) : applyOwnFiles(land, tip);

@@ -110,7 +110,7 @@ public final class Uploader {
 
   /** Makes uploads favor the latency of small lands over their own rate, for a while. */
   void yieldToLands() {
-    yieldDeadline = Deadline.after(dev.piton.model.Experiment.isEnabled("no-yield") ? Duration.ZERO : YIELD_DURATION);
+    yieldDeadline = Deadline.after(YIELD_DURATION);
   }
 
   Staging startStaging() {
@@ -131,7 +131,7 @@ public final class Uploader {
     @Override
     public void accept(StoredObject object) {
       if (sizeBytes >= ENTRY_TARGET_BYTES
-          || (objects.size() >= (dev.piton.model.Experiment.isEnabled("few-objects") ? 64 : YIELDING_OBJECT_COUNT) && !yieldDeadline.isExpired())) {
+          || (objects.size() >= YIELDING_OBJECT_COUNT && !yieldDeadline.isExpired())) {
         proposeObjects();
       }
       objects.add(object);
@@ -156,13 +156,13 @@ public final class Uploader {
       double fullness =
           Math.max(
               (double) sizeBytes / ENTRY_TARGET_BYTES,
-              (double) objects.size() / (dev.piton.model.Experiment.isEnabled("few-objects") ? 64 : YIELDING_OBJECT_COUNT));
+              (double) objects.size() / YIELDING_OBJECT_COUNT);
       return (int) (WINDOW_BYTES * Math.min(1, fullness));
     }
 
     /** Waits outside the window, so other uploads proceed. An upload of one entry never waits. */
     private void paceEntry() {
-      if (!dev.piton.model.Experiment.isEnabled("no-pacing") && !yieldDeadline.isExpired()) {
+      if (!yieldDeadline.isExpired()) {
         pacingDeadline.sleepUntilExpired();
       }
       pacingDeadline =
@@ -180,20 +180,11 @@ public final class Uploader {
         throw counters.shedRequest(
             "uploads have filled the log's window for timeout=" + WINDOW_TIMEOUT);
       }
-      long startNanos = System.nanoTime();
-      long rate = yieldDeadline.isExpired() ? 0 : dev.piton.model.Experiment.isEnabled("rate32") ? 32 << 20 : dev.piton.model.Experiment.isEnabled("rate64") ? 64 << 20 : 0;
-      long endNanos = startNanos + (rate == 0 ? 0 : sizeBytes * 1_000_000_000L / rate);
       proposals.add(
           quorum
               .proposeEntry(
                   new LogEntry.Upload(quorum.readTime().toInstant().toEpochMilli(), objects), null)
-              .whenComplete((_, _) -> {
-                if (endNanos - System.nanoTime() <= 0) {
-                  window.release(entryBytes);
-                } else {
-                  CompletableFuture.delayedExecutor(endNanos - System.nanoTime(), java.util.concurrent.TimeUnit.NANOSECONDS, Runnable::run).execute(() -> window.release(entryBytes));
-                }
-              }));
+              .whenComplete((_, _) -> window.release(entryBytes)));
       objects = new ArrayList<>();
       sizeBytes = 0;
     }

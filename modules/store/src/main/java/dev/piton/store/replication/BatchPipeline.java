@@ -69,12 +69,12 @@ final class BatchPipeline {
     List<Step> steps = decodeSteps(oldTip, advance);
     // An earlier batch may hold a page of a file list, and the backlog's size must be current.
     boolean hasPages = steps.stream().anyMatch(step -> !step.changeset().files().pages().isEmpty());
-    awaitBatches(hasPages || dev.piton.model.Experiment.isEnabled("serial-apply") ? 0 : MAX_BATCHES_IN_FLIGHT - 1);
+    awaitBatches(hasPages ? 0 : MAX_BATCHES_IN_FLIGHT - 1);
 
     List<Step> indexedSteps = new ArrayList<>();
     List<HistoryBacklog.Item> deferredItems = new ArrayList<>();
     for (Step step : steps) {
-      if (!dev.piton.model.Experiment.isEnabled("no-deferred-history") && step.stagedEdit() != null && storage.backlog().hasRoomFor(deferredItems.size() + 1)) {
+      if (step.stagedEdit() != null && storage.backlog().hasRoomFor(deferredItems.size() + 1)) {
         deferredItems.add(
             new HistoryBacklog.Item(
                 step.tip().sequence(), step.parent().root(), step.tip().root()));

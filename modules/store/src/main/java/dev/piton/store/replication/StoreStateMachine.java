@@ -87,17 +87,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void applyEntries(List<CommittedEntry> entries) {
-    while (leaderTerm.isEmpty() && dev.piton.model.Experiment.isEnabled("stall" + ProcessHandle.current().pid())) {
-      java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
-    }
     applyLock.lock();
     try {
-      long startNanos = System.nanoTime();
       entries.forEach(this::applyEntry);
       batches.awaitBatches();
-      if (leaderTerm.isEmpty() && dev.piton.model.Experiment.isEnabled("slow-followers")) {
-        java.util.concurrent.locks.LockSupport.parkNanos(2 * (System.nanoTime() - startNanos));
-      }
     } finally {
       applyLock.unlock();
     }
@@ -191,14 +184,8 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   /** Does not pause applying. As after a crash, the log completes any partly written entry. */
   @Override
   public void saveSnapshot(Path directory) throws IOException {
-    if (dev.piton.model.Experiment.isEnabled("paused-snapshot") && !applyLock.isHeldByCurrentThread()) {
-      saveCheckpoint(directory);
-      return;
-    }
     try {
-      long startNanos = System.nanoTime();
       storage.saveSnapshot(directory);
-      dev.piton.model.Experiment.printIfSlow("snapshot", startNanos);
     } catch (PitonException e) {
       throw new IOException("cannot save a snapshot in directory=" + directory, e);
     }

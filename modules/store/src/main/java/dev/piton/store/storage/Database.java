@@ -89,7 +89,6 @@ final class Database implements AutoCloseable {
   }
 
   void writeAtomically(List<Put> puts) {
-    options.updateLimit();
     runOperation(rocks -> {
       try (WriteBatch batch = new WriteBatch()) {
         for (Put put : puts) {
@@ -101,9 +100,7 @@ final class Database implements AutoCloseable {
             batch.put(getHandle(put.column()), put.key(), put.value());
           }
         }
-        long startNanos = System.nanoTime();
         rocks.write(options.getWriteOptions(), batch);
-        dev.piton.model.Experiment.printIfSlow("db " + puts.size() + " " + Thread.currentThread().getName(), startNanos);
         return batch;
       }
     });

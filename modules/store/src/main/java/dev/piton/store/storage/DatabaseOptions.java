@@ -36,17 +36,6 @@ final class DatabaseOptions implements AutoCloseable {
   private final List<ColumnFamilyDescriptor> families =
       Stream.of(Column.values()).map(this::createFamily).toList();
 
-  private final org.rocksdb.RateLimiter limiter = addResource(new org.rocksdb.RateLimiter(1L << 36, 2000));
-  private volatile long limit;
-
-  void updateLimit() {
-    long next = dev.piton.model.Experiment.isEnabled("lim100") ? 100L << 20 : dev.piton.model.Experiment.isEnabled("lim200") ? 200L << 20 : 1L << 36;
-    if (next != limit) {
-      limit = next;
-      limiter.setBytesPerSecond(next);
-    }
-  }
-
   // Without a write-ahead log, an atomic flush makes the state after a crash a prefix of the
   // writes.
   private final DBOptions databaseOptions =
@@ -55,9 +44,8 @@ final class DatabaseOptions implements AutoCloseable {
           .setCreateMissingColumnFamilies(true)
           .setAtomicFlush(true)
           // Lets several threads fill the write buffers. A reader may then see a prefix of a write.
-          .setUnorderedWrite(!dev.piton.model.Experiment.isEnabled("ordered-write"))
+          .setUnorderedWrite(true)
           .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
-          .setRateLimiter(limiter)
           .setBytesPerSync(1 << 20)
           .setMaxOpenFiles(4096)
           .setMaxLogFileSize(8 << 20)

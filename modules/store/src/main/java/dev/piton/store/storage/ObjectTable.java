@@ -78,9 +78,6 @@ public final class ObjectTable implements TreeSource {
    * that edits them. A list with pages is left out, since its files share most of their trees.
    */
   public void prefetchTrees(TreeId root, List<FileList> lists) {
-    if (dev.piton.model.Experiment.isEnabled("no-prefetch")) {
-      return;
-    }
     // The editor reads every tree again, and reports any failure.
     var _ =
         CompletableFuture.runAsync(
@@ -155,9 +152,6 @@ public final class ObjectTable implements TreeSource {
 
   /** Evicts trees that main has replaced, whose past hits would otherwise keep new ones out. */
   public void evictTrees(Collection<TreeId> ids) {
-    if (dev.piton.model.Experiment.isEnabled("no-eviction")) {
-      return;
-    }
     ForkJoinPool.commonPool().execute(() -> parsedTrees.invalidateAll(ids));
   }
 

@@ -129,7 +129,7 @@ public final class PathHistory {
 
   /** A path that was a file throughout the range had nothing above or under it to touch. */
   private boolean isUntouchedFile(RepositoryPath path, long afterSequence, Tip tip) {
-    return !dev.piton.model.Experiment.isEnabled("no-shortcut") && objects.findValue(tip.root(), path) instanceof TreeValue.File
+    return objects.findValue(tip.root(), path) instanceof TreeValue.File
         && readLastFileTouch(path) <= afterSequence;
   }
 

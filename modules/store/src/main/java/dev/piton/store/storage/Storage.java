@@ -110,7 +110,7 @@ public final class Storage implements AutoCloseable {
           filler.accept(buffer);
           buffer.writeRecords();
         },
-        dev.piton.model.Experiment.isEnabled("no-writers") ? Runnable::run : writerThreads);
+        writerThreads);
   }
 
   /** Indexes the history backlog in the background. After a failure, the next call resumes. */
