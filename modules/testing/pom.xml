@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>piton-testing</artifactId>
-  <description>Test fixtures: a naive in-memory Repository. Not part of the distribution.</description>
+  <description>Test fixtures: a naive in-memory Repository, and polling. Not part of the distribution.</description>
 
   <dependencies>
     <dependency>

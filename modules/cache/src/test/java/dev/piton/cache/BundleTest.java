@@ -4,7 +4,7 @@ import static dev.piton.cache.CacheFixtures.createFiles;
 import static dev.piton.cache.CacheFixtures.createWalk;
 import static dev.piton.cache.CacheFixtures.fetchIds;
 import static dev.piton.cache.CacheFixtures.openCache;
-import static dev.piton.cache.CacheFixtures.waitUntil;
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.FileEdit;

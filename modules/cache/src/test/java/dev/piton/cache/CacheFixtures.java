@@ -9,7 +9,6 @@ import dev.piton.api.Want;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +16,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,14 +60,6 @@ final class CacheFixtures {
           ids.add(object.id());
         });
     return ids;
-  }
-
-  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
-    while (!condition.getAsBoolean()) {
-      assertThat(deadlineNanos - System.nanoTime()).as("time left for the condition").isPositive();
-      Thread.sleep(2);
-    }
   }
 
   static void awaitLatch(CountDownLatch latch) {

@@ -6,7 +6,7 @@ import static dev.piton.cache.CacheFixtures.createWalk;
 import static dev.piton.cache.CacheFixtures.fetchIds;
 import static dev.piton.cache.CacheFixtures.openCache;
 import static dev.piton.cache.CacheFixtures.runConcurrently;
-import static dev.piton.cache.CacheFixtures.waitUntil;
+import static dev.piton.testing.Conditions.waitUntil;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

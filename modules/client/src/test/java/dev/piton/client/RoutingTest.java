@@ -1,5 +1,6 @@
 package dev.piton.client;
 
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,8 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -296,14 +295,6 @@ class RoutingTest {
     return hosts.stream()
         .filter(host -> host.rankEndpoints().getFirst().getHealth() == health)
         .count();
-  }
-
-  private static void waitUntil(BooleanSupplier condition) {
-    Deadline deadline = Deadline.after(Duration.ofSeconds(30));
-    while (!condition.getAsBoolean()) {
-      assertThat(deadline.isExpired()).as("the timeout expired").isFalse();
-      LockSupport.parkNanos(5_000_000);
-    }
   }
 
   private MockNode startNode(MockNode.Handler handler) throws IOException {

@@ -2,8 +2,8 @@ package dev.piton.store;
 
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.landOnTip;
-import static dev.piton.store.Lands.waitUntil;
 import static dev.piton.store.Lands.writeFile;
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.FileEdit;

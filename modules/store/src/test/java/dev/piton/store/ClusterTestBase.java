@@ -1,5 +1,7 @@
 package dev.piton.store;
 
+import static dev.piton.testing.Conditions.waitUntil;
+
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.model.Changeset;
@@ -39,7 +41,7 @@ abstract class ClusterTestBase {
     cluster.holdProposals();
     int pendingCount = cluster.getPendingCount();
     CompletableFuture<LandResult> result = Lands.startLand(store, request);
-    Lands.waitUntil(() -> cluster.getPendingCount() > pendingCount);
+    waitUntil(() -> cluster.getPendingCount() > pendingCount);
     return result;
   }
 
@@ -50,7 +52,7 @@ abstract class ClusterTestBase {
     cluster.holdProposals();
     List<CompletableFuture<LandResult>> results =
         requests.stream().map(request -> Lands.startLand(store, request)).toList();
-    Lands.waitUntil(() ->
+    waitUntil(() ->
         store.getStatus().queueDepth() + results.stream().filter(Future::isDone).count()
             >= results.size());
     cluster.releaseProposals();

@@ -15,8 +15,8 @@ import static dev.piton.store.Lands.readFileAtMain;
 import static dev.piton.store.Lands.readFiles;
 import static dev.piton.store.Lands.startLand;
 import static dev.piton.store.Lands.toPaths;
-import static dev.piton.store.Lands.waitUntil;
 import static dev.piton.store.Lands.writeFile;
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,5 +1,6 @@
 package dev.piton.store;
 
+import static dev.piton.testing.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.api.Deadline;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -27,13 +27,11 @@ import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayInputStream;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -147,13 +145,5 @@ final class Lands {
         .isInstanceOfSatisfying(
             PitonException.class,
             error -> assertThat(error.getCode()).as(error.getMessage()).isEqualTo(code));
-  }
-
-  static void waitUntil(BooleanSupplier condition) {
-    Deadline deadline = Deadline.after(Duration.ofSeconds(30));
-    while (!condition.getAsBoolean()) {
-      assertThat(deadline.isExpired()).as("the timeout has expired").isFalse();
-      Deadline.after(Duration.ofMillis(1)).sleepUntilExpired();
-    }
   }
 }

@@ -8,6 +8,7 @@ import static dev.piton.store.Lands.createRequest;
 import static dev.piton.store.Lands.diffWithParent;
 import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.store.Lands.readFiles;
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Caller;
@@ -113,7 +114,7 @@ class LargeLandTest extends ClusterTestBase {
         new FutureTask<>(
             () -> store.land(caller, createRequest(base, files.toArray(FileEdit[]::new))));
     Thread thread = Thread.ofPlatform().start(land);
-    Lands.waitUntil(() ->
+    waitUntil(() ->
         land.isDone()
             || Stream.of(thread.getStackTrace())
                 .anyMatch(frame -> frame.getMethodName().equals("checkCanLand")));

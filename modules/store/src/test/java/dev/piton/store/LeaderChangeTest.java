@@ -11,7 +11,7 @@ import static dev.piton.store.Lands.landOnBase;
 import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.store.Lands.startLand;
 import static dev.piton.store.Lands.toPaths;
-import static dev.piton.store.Lands.waitUntil;
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Deadline;

@@ -5,8 +5,8 @@ import static dev.piton.store.Lands.ADMIN;
 import static dev.piton.store.Lands.diffWithParent;
 import static dev.piton.store.Lands.readFiles;
 import static dev.piton.store.Lands.uploadBlob;
-import static dev.piton.store.Lands.waitUntil;
 import static dev.piton.store.Lands.writeUpload;
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Blobs;

@@ -1,5 +1,6 @@
 package dev.piton.store;
 
+import static dev.piton.testing.Conditions.waitUntil;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.consensus.ReplicatedLogOptions;
@@ -68,7 +69,7 @@ final class RaftCluster implements AutoCloseable {
 
   String awaitLeaderId() {
     AtomicReference<String> leaderId = new AtomicReference<>("");
-    Lands.waitUntil(() -> {
+    waitUntil(() -> {
       stores.forEach(
           (id, store) -> leaderId.updateAndGet(known -> store.getStatus().isLeader() ? id : known));
       return !"".equals(leaderId.get());

@@ -4,7 +4,7 @@ import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.ADMIN;
 import static dev.piton.store.Lands.createRequest;
 import static dev.piton.store.Lands.diffWithParent;
-import static dev.piton.store.Lands.waitUntil;
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.LandRequest;

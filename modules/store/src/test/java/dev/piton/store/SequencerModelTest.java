@@ -3,8 +3,8 @@ package dev.piton.store;
 import static dev.piton.store.Lands.ADMIN;
 import static dev.piton.store.Lands.createRequest;
 import static dev.piton.store.Lands.diffWithParent;
-import static dev.piton.store.Lands.waitUntil;
 import static dev.piton.store.Lands.writeFile;
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Change;

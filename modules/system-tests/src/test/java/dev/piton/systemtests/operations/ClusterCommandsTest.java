@@ -14,41 +14,30 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** The cluster and token commands against one real cluster. */
 class ClusterCommandsTest {
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = TestCluster.startSmall();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-  }
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
 
   @Test
   void statusNamesPausedAndStoppedNodes() {
-    TestNode host = cluster.getFirstHost();
-    Signal.STOP.sendTo(cluster.getProcess(host));
+    TestNode host = CLUSTER.getFirstHost();
+    Signal.STOP.sendTo(CLUSTER.getProcess(host));
     Polling.waitUntil("a paused host", () -> readProblems().contains("paused"));
     assertThat(readProblems()).startsWith("[\"host-0: paused").doesNotContain("GET");
-    cluster.stopNode(host, Signal.KILL);
+    CLUSTER.stopNode(host, Signal.KILL);
     assertThat(readProblems()).contains("host-0: stopped");
 
-    cluster.runClusterCommand("up");
+    CLUSTER.runClusterCommand("up");
     assertThat(readProblems()).isEqualTo("[]");
   }
 
   @Test
   void upRefusesAnotherShape() {
     CommandResult result =
-        cluster.createCommand("cluster", "up", cluster.getDirectory(), "--stores", 7).run();
+        CLUSTER.createCommand("cluster", "up", CLUSTER.getDirectory(), "--stores", 7).run();
     assertThat(result.assertExitCode(2).stderr()).contains("omit the options");
   }
 
@@ -72,7 +61,7 @@ class ClusterCommandsTest {
     String target = "/v1/file?path=guarded&rev=" + writer.landFiles("add", Map.of("guarded", "1"));
     String signature = writer.token().substring(writer.token().lastIndexOf('.') + 1);
     for (String role : List.of("host", "region", "central", "store")) {
-      TestNode node = cluster.getNodes(role).getFirst();
+      TestNode node = CLUSTER.getNodes(role).getFirst();
       assertThat(
               new HttpApi(node.url(), writer.token())
                   .sendRequest("GET", target, new byte[0])
@@ -84,41 +73,41 @@ class ClusterCommandsTest {
                   .statusCode())
           .isEqualTo(401);
 
-      assertThat(cluster.getProcess(node).info().commandLine().orElseThrow())
-          .doesNotContain(cluster.getToken());
-      assertThat(Files.readString(cluster.getDirectory().resolve("logs/" + node.name() + ".log")))
+      assertThat(CLUSTER.getProcess(node).info().commandLine().orElseThrow())
+          .doesNotContain(CLUSTER.getToken());
+      assertThat(Files.readString(CLUSTER.getDirectory().resolve("logs/" + node.name() + ".log")))
           .isNotEmpty()
-          .doesNotContain(signature, cluster.getToken());
+          .doesNotContain(signature, CLUSTER.getToken());
     }
   }
 
   @Test
   void runningNodesFollowRotationAndRevocation() {
     HttpApi oldHolder = issueToken();
-    cluster.createCommand("token", "rotate", cluster.getDirectory()).runSuccessfully();
+    CLUSTER.createCommand("token", "rotate", CLUSTER.getDirectory()).runSuccessfully();
     HttpApi newHolder = issueToken("--land", ".");
     String changeset = newHolder.landFiles("new key", Map.of("rotated", "1"));
     assertThat(oldHolder.readTip()).isEqualTo(changeset);
 
-    cluster.createCommand("token", "revoke", cluster.getDirectory()).runSuccessfully();
+    CLUSTER.createCommand("token", "revoke", CLUSTER.getDirectory()).runSuccessfully();
 
     Polling.waitUntil(
         "refusal of the old token",
         () -> oldHolder.sendRequest("GET", "/v1/main", new byte[0]).statusCode() == 401);
     assertThat(newHolder.readTip()).isEqualTo(changeset);
-    cluster.runClusterCommand("up");
-    assertThat(cluster.getApi().readTip()).isEqualTo(changeset);
+    CLUSTER.runClusterCommand("up");
+    assertThat(CLUSTER.getApi().readTip()).isEqualTo(changeset);
   }
 
   private static String readProblems() {
-    return cluster.runClusterCommand("status", "--json").parseJson().get("problems").toString();
+    return CLUSTER.runClusterCommand("status", "--json").parseJson().get("problems").toString();
   }
 
   private static HttpApi issueToken(Object... options) {
     List<Object> arguments =
-        new ArrayList<>(List.of("token", "issue", cluster.getDirectory(), "--subject", "ci"));
+        new ArrayList<>(List.of("token", "issue", CLUSTER.getDirectory(), "--subject", "ci"));
     arguments.addAll(List.of(options));
-    String token = cluster.createCommand(arguments.toArray()).runSuccessfully().getStdout().strip();
-    return new HttpApi(cluster.getFirstHost().url(), token);
+    String token = CLUSTER.createCommand(arguments.toArray()).runSuccessfully().getStdout().strip();
+    return new HttpApi(CLUSTER.getFirstHost().url(), token);
   }
 }

@@ -10,47 +10,36 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class WorkspaceCommandsTest {
   private static final String LINES = "1\n2\n3\n4\n5\n6\n7\n";
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = TestCluster.startSmall();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-  }
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
 
   private static Path checkOut(String path) {
-    Path workspace = cluster.allocatePath();
-    cluster.createCommand("checkout", workspace, path).runSuccessfully();
+    Path workspace = CLUSTER.allocatePath();
+    CLUSTER.createCommand("checkout", workspace, path).runSuccessfully();
     return workspace;
   }
 
   private static CommandResult runIn(Path directory, int exitCode, Object... arguments) {
-    return cluster.createCommand(arguments).inDirectory(directory).run().assertExitCode(exitCode);
+    return CLUSTER.createCommand(arguments).inDirectory(directory).run().assertExitCode(exitCode);
   }
 
   private static String readMain(String path) {
-    return cluster.createCommand("cat", path).runSuccessfully().getStdout();
+    return CLUSTER.createCommand("cat", path).runSuccessfully().getStdout();
   }
 
   @Test
   void writesExactNamesInTheCLocaleAndHonorsTheUmask() {
-    cluster.getApi().landFiles("m", Map.of("names/é \"x", "1"));
+    CLUSTER.getApi().landFiles("m", Map.of("names/é \"x", "1"));
     String script =
         "umask 077; \"$0\" checkout \"$1\" names >/dev/null; cd \"$1\"; stat -c '%a %n' names/*";
     assertThat(
             TestCommand.of(
-                    "sh", "-ec", script, Distribution.getExecutable(), cluster.allocatePath())
-                .withVariables(cluster.getClientVariables())
+                    "sh", "-ec", script, Distribution.getExecutable(), CLUSTER.allocatePath())
+                .withVariables(CLUSTER.getClientVariables())
                 .withVariable("LC_ALL", "C")
                 .runSuccessfully()
                 .getStdout())
@@ -59,7 +48,7 @@ class WorkspaceCommandsTest {
 
   @Test
   void localDiffAppliesWithGit() throws IOException {
-    cluster.getApi().landFiles("m", Map.of("diff/edited", LINES, "diff/moved", "content\n"));
+    CLUSTER.getApi().landFiles("m", Map.of("diff/edited", LINES, "diff/moved", "content\n"));
     Path edited = checkOut("diff");
     Path patched = checkOut("diff");
     Files.writeString(edited.resolve("diff/edited"), LINES + "8");
@@ -76,11 +65,11 @@ class WorkspaceCommandsTest {
 
   @Test
   void draftIsRebasedLandedAndReverted() throws IOException {
-    cluster.getApi().landFiles("m", Map.of("draft/x", LINES));
+    CLUSTER.getApi().landFiles("m", Map.of("draft/x", LINES));
     Path workspace = checkOut("draft");
     Files.writeString(workspace.resolve("draft/x"), "0\n" + LINES);
     runIn(workspace, 0, "commit", "-m", "Add a first line");
-    cluster.getApi().landFiles("m", Map.of("draft/x", LINES + "8\n"));
+    CLUSTER.getApi().landFiles("m", Map.of("draft/x", LINES + "8\n"));
     runIn(workspace, 3, "land");
     runIn(workspace, 1, "update");
     runIn(workspace, 0, "rebase");
@@ -93,11 +82,11 @@ class WorkspaceCommandsTest {
 
   @Test
   void conflictIsResolvedInTheWorkspace() throws IOException {
-    cluster.getApi().landFiles("m", Map.of("conflict/x", "base\n"));
+    CLUSTER.getApi().landFiles("m", Map.of("conflict/x", "base\n"));
     Path workspace = checkOut("conflict");
     Path file = Files.writeString(workspace.resolve("conflict/x"), "local\n");
     runIn(workspace, 0, "commit", "-m", "m");
-    cluster.getApi().landFiles("m", Map.of("conflict/x", "main\n"));
+    CLUSTER.getApi().landFiles("m", Map.of("conflict/x", "main\n"));
     runIn(workspace, 3, "rebase");
     assertThat(file).hasContent("local\n");
     runIn(workspace, 3, "rebase", "--merge");

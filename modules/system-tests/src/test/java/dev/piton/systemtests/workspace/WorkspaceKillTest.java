@@ -17,8 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -28,22 +27,12 @@ import org.junit.jupiter.api.Test;
 class WorkspaceKillTest {
   private static final int ROUND_COUNT = 6;
   private static final int FILE_COUNT = 600;
-  private static TestCluster cluster;
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
 
   private final Random random = new Random(1);
 
-  @BeforeAll
-  static void startCluster() {
-    cluster = TestCluster.startSmall();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-  }
-
   private static void landVersion(String directory, int version) {
-    cluster
+    CLUSTER
         .getApi()
         .landFiles(
             "m",
@@ -69,7 +58,7 @@ class WorkspaceKillTest {
       BooleanSupplier hasReachedStep, int maxDelayMillis, Path directory, Object... arguments)
       throws InterruptedException {
     try (RunningCommand command =
-        cluster
+        CLUSTER
             .createCommand(arguments)
             .inDirectory(directory)
             .withVariable("PITON_DAEMON", "off")
@@ -85,9 +74,9 @@ class WorkspaceKillTest {
 
   @Test
   void killedCheckoutLeavesTheOldFilesOrTheNewOnes() throws Exception {
-    Path parent = Files.createDirectory(cluster.allocatePath());
+    Path parent = Files.createDirectory(CLUSTER.allocatePath());
     landVersion("checkout", 0);
-    cluster.createCommand("checkout", "job", "checkout").inDirectory(parent).runSuccessfully();
+    CLUSTER.createCommand("checkout", "job", "checkout").inDirectory(parent).runSuccessfully();
     for (int round = 1; round <= ROUND_COUNT; round++) {
       landVersion("checkout", round);
       killAfter(
@@ -99,25 +88,25 @@ class WorkspaceKillTest {
           "checkout");
       List<String> contents = readContents(parent.resolve("job/checkout"));
       assertThat(contents).hasSize(FILE_COUNT).containsOnly(contents.getFirst());
-      cluster.createCommand("checkout", "job", "checkout").inDirectory(parent).runSuccessfully();
+      CLUSTER.createCommand("checkout", "job", "checkout").inDirectory(parent).runSuccessfully();
       assertThat(parent.toFile().list()).containsExactly("job");
     }
   }
 
   @Test
   void killedUpdateNeverMixesChangesetsOrLosesAnEdit() throws Exception {
-    Path workspace = cluster.allocatePath();
+    Path workspace = CLUSTER.allocatePath();
     landVersion("update", 0);
-    cluster.getApi().landFiles("m", Map.of("merged", "top\n1\n2\nversion 0\n"));
-    cluster.createCommand("checkout", workspace, "update", "merged").runSuccessfully();
+    CLUSTER.getApi().landFiles("m", Map.of("merged", "top\n1\n2\nversion 0\n"));
+    CLUSTER.createCommand("checkout", workspace, "update", "merged").runSuccessfully();
     Files.writeString(workspace.resolve("merged"), "edit\n1\n2\nversion 0\n");
     for (int round = 1; round <= ROUND_COUNT; round++) {
       landVersion("update", round);
-      cluster.getApi().landFiles("m", Map.of("merged", "top\n1\n2\nversion " + round + "\n"));
+      CLUSTER.getApi().landFiles("m", Map.of("merged", "top\n1\n2\nversion " + round + "\n"));
       Path phase = workspace.resolve(round % 2 == 0 ? ".piton/removing" : ".piton/installing");
       killAfter(() -> Files.exists(phase), 20, workspace, "update");
       assertThat(Set.copyOf(readContents(workspace.resolve("update")))).hasSizeLessThan(2);
-      cluster.createCommand("update").inDirectory(workspace).runSuccessfully();
+      CLUSTER.createCommand("update").inDirectory(workspace).runSuccessfully();
       assertThat(readContents(workspace.resolve("update")))
           .hasSize(FILE_COUNT)
           .containsOnly("version " + round);
@@ -127,12 +116,12 @@ class WorkspaceKillTest {
 
   @Test
   void killedLandLandsOnce() throws Exception {
-    Path workspace = cluster.allocatePath();
-    cluster.getApi().landFiles("m", Map.of("land/x", "base"));
-    cluster.createCommand("checkout", workspace, "land").runSuccessfully();
+    Path workspace = CLUSTER.allocatePath();
+    CLUSTER.getApi().landFiles("m", Map.of("land/x", "base"));
+    CLUSTER.createCommand("checkout", workspace, "land").runSuccessfully();
     Path state = workspace.resolve(".piton/state");
     for (int round = 1; round <= ROUND_COUNT; round++) {
-      long sequence = cluster.getApi().getJson("/v1/main").get("sequence").asLong();
+      long sequence = CLUSTER.getApi().getJson("/v1/main").get("sequence").asLong();
       long stateBytes = Files.size(state);
       Files.writeString(workspace.resolve("land/x"), "round " + round);
       killAfter(
@@ -143,16 +132,16 @@ class WorkspaceKillTest {
           "-m",
           "round " + round);
       String landed =
-          cluster
+          CLUSTER
               .createCommand("land", "-m", "round " + round)
               .inDirectory(workspace)
               .runSuccessfully()
               .getStdout()
               .strip();
-      assertThat(cluster.getApi().readTip()).isEqualTo(landed);
-      assertThat(cluster.getApi().getJson("/v1/main").get("sequence").asLong())
+      assertThat(CLUSTER.getApi().readTip()).isEqualTo(landed);
+      assertThat(CLUSTER.getApi().getJson("/v1/main").get("sequence").asLong())
           .isEqualTo(sequence + 1);
-      assertThat(cluster.createCommand("cat", "land/x").runSuccessfully().getStdout())
+      assertThat(CLUSTER.createCommand("cat", "land/x").runSuccessfully().getStdout())
           .isEqualTo("round " + round);
     }
   }
