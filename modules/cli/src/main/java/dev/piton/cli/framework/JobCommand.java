@@ -3,9 +3,9 @@ package dev.piton.cli.framework;
 import java.nio.file.Path;
 
 /**
- * A command of the main job, whose usual command lines bypass picocli. Building its model would
- * delay a JVM's first command and each further concurrent one, and parsing with it is an eighth of
- * a {@code cat}'s CPU time. See journal/checkout-timeline.md.
+ * A command of the main job, whose usual command lines bypass picocli. Its parse takes 0.6 ms
+ * before the read of main, and each further concurrent command would build a model of its own. See
+ * journal/checkout-timeline.md.
  */
 public interface JobCommand extends Subcommand {
   /**

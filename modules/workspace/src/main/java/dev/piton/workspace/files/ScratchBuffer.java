@@ -4,8 +4,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /**
- * A thread's native memory for the argument of its next system call. An arena for each call costs
- * 3% of a checkout on one core. Not thread-safe.
+ * A thread's native memory for the argument of its next system call. Arenas for each call cost
+ * about 4% of a checkout on one core. Not thread-safe.
  */
 final class ScratchBuffer {
   static final int CAPACITY_BYTES = 64 << 10;
