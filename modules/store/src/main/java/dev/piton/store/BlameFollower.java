@@ -39,7 +39,7 @@ final class BlameFollower implements AutoCloseable {
     this.storage = storage;
     this.tips = tips;
     this.service = service;
-    this.derivedSequence = storage.blame().readCursor();
+    this.derivedSequence = storage.getBlames().readCursor();
     thread.start();
   }
 
@@ -60,7 +60,7 @@ final class BlameFollower implements AutoCloseable {
 
   private void deriveNextChangeset() {
     // A snapshot brings its own records and cursor, so the cursor is read each time.
-    long cursor = storage.blame().readCursor();
+    long cursor = storage.getBlames().readCursor();
     derivedSequence = cursor;
     long tipSequence = tips.awaitTip(cursor, Deadline.after(RETRY_INTERVAL)).sequence();
     if (tipSequence <= cursor) {
@@ -68,14 +68,14 @@ final class BlameFollower implements AutoCloseable {
     }
     cursor = Math.max(cursor, tipSequence - maxBacklogCount);
     try {
-      service.deriveChangeset(storage.main().readChangesetId(cursor + 1));
+      service.deriveChangeset(storage.getMain().readChangesetId(cursor + 1));
     } catch (RuntimeException e) {
       if (e instanceof PitonException failure && failure.getCode().isTransient()) {
         throw e;
       }
       LOGGER.warn("skipping blame of sequence={}", cursor + 1, e);
     }
-    storage.blame().writeCursor(cursor + 1);
+    storage.getBlames().writeCursor(cursor + 1);
   }
 
   @Override

@@ -40,13 +40,13 @@ final class FeedEventBuilder {
 
   FeedEventBuilder(Storage storage) {
     this.storage = storage;
-    this.table = storage.objects();
+    this.table = storage.getObjects();
   }
 
   FeedEvent buildEvent(long afterSequence, long throughSequence) {
     List<StoredObject> headers = new ArrayList<>();
     for (long sequence = afterSequence + 1; sequence <= throughSequence; sequence++) {
-      headers.add(table.readObject(storage.main().readChangesetId(sequence)));
+      headers.add(table.readObject(storage.getMain().readChangesetId(sequence)));
       sizeBytes += headers.getLast().encoded().length;
     }
     List<Changeset> changesets = headers.stream().map(Changeset::decode).toList();

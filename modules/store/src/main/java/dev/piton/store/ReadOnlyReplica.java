@@ -55,7 +55,7 @@ final class ReadOnlyReplica implements Repository {
     this.tips = tips;
     this.quorum = quorum;
     this.feed = new Feed(storage, tips, quorum, counters);
-    this.blameService = new BlameService(this, storage.blame());
+    this.blameService = new BlameService(this, storage.getBlames());
   }
 
   BlameService getBlameService() {
@@ -86,7 +86,7 @@ final class ReadOnlyReplica implements Repository {
   @Override
   public ChangesetId resolveSequence(long sequence) {
     requireSequence(sequence);
-    return storage.main().readChangesetId(sequence);
+    return storage.getMain().readChangesetId(sequence);
   }
 
   /** Returns once {@code sequence} has been applied; NOT_FOUND if main has not reached it. */
@@ -103,7 +103,7 @@ final class ReadOnlyReplica implements Repository {
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    ObjectTable objects = storage.objects();
+    ObjectTable objects = storage.getObjects();
     Walker walker = new Walker(wants, null, objects::parseTree);
     boolean readsInParallel = true;
     for (WalkStep.Read step = walker.getNextStep(); step != null; step = walker.getNextStep()) {
@@ -128,7 +128,7 @@ final class ReadOnlyReplica implements Repository {
 
   /** Returns null on any failure, which the sequential read then confirms and reports. */
   private SmallSubtrees.@Nullable Expansion findExpansion(WalkStep.Read step) {
-    ObjectTable objects = storage.objects();
+    ObjectTable objects = storage.getObjects();
     try {
       StoredObject object = objects.readObject(step.id());
       return new SmallSubtrees.Expansion(
@@ -140,18 +140,18 @@ final class ReadOnlyReplica implements Repository {
 
   @Override
   public Tree readTree(TreeId id) {
-    return quorum.readConfirmingAbsence(() -> storage.objects().readTree(id));
+    return quorum.readConfirmingAbsence(() -> storage.getObjects().readTree(id));
   }
 
   @Override
   public BlobRef findBlob(BlobId id) {
-    return quorum.readConfirmingAbsence(() -> storage.objects().findBlob(id));
+    return quorum.readConfirmingAbsence(() -> storage.getObjects().findBlob(id));
   }
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
     requireSequence(query.throughSequence());
-    return storage.history().readHistory(query);
+    return storage.getHistory().readHistory(query);
   }
 
   @Override

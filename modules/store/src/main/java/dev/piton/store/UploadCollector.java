@@ -54,8 +54,8 @@ final class UploadCollector implements AutoCloseable {
       Thread.ofPlatform().name("piton-collector").daemon().unstarted(this::runLoop);
 
   UploadCollector(Storage storage, StoreStateMachine machine, Quorum quorum, Admission admission) {
-    this.uploads = storage.uploads();
-    this.references = storage.references();
+    this.uploads = storage.getUploads();
+    this.references = storage.getReferences();
     this.machine = machine;
     this.quorum = quorum;
     this.admission = admission;

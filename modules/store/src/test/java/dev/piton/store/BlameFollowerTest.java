@@ -43,7 +43,7 @@ class BlameFollowerTest extends ClusterTestBase {
         Storage.open(directory.resolve("skipping"), cluster.getFatalError()::complete)) {
       StoreStateMachine machine =
           new StoreStateMachine(storage, new StoreCounters(), cluster.getFatalError()::complete);
-      BlameService service = new BlameService(store, storage.blame());
+      BlameService service = new BlameService(store, storage.getBlames());
       for (int burstIndex = 0; burstIndex < BURST_COUNT; burstIndex++) {
         long tipSequence = landBurst(random);
         applyCommittedEntries(machine);
@@ -53,7 +53,7 @@ class BlameFollowerTest extends ClusterTestBase {
         }
         for (long age = 0; age < BURST_LAND_COUNT; age++) {
           long sequence = tipSequence - age;
-          byte[] record = storage.blame().readRecord(createMarkerPath(sequence), sequence);
+          byte[] record = storage.getBlames().readRecord(createMarkerPath(sequence), sequence);
           assertThat(record != null)
               .as("sequence=%d is derived", sequence)
               .isEqualTo(age < MAX_BACKLOG_COUNT);

@@ -79,8 +79,8 @@ class RecoveryTest extends ClusterTestBase {
         try (Storage storage = Storage.open(restored, cluster.getFatalError()::complete)) {
           HistoryQuery query =
               new HistoryQuery(
-                  toPaths("f"), storage.main().readTip().sequence(), Long.MAX_VALUE, true, 1);
-          assertThat(storage.history().readHistory(query)).isEmpty();
+                  toPaths("f"), storage.getMain().readTip().sequence(), Long.MAX_VALUE, true, 1);
+          assertThat(storage.getHistory().readHistory(query)).isEmpty();
         }
       }
     } finally {

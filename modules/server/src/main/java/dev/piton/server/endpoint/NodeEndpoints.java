@@ -34,8 +34,7 @@ public final class NodeEndpoints {
 
   private void serveMetrics(Exchange exchange) throws IOException {
     // On a virtual thread, the library's BufferedWriter grows by one write at a time, which
-    // allocates
-    // 22 MB per scrape. See journal/far-tail.md.
+    // allocates 22 MB per scrape. See journal/far-tail.md.
     String metrics =
         CompletableFuture.supplyAsync(
                 registry::scrape, Thread.ofPlatform().name("metrics").daemon()::start)

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 /**
  * Checks histories against every {@link Promise}, in two streaming passes. The first keeps the
  * merges and builds the model. The second checks each job by itself, and collects the times of the
- * jobs that pass, which {@link RealTimeOrder} then judges together. This package uses no code of
+ * jobs that pass, which {@link RealTimeOrder} then checks together. This package uses no code of
  * the server.
  */
 public final class HistoryChecker {

@@ -49,7 +49,7 @@ public final class DraftWriter {
 
   private ChangesetId writeDraft(Caller caller, Change change) {
     long collectionCount = quorum.getCollectionCount();
-    DraftStack stack = DraftStack.readStack(storage.objects()::readChangeset, change.base());
+    DraftStack stack = DraftStack.readStack(storage.getObjects()::readChangeset, change.base());
     Limits.checkLimit("stack draft count", stack.drafts().size() + 1L, MAX_DRAFT_COUNT);
     Limits.checkLimit(
         "stack files count",
@@ -58,14 +58,14 @@ public final class DraftWriter {
     TreeId baseRoot = stack.getTop().root();
     Uploader.Staging staging = uploader.startStaging();
     List<FileChange> files =
-        new ChangeResolver(storage.objects()).resolveFiles(change, baseRoot, baseRoot, staging);
+        new ChangeResolver(storage.getObjects()).resolveFiles(change, baseRoot, baseRoot, staging);
     boolean hasStagedTrees = files.size() > PreparedLand.MAX_SMALL_FILE_COUNT;
     DerivedTrees trees = new DerivedTrees(storage);
     TreeId root =
         hasStagedTrees
             ? TreeEditor.applyChanges(
-                storage.objects(), baseRoot, files.iterator(), (tree, _) -> staging.accept(tree))
-            : trees.applyChanges(storage.objects(), baseRoot, files.iterator());
+                storage.getObjects(), baseRoot, files.iterator(), (tree, _) -> staging.accept(tree))
+            : trees.applyChanges(storage.getObjects(), baseRoot, files.iterator());
     trees.finishEditing();
     Description description =
         new Description(

@@ -58,8 +58,8 @@ final class LandPreparer {
 
   LandPreparer(Storage storage, Quorum quorum, Uploader uploader) {
     this.quorum = quorum;
-    this.objects = storage.objects();
-    this.history = storage.history();
+    this.objects = storage.getObjects();
+    this.history = storage.getHistory();
     this.uploader = uploader;
     this.resolver = new ChangeResolver(objects);
   }

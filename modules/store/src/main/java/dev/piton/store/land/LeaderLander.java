@@ -48,7 +48,7 @@ final class LeaderLander implements AutoCloseable {
       Uploader uploader,
       Admission admission,
       StoreCounters counters) {
-    this.main = storage.main();
+    this.main = storage.getMain();
     this.quorum = quorum;
     this.admission = admission;
     this.counters = counters;

@@ -119,7 +119,7 @@ final class Sequencer implements AutoCloseable {
     Batch batch = new Batch(tip.changeset(), new DerivedTrees(storage));
     TreeSource source =
         DerivedTrees.overlayTrees(
-            batchesInFlight.stream().map(Batch::getTrees).toList(), storage.objects());
+            batchesInFlight.stream().map(Batch::getTrees).toList(), storage.getObjects());
     // A batch that took every land would keep the sequencer, the log and the apply thread from
     // overlapping.
     int landCount =
@@ -165,7 +165,7 @@ final class Sequencer implements AutoCloseable {
 
   private void appendLand(Batch batch, TreeSource source, QueuedLand queued) {
     PreparedLand land = queued.land();
-    Function<ObjectId, StoredObject> reader = storage.objects().createReader(land.objects());
+    Function<ObjectId, StoredObject> reader = storage.getObjects().createReader(land.objects());
     List<StoredObject> changesets = new ArrayList<>(land.commits().size());
     // A staged edit costs as much as the files that have landed since it was staged.
     List<StagedEdit> edits =

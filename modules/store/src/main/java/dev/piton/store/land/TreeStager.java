@@ -36,8 +36,8 @@ final class TreeStager {
   private final Uploader uploader;
 
   TreeStager(Storage storage, Uploader uploader) {
-    this.objects = storage.objects();
-    this.main = storage.main();
+    this.objects = storage.getObjects();
+    this.main = storage.getMain();
     this.uploader = uploader;
   }
 

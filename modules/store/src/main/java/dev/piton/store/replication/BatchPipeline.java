@@ -74,7 +74,7 @@ final class BatchPipeline {
     List<Step> indexedSteps = new ArrayList<>();
     List<HistoryBacklog.Item> deferredItems = new ArrayList<>();
     for (Step step : steps) {
-      if (step.stagedEdit() != null && storage.backlog().hasRoomFor(deferredItems.size() + 1)) {
+      if (step.stagedEdit() != null && storage.getBacklog().hasRoomFor(deferredItems.size() + 1)) {
         deferredItems.add(
             new HistoryBacklog.Item(
                 step.tip().sequence(), step.parent().root(), step.tip().root()));
@@ -93,13 +93,13 @@ final class BatchPipeline {
     Tip tip = steps.getLast().tip();
     WriteBuffer buffer = storage.createBuffer();
     addLands(buffer, oldTip.sequence(), advance.lands());
-    deferredItems.forEach(item -> storage.backlog().addRecord(buffer, item));
-    storage.main().setTip(buffer, tip);
-    storage.main().setAppliedIndex(buffer, index);
+    deferredItems.forEach(item -> storage.getBacklog().addRecord(buffer, item));
+    storage.getMain().setTip(buffer, tip);
+    storage.getMain().setAppliedIndex(buffer, index);
     Runnable publish =
         () -> {
           buffer.writeRecords();
-          deferredItems.forEach(storage.backlog()::publishItem);
+          deferredItems.forEach(storage.getBacklog()::publishItem);
           counters.batches.increment();
           counters.changesets.add(steps.size());
           tips.publishTip(tip);
@@ -128,7 +128,7 @@ final class BatchPipeline {
       batch.publication().join();
       replacedTreeIds.addLast(batch.trees().getReplacedIds());
       if (replacedTreeIds.size() > EVICTION_DELAY_BATCH_COUNT) {
-        storage.objects().evictTrees(replacedTreeIds.removeFirst());
+        storage.getObjects().evictTrees(replacedTreeIds.removeFirst());
       }
     }
   }
@@ -136,21 +136,21 @@ final class BatchPipeline {
   private CompletableFuture<Void> writeHistory(List<Step> steps) {
     return storage.writeAhead(buffer ->
         steps.forEach(step ->
-            storage.history().addChangeset(buffer, step.tip().sequence(), iterateFiles(step))));
+            storage.getHistory().addChangeset(buffer, step.tip().sequence(), iterateFiles(step))));
   }
 
   private DerivedTrees deriveTrees(List<Step> steps) {
     // An import ranges over the whole tree, which does not fit the cache.
     if (steps.getFirst().changeset().description().gitCommit() != null) {
       storage
-          .objects()
+          .getObjects()
           .prefetchTrees(
               tips.getTip().root(), steps.stream().map(step -> step.changeset().files()).toList());
     }
     DerivedTrees trees = new DerivedTrees(storage);
     TreeSource source =
         DerivedTrees.overlayTrees(
-            batchesInFlight.stream().map(StartedBatch::trees).toList(), storage.objects());
+            batchesInFlight.stream().map(StartedBatch::trees).toList(), storage.getObjects());
     for (Step step : steps) {
       TreeId parentRoot = step.parent().root();
       checkRoot(
@@ -201,13 +201,13 @@ final class BatchPipeline {
   private void addLands(WriteBuffer buffer, long parentSequence, List<LogEntry.Land> lands) {
     long sequence = parentSequence;
     for (LogEntry.Land land : lands) {
-      land.objects().forEach(object -> storage.objects().addObject(buffer, object));
+      land.objects().forEach(object -> storage.getObjects().addObject(buffer, object));
       for (StoredObject changeset : land.changesets()) {
-        storage.objects().addObject(buffer, changeset);
-        storage.main().addSequence(buffer, ++sequence, (ChangesetId) changeset.id());
+        storage.getObjects().addObject(buffer, changeset);
+        storage.getMain().addSequence(buffer, ++sequence, (ChangesetId) changeset.id());
       }
       storage
-          .main()
+          .getMain()
           .addKeyRecord(buffer, land.key(), new MainTable.KeyRecord(land.fingerprint(), sequence));
     }
   }
@@ -215,6 +215,6 @@ final class BatchPipeline {
   private Iterator<FileChange> iterateFiles(Step step) {
     return step.changeset()
         .files()
-        .iterateFiles(storage.objects().createReader(step.entryObjects()));
+        .iterateFiles(storage.getObjects().createReader(step.entryObjects()));
   }
 }

@@ -52,8 +52,8 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     this.storage = storage;
     this.counters = counters;
     this.fatalErrorHandler = fatalErrorHandler;
-    this.tips = new AppliedTips(storage.main().readTip());
-    this.collectionCount = storage.uploads().readCollectionCount();
+    this.tips = new AppliedTips(storage.getMain().readTip());
+    this.collectionCount = storage.getUploads().readCollectionCount();
     this.batches = new BatchPipeline(storage, tips, counters);
     storage.startIndexing();
   }
@@ -82,7 +82,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public long getAppliedIndex() {
-    return storage.main().readAppliedIndex();
+    return storage.getMain().readAppliedIndex();
   }
 
   @Override
@@ -112,7 +112,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     batches.awaitBatches();
     WriteBuffer buffer = storage.createBuffer();
     if (isInvalidatedByCollection(proposal.getEntry())) {
-      storage.main().setAppliedIndex(buffer, committed.index());
+      storage.getMain().setAppliedIndex(buffer, committed.index());
       buffer.writeRecords();
       proposal.getOutcome().complete(Quorum.Outcome.REFUSED);
       return;
@@ -121,23 +121,24 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       case LogEntry.Upload upload ->
           upload
               .objects()
-              .forEach(object -> storage.objects().addUpload(buffer, object, upload.timeMillis()));
+              .forEach(
+                  object -> storage.getObjects().addUpload(buffer, object, upload.timeMillis()));
       case LogEntry.Draft draft -> {
         addDraft(buffer, draft, proposal.getTrees());
         storage
-            .references()
+            .getReferences()
             .addDraft(buffer, committed.index(), (ChangesetId) draft.changeset().id());
       }
       case LogEntry.Collect collect -> {
-        collect.uploads().forEach(id -> storage.uploads().deleteUpload(buffer, id));
-        storage.uploads().setCollectionCount(buffer, collectionCount + 1);
+        collect.uploads().forEach(id -> storage.getUploads().deleteUpload(buffer, id));
+        storage.getUploads().setCollectionCount(buffer, collectionCount + 1);
       }
       case LogEntry.Advance _ -> {} // Its expected tip is stale.
     }
-    storage.main().setAppliedIndex(buffer, committed.index());
+    storage.getMain().setAppliedIndex(buffer, committed.index());
     buffer.writeRecords();
     if (proposal.getEntry() instanceof LogEntry.Collect) {
-      collectionCount = storage.uploads().readCollectionCount();
+      collectionCount = storage.getUploads().readCollectionCount();
     }
     if (!(proposal.getEntry() instanceof LogEntry.Advance)) {
       proposal.getOutcome().complete(Quorum.Outcome.APPLIED);
@@ -147,7 +148,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   /** Returns true for a write prepared before an applied collection, and for the reverse. */
   private boolean isInvalidatedByCollection(LogEntry entry) {
     return switch (entry) {
-      case LogEntry.Upload upload -> !storage.uploads().hasAllChunks(upload.objects());
+      case LogEntry.Upload upload -> !storage.getUploads().hasAllChunks(upload.objects());
       case LogEntry.Draft draft -> draft.collectionCount() != collectionCount;
       case LogEntry.Advance advance -> advance.collectionCount() != collectionCount;
       case LogEntry.Collect collect -> collect.expectedIndex() != getAppliedIndex();
@@ -160,15 +161,16 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     if (leaderTrees == null && !draft.hasStagedTrees()) {
       Changeset changeset = Changeset.decode(draft.changeset());
       TreeId parentRoot =
-          storage.objects().readChangeset(requireNonNull(changeset.parent())).root();
+          storage.getObjects().readChangeset(requireNonNull(changeset.parent())).root();
       Iterator<FileChange> files =
-          changeset.files().iterateFiles(storage.objects().createReader(draft.objects()));
-      BatchPipeline.checkRoot(changeset, trees.applyChanges(storage.objects(), parentRoot, files));
+          changeset.files().iterateFiles(storage.getObjects().createReader(draft.objects()));
+      BatchPipeline.checkRoot(
+          changeset, trees.applyChanges(storage.getObjects(), parentRoot, files));
       trees.finishEditing();
     }
     trees.awaitWrites();
-    draft.objects().forEach(object -> storage.objects().addObject(buffer, object));
-    storage.objects().addObject(buffer, draft.changeset());
+    draft.objects().forEach(object -> storage.getObjects().addObject(buffer, object));
+    storage.getObjects().addObject(buffer, draft.changeset());
   }
 
   @Override
@@ -197,7 +199,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     applyLock.lock();
     try {
       saveSnapshot(directory);
-      return storage.main().readTip();
+      return storage.getMain().readTip();
     } finally {
       applyLock.unlock();
     }
@@ -208,11 +210,11 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     applyLock.lock();
     try {
       storage.loadSnapshot(directory);
-      collectionCount = storage.uploads().readCollectionCount();
+      collectionCount = storage.getUploads().readCollectionCount();
     } finally {
       applyLock.unlock();
     }
-    tips.publishTip(storage.main().readTip());
+    tips.publishTip(storage.getMain().readTip());
   }
 
   @Override

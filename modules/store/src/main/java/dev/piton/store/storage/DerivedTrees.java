@@ -101,7 +101,7 @@ public final class DerivedTrees {
         storage.writeAhead(_ ->
             newTrees.forEach((id, tree) -> {
               if (!replacedIds.contains(id)) {
-                storage.objects().cacheTree(id, tree);
+                storage.getObjects().cacheTree(id, tree);
               }
             })));
   }
@@ -137,6 +137,6 @@ public final class DerivedTrees {
     unwrittenTrees = new ArrayList<>();
     writes.add(
         storage.writeAhead(
-            buffer -> trees.forEach(tree -> storage.objects().addObject(buffer, tree))));
+            buffer -> trees.forEach(tree -> storage.getObjects().addObject(buffer, tree))));
   }
 }

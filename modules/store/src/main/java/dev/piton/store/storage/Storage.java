@@ -63,31 +63,31 @@ public final class Storage implements AutoCloseable {
     }
   }
 
-  public ObjectTable objects() {
+  public ObjectTable getObjects() {
     return objects;
   }
 
-  public MainTable main() {
+  public MainTable getMain() {
     return main;
   }
 
-  public PathHistory history() {
+  public PathHistory getHistory() {
     return history;
   }
 
-  public HistoryBacklog backlog() {
+  public HistoryBacklog getBacklog() {
     return backlog;
   }
 
-  public BlameTable blame() {
+  public BlameTable getBlames() {
     return blame;
   }
 
-  public UploadTable uploads() {
+  public UploadTable getUploads() {
     return uploads;
   }
 
-  public ReferenceIndex references() {
+  public ReferenceIndex getReferences() {
     return references;
   }
 

@@ -59,7 +59,7 @@ public final class StorageVerifier {
   private StorageVerifier(Storage actual, Storage expected, Listener listener) {
     this.actual = actual;
     this.expected = expected;
-    this.objects = actual.objects();
+    this.objects = actual.getObjects();
     this.findings = new Findings(listener);
   }
 
@@ -82,7 +82,7 @@ public final class StorageVerifier {
   }
 
   private Summary verifyAll() {
-    findings.runCheck(() -> "the history backlog", actual.history()::indexBacklog);
+    findings.runCheck(() -> "the history backlog", actual.getHistory()::indexBacklog);
     findings.runCheck(() -> "main", this::verifyMain);
     verifyRecords(Column.MAIN, Keys.DRAFT_PREFIX, this::verifyDraft);
     verifyRecords(Column.OBJECTS, NO_BYTES, this::verifyObject);
@@ -97,28 +97,28 @@ public final class StorageVerifier {
   }
 
   private void verifyMain() {
-    Tip tip = actual.main().readTip();
+    Tip tip = actual.getMain().readTip();
     tipSequence = tip.sequence();
-    long indexedSequence = actual.references().readCursor().sequence();
+    long indexedSequence = actual.getReferences().readCursor().sequence();
     LongStream.rangeClosed(1, tipSequence)
         .forEach(sequence ->
             findings.runCheck(
                 () -> "sequence " + sequence,
                 () -> verifyLanded(sequence, sequence <= indexedSequence)));
-    ChangesetId id = actual.main().readChangesetId(tipSequence);
+    ChangesetId id = actual.getMain().readChangesetId(tipSequence);
     requireEqual("tip", tip, Tip.of(id, objects.readChangeset(id)));
   }
 
   private void verifyLanded(long sequence, boolean isIndexed) {
-    ChangesetId id = actual.main().readChangesetId(sequence);
-    writeExpected(buffer -> expected.main().addSequence(buffer, sequence, id));
+    ChangesetId id = actual.getMain().readChangesetId(sequence);
+    writeExpected(buffer -> expected.getMain().addSequence(buffer, sequence, id));
     Changeset changeset = objects.readChangeset(id);
     requireEqual("sequence", changeset.sequence(), sequence);
     writeExpected(buffer ->
         expected
-            .history()
+            .getHistory()
             .addChangeset(buffer, sequence, changeset.files().iterateFiles(objects::readObject)));
-    requireEqual("parent", changeset.parent(), actual.main().readChangesetId(sequence - 1));
+    requireEqual("parent", changeset.parent(), actual.getMain().readChangesetId(sequence - 1));
     verifyContent(id, changeset, isIndexed);
   }
 
@@ -126,7 +126,7 @@ public final class StorageVerifier {
     ChangesetId id = new Decoder(record.value()).readChangesetId();
     writeExpected(buffer -> buffer.addRecord(Column.REFERENCES, id.toKey(), NO_BYTES));
     boolean isIndexed =
-        Keys.decodeNumber(record.key()) <= actual.references().readCursor().draftIndex();
+        Keys.decodeNumber(record.key()) <= actual.getReferences().readCursor().draftIndex();
     verifyContent(id, objects.readChangeset(id), isIndexed);
   }
 
@@ -135,7 +135,7 @@ public final class StorageVerifier {
     Consumer<ObjectId> indexCheck =
         reference ->
             Decoder.check(
-                !isIndexed || actual.references().isReferenced(reference),
+                !isIndexed || actual.getReferences().isReferenced(reference),
                 "the reference index lacks " + reference.describe());
     ReferenceIndex.visitReferences(
         objects,
@@ -180,10 +180,12 @@ public final class StorageVerifier {
   private void verifyListed(ChangesetId id, Changeset changeset) {
     if (changeset.isDraft()) {
       draftCount++;
-      Decoder.check(expected.references().isReferenced(id), "the list of drafts lacks it");
+      Decoder.check(expected.getReferences().isReferenced(id), "the list of drafts lacks it");
     } else {
       requireEqual(
-          "main has changeset", actual.main().readChangesetId(changeset.getLandedSequence()), id);
+          "main has changeset",
+          actual.getMain().readChangesetId(changeset.getLandedSequence()),
+          id);
     }
   }
 
@@ -217,7 +219,7 @@ public final class StorageVerifier {
 
   private void verifyIdempotencyKey(KeyValue record) {
     Digest key = Digest.fromBytes(record.key(), 1);
-    long sequence = requireNonNull(actual.main().findKeyRecord(key)).sequence();
+    long sequence = requireNonNull(actual.getMain().findKeyRecord(key)).sequence();
     Decoder.check(
         sequence > 0 && sequence <= tipSequence, "sequence=" + sequence + " is not on main");
   }

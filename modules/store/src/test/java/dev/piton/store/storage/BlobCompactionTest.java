@@ -29,27 +29,27 @@ class BlobCompactionTest {
         Stream.generate(() -> createObject(random)).limit(OBJECT_COUNT).toList();
     try (Storage storage = Storage.open(directory, _ -> {})) {
       WriteBuffer buffer = storage.createBuffer();
-      objects.forEach(object -> storage.objects().addUpload(buffer, object, 1));
+      objects.forEach(object -> storage.getObjects().addUpload(buffer, object, 1));
       buffer.writeRecords();
       storage.flushWrites();
       objects.stream()
           .skip(OBJECT_COUNT / 4)
-          .forEach(object -> storage.uploads().deleteUpload(buffer, object.id()));
+          .forEach(object -> storage.getUploads().deleteUpload(buffer, object.id()));
       buffer.writeRecords();
 
       while (measureBlobFileBytes() > OBJECT_BYTES * OBJECT_COUNT / 2) {
         // Later writes cause the compaction in which the deletions meet their objects.
-        storage.objects().addObject(buffer, Tree.EMPTY.toObject());
-        storage.objects().addObject(buffer, StoredObject.create(ObjectKind.BLOB, new byte[0]));
+        storage.getObjects().addObject(buffer, Tree.EMPTY.toObject());
+        storage.getObjects().addObject(buffer, StoredObject.create(ObjectKind.BLOB, new byte[0]));
         buffer.writeRecords();
         storage.flushWrites();
-        storage.uploads().updateBlobCompaction();
+        storage.getUploads().updateBlobCompaction();
         Thread.sleep(10);
       }
 
       assertThat(objects.subList(0, OBJECT_COUNT / 4))
           .allSatisfy(object ->
-              assertThat(storage.objects().readObject(object.id()).encoded())
+              assertThat(storage.getObjects().readObject(object.id()).encoded())
                   .isEqualTo(object.encoded()));
     }
   }

@@ -56,7 +56,7 @@ class HistoryBacklogTest {
       try (Storage restarted = openStorage("actual")) {
         assertThat(countItems(restarted)).isEqualTo(CHANGESET_COUNT / 2);
         assertSameAnswers(restarted, expected, tips);
-        restarted.history().indexBacklog();
+        restarted.getHistory().indexBacklog();
         assertThat(countItems(restarted)).isZero();
         assertSameAnswers(restarted, expected, tips);
         restarted.loadSnapshot(directory.resolve("snapshot"));
@@ -70,7 +70,7 @@ class HistoryBacklogTest {
   }
 
   private static int countItems(Storage storage) {
-    return storage.backlog().runQuery(0, Long.MAX_VALUE, List::size);
+    return storage.getBacklog().runQuery(0, Long.MAX_VALUE, List::size);
   }
 
   private static List<FileChange> generateFiles(Random random, Storage storage, TreeId root) {
@@ -85,7 +85,7 @@ class HistoryBacklogTest {
         }
       }
       try {
-        if (!TreeEditor.applyChanges(storage.objects(), root, files.iterator(), (_, _) -> {})
+        if (!TreeEditor.applyChanges(storage.getObjects(), root, files.iterator(), (_, _) -> {})
             .equals(root)) {
           return files;
         }
@@ -101,10 +101,10 @@ class HistoryBacklogTest {
     long sequence = parent.sequence() + 1;
     TreeId root =
         TreeEditor.applyChanges(
-            storage.objects(),
+            storage.getObjects(),
             parent.root(),
             files.iterator(),
-            (tree, _) -> storage.objects().addObject(buffer, tree));
+            (tree, _) -> storage.getObjects().addObject(buffer, tree));
     StoredObject changeset =
         new Changeset(
                 parent.changeset(),
@@ -113,14 +113,14 @@ class HistoryBacklogTest {
                 Changeset.GENESIS.description(),
                 new FileList(files, List.of()))
             .toObject();
-    storage.objects().addObject(buffer, changeset);
-    storage.main().addSequence(buffer, sequence, (ChangesetId) changeset.id());
+    storage.getObjects().addObject(buffer, changeset);
+    storage.getMain().addSequence(buffer, sequence, (ChangesetId) changeset.id());
     if (isDeferred) {
       HistoryBacklog.Item item = new HistoryBacklog.Item(sequence, parent.root(), root);
-      storage.backlog().addRecord(buffer, item);
-      storage.backlog().publishItem(item);
+      storage.getBacklog().addRecord(buffer, item);
+      storage.getBacklog().publishItem(item);
     } else {
-      storage.history().addChangeset(buffer, sequence, files.iterator());
+      storage.getHistory().addChangeset(buffer, sequence, files.iterator());
     }
     buffer.writeRecords();
     return new Tip((ChangesetId) changeset.id(), sequence, root);
@@ -129,15 +129,15 @@ class HistoryBacklogTest {
   private static void assertSameAnswers(Storage actual, Storage expected, List<Tip> tips) {
     for (Tip tip : tips) {
       for (long after = 0; after < tip.sequence(); after++) {
-        assertThat(actual.history().findConflicts(PATHS, after, tip))
+        assertThat(actual.getHistory().findConflicts(PATHS, after, tip))
             .as("conflicts after sequence=%d through tip=%s", after, tip)
-            .isEqualTo(expected.history().findConflicts(PATHS, after, tip));
+            .isEqualTo(expected.getHistory().findConflicts(PATHS, after, tip));
         for (RepositoryPath path : PATHS) {
           HistoryQuery query =
               new HistoryQuery(List.of(path), after, tip.sequence(), after % 2 == 0, 3);
-          assertThat(actual.history().readHistory(query))
+          assertThat(actual.getHistory().readHistory(query))
               .as(query.toString())
-              .isEqualTo(expected.history().readHistory(query));
+              .isEqualTo(expected.getHistory().readHistory(query));
         }
       }
     }

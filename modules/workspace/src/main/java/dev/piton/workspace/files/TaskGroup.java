@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one caller's file system work on a shared pool. The caller runs every task that the pool has
- * no room for or has not started, so it never waits behind another group, and a task may open a
+ * no capacity for or has not started, so it never waits behind another group, and a task may open a
  * group of its own. After a failure the remaining tasks are skipped. Not thread-safe.
  */
 final class TaskGroup implements AutoCloseable {
