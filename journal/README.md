@@ -20,6 +20,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Holding the land rate](land-rate.md)
 - [Large changes on a small host](large-changes.md)
 - [Small lands beside large binaries](large-binaries.md)
+- [The stores' garbage collector](store-collector.md)
 
 ## Consensus and recovery
 

@@ -37,7 +37,8 @@ At 4.8 KB per single-file land, 40,000 lands a day add 0.2 GB a day, plus their 
   asks whether an ancestor was touched as a *file*. Scanning a busy directory's records for that would grow with the
   base's age, so the last file touch of each path is a separate record behind a Bloom filter.
 - Trees that a batch replaced are evicted from the parsed-tree cache 32 batches later. A frequency-based cache would
-  otherwise favor them over the new ones.
+  otherwise favor them over the new ones. By itself this halves the p99 of a read of main at full load
+  ([land-rate.md](land-rate.md#rate)).
 - A corrupt object discards the whole replica, which then recovers from a snapshot. Repairing one object from a peer
   would be cheaper, but would not cover the indexes, and one mechanism is easier to trust. A root mismatch is not treated
   as corruption: a deterministic bug must not make every replica discard its data.

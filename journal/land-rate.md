@@ -45,7 +45,7 @@ behind and skipped, as designed.
 A wrong guess: that more writers would raise the rate, since 256 writers at 24 ms each look bound by latency. With 768 the
 rate was the same (10,239 against 10,041) and the latency three times as long.
 
-## Measurements
+## First measurements
 
 All runs had an otherwise idle 32-core machine for the 3 stores and the writers, and passed the benchmark's checks. They
 are of `24b1e7d`, "Try the losing sides of the land trade-offs on the faster tree editor", which the next commit reverts.
@@ -82,9 +82,8 @@ Three rounds in this order; an empty repository, 256 writers, 6 s after 6 s of w
 | Without change 4 | 11,947, 12,738, 12,329 | 125, 207, 213 | 36, 32, 49 |
 
 The pipeline gains 52% and change 4 gains 6%. Rebuilding is 6% faster and smaller, but a read of an old root takes 100
-times as long ([derived-trees.md](derived-trees.md)), and reads are the main job. Changes 1 to 3 have switches but were not timed
-by themselves. Changes 1 and 2 with the staging of large changes, in one 30 s run each (`800166d` and `41d9649`), took the rate from 8,668 to 10,041 and the lag from
-1,740 to 565.
+times as long ([derived-trees.md](derived-trees.md)), and reads are the main job. Changes 1 and 2 with the staging of large changes, in one 30 s run each (`800166d` and `41d9649`), took the rate from 8,668 to
+10,041 and the lag from 1,740 to 565. That rate was credited to them, wrongly: by themselves, [neither moves it](#each-change-by-itself).
 
 ### Large changes
 
@@ -97,9 +96,8 @@ The p99 in ms of 500 small lands a second, while large changes land back to back
 | 150,000 files | 880 | 21.1, 19.6, 19.5 | 10.2 | 3.3 s; before, 2.8 |
 | 100 MB binary | 115 | 109, 69, 79 | 78 | 1.1 s; before, 0.8 |
 
-The target of twice the usual p99 is missed: narrowly for the files (1.9 to 2.5 times), and by 7 to 12 times the usual for the binary.
-What remains at 150,000 files goes away with ZGC, whose cost in rate was not measured. For the binary, the guess was that
-three stores' flushes delay the log's syncs. The largest stall was the deletion of log segments; see [large-binaries.md](large-binaries.md).
+The target of twice the usual p99 was missed: narrowly for the files (1.9 to 2.5 times), and by 7 to 12 times the usual for the binary.
+[store-collector.md](store-collector.md) and [large-binaries.md](large-binaries.md) follow up on the last two rows.
 
 ### Others, one run each
 
@@ -108,6 +106,88 @@ three stores' flushes delay the log's syncs. The largest stall was the deletion 
 | 16 writers racing on one file (`41d9649`) | One winner in each of 149 races; conflicts p50 3.8 ms, p99 14 ms; other lands' p99 8.2 ms against 6.2 |
 | A base 100,000 changesets old (`41d9649`) | p50 2.56 ms against 2.40: 1.07 times |
 | The land request across 80 ms, 30 hosts, 50 merges a second | p50 87 ms, p99 119 ms. The whole merge with its reads: p99 274 ms |
+
+## Each change by itself
+
+Commit `30c06bc`, which the next one reverts, has a switch for each change and the script `land-plan`. A file selects the variant while
+the stores run, so variants alternate on one warm cluster. The figures are from an earlier form of that commit, before pacing and the
+smaller last gap were the defaults. There were three rounds on an otherwise idle 32-core machine, each with new clusters: 2 GiB heaps, an empty
+repository, no AOT cache. The second round ran the variants in reverse order. The stores had ZGC, which was then the candidate. Each round ended with
+the benchmark's check of every land on that cluster; the short runs that needed a cluster of their own were not checked.
+
+### Rate
+
+256 writers for 3 s. Main ran first, in the middle and last in each round, and its nine runs show the noise.
+
+| Variant | Lands/s | Land p99, ms | Highest store lag | Read of main, p99 ms |
+|---|---|---|---|---|
+| Main, nine runs | 10,503 (9,686 to 12,390) | 44 (37 to 49) | 91 (70 to 189) | 25 (22 to 35) |
+| One batch in flight | 7,064, 6,930, 7,029 | 66, 65, 59 | 64, 64, 64 | 14, 12, 13 |
+| A batch takes the whole queue | 8,307, 8,603, 8,616 | 48, 50, 51 | 261, 257, 256 | 26, 25, 23 |
+| No writer threads | 9,322, 10,295, 8,911 | 52, 63, 52 | 1,043, 1,673, 724 | 150, 216, 113 |
+| No eviction of replaced trees | 9,433, 9,400, 9,855 | 51, 63, 75 | 667, 192, 113 | 55, 57, 94 |
+| No shortcut for existing files | 10,001, 9,802, 9,884 | 52, 64, 70 | 65, 85, 141 | 25, 41, 20 |
+| No flow control | 10,099, 9,543, 10,401 | 48, 51, 51 | 147, 107, 72 | 29, 30, 23 |
+| A follower does not overlap batches | 10,695, 9,996, 10,742 | 43, 49, 40 | 85, 164, 129 | 23, 31, 26 |
+| An edit encodes the whole tree | 11,880, 10,126, 11,215 | 35, 47, 42 | 125, 85, 165 | 24, 42, 41 |
+| **First 4 s after the warm-up of a new cluster:** main | 10,978, 11,225, 12,090 | 42, 45, 47 | 74, 142, 248 | 30, 32, 29 |
+| Without `unordered_write` | 11,415, 11,508, 11,397 | 54, 40, 41 | 144, 270, 127 | 47, 57, 41 |
+| Main with the old G1 options | 13,478, 13,468, 13,729 | 47, 39, 47 | 124, 169, 111 | 32, 31, 35 |
+| The tag `baseline`, with its own JVM options | 11,792, 11,952, 11,700 | 43, 47, 49 | 462, 1,036, 247 | 103, 151, 46 |
+
+- The pipeline gains 50% and the batch limit 22%. Writer threads and eviction gain about 12% each, close to the noise.
+- Writer threads, eviction and `unordered_write` clearly shorten the read of main, by keeping followers current. The shortcut shortens
+  the land's p99.
+- The tree editor's 6%, measured above on separate clusters, is below the noise of these shorter runs.
+- Flow control and the follower's overlap do nothing here, because a healthy follower keeps up. They were timed again where they should matter:
+
+| Situation | With the change | Without it |
+|---|---|---|
+| Flow control, with both followers sleeping for twice the time of each apply: highest lag in 3 s | 910, 687, 591 | 15,940, 17,412, 12,869, and growing |
+| The same: read of main, p99 ms | 315, 244, 212 | 1,646, 1,671, 1,275 |
+| The same: lands/s | 7,173, 7,350, 6,909 | 15,442, 15,404, 14,598 |
+| Overlap: changesets/s of a follower that catches up after a stall of 2 s; tuned G1, and the machine's host was contended | 29,282, 26,089, 25,048 | 17,437, 15,952, 15,011 |
+
+So both stay. With 13,000 lands a second arriving, the overlap makes a backlog shrink about four times as fast.
+
+### Large changes
+
+The p99 in ms of 500 small lands a second, for 3 s or one change. Alone they had 5.9, 4.5 and 5.4 at the end of each round. Early in a round, right
+after the warm-up, they had 10 to 33 under every collector; presumably the compilers were still at work.
+
+| Variant | Beside 5,000 files | Beside 150,000 files | Beside a 100 MB binary |
+|---|---|---|---|
+| The tag `baseline` | 64, 60, 66 | 618, 599, 737 | 131, 110, 144 |
+| Main before the last two rows | 13.7, 11.5, 16.9 | 12.1, 17.4, 15.7 | 50, 36, 47 |
+| Trees are not staged | 62, 62, 50 | 606, 696, 698 | |
+| History is written before main moves | 41, 32, 43 | 420, 355, 429 | |
+| Uploads do not yield | 33, 31, 37 | 145, 119, 226 | 66, 59, 57 |
+| Snapshots pause applying | | | 47, 62, 55 |
+| No `SpaceReclaimer` | | | 68, 63, 37 |
+| Yielding entries of 64 objects instead of 256 (not built) | 11.8, 16.8, 15.2 | | |
+| **A last gap of 8 files instead of 64** | 12.4, 11.7, 11.3 | | |
+| **Uploads paced to 32 MiB/s** | | | 16.3, 20.9, 21.4 |
+
+- Staging, deferred history and yielding are each needed: without any one, the other two leave 2 to 45 times the p99. They cost the large
+  change time: 150,000 files take 3.7 s against `baseline`'s 2.1, nearly all of it from yielding.
+- Unpaused snapshots and `SpaceReclaimer` gain 15 and 25% at the median, with overlapping ranges. The first is also less code than pausing. The second is
+  the weakest change kept; [large-binaries.md](large-binaries.md#on-an-idle-machine) says why it stays.
+- The smaller gap gains little in p99, and takes the maximum from 21 to 26 ms down to 16 to 18. A wrong guess: single runs had shown 20 against 12 ms, but there the
+  larger gap always ran first, and three rounds on a slower machine showed no difference. What remains beside 5,000 files is spread
+  out: a small land waits for an upload entry's sync and apply, and no one step exceeds a few ms.
+
+### Two traps
+
+- The first touch of a page costs a new virtual machine far more than later ones: writing 48 GB to memory took 14 s, and then 3 s. A 1 MiB append to the
+  log took 6 ms in `write` alone on a machine's first cluster, and rarely on later ones. The rounds above touch the memory first.
+- One set of runs, on the final defaults, is void for latency: the virtual CPUs waited 524 s for their host in 175 s, and small lands alone had a p99 of up to 153 ms.
+
+## A slow minority
+
+Flow control does not bound one follower of three, so its apply thread was stopped for 30 s, in a 1 GiB heap, while 100 MB binaries and 500
+small lands a second landed. Its live heap rose from 19 to 246 MiB and stayed there, because SOFAJRaft refuses appends once 256 MiB of entries are
+unapplied. Released, it was back at 19 MiB within 5 s, and every land then checked out against all three stores. `FlowControlTest` holds the bound,
+and that such a follower confirms no read.
 
 ## What limits it now
 

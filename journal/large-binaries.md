@@ -33,7 +33,7 @@ started at a load average above 50 varied from 24 to 356 ms, and are left out.
 - With a 1 GiB heap, most young collections were started by humongous allocations. With regions of 4 MiB they were ordinary ones, as frequent
   and as long (4 ms each 120 ms), so the option is not set.
 - Pacing also lowers the p50 from 8 ms to the undisturbed 3.5, but makes uploads four times as slow whenever small lands arrive,
-  which on a busy main is always. It still missed the target (2.2 to 2.7 times), and is not built.
+  which on a busy main is always. It still missed the target (2.2 to 2.7 times), and was rejected at first.
 - A run on tmpfs, one without snapshots and one with RocksDB's `strict_bytes_per_sync` fell into the overload and show nothing.
 
 ## Safety
@@ -41,7 +41,34 @@ started at a load average above 50 varied from 24 to 356 ms, and are left out.
 The unlink and the directory's sync stay on the log's thread and in the same order, so the states after a crash are the same. A file is
 truncated only after its deletion is durable, and not if it has another hard link. At most nine files wait, about 288 MiB for about a second.
 
+## On an idle machine
+
+The runs above ended at 1.9 to 2.7 times an inflated undisturbed p99. On an idle machine it was 4 to 10 times, so the segments' deletion had been only one cause.
+[land-rate.md](land-rate.md#each-change-by-itself) has the method. Probes and a run on tmpfs show two more:
+
+- **The entry ahead.** Even on tmpfs the p50 goes from 2.1 to 4.6 ms and the p99 from 7.8 to 14.4, since the log is never without a 1 MiB entry.
+- **The disk.** On ext4 the p99 was 25.6 in the same round. Syncs of 7 to 21 ms overlapped half of the slow lands. Three stores write
+  each byte twice to one disk, 600 MB/s in all, and a sync waits for the others' writes too.
+
+| Variant | p99 ms | p50 ms | The binary takes, s |
+|---|---|---|---|
+| Alone | 5.9, 4.5, 5.4 | 1.9 to 2.3 | |
+| Not paced | 50, 36, 47 | 7.9 to 9.1 | 1.0 |
+| Not paced, without `SpaceReclaimer` | 68, 63, 37 | 7.3 to 9.0 | 0.9 |
+| Paced to 64 MiB/s | 26, 25, 41 | 3.6 to 5.3 | 1.6 |
+| **Paced to 32 MiB/s** | 16.3, 20.9, 21.4 | 2.4 to 2.9 | 3.1 |
+| That, and RocksDB's writes limited to 200 MiB/s | 13.7, 31.5, 20.9 | 2.3 to 3.4 | 3.1 |
+
+- Pacing is the only large gain, so the earlier decision is reversed: one upload of 3 s is a smaller cost than everyone's lands taking three times as long.
+  The timed variant held the shared window. The built one waits outside it, for each upload by itself, so a land with a file of up to 1 MiB is never
+  paced, and a busy main is not limited to 32 MiB/s in all. Several large uploads at once therefore disturb as much as one did before.
+- Pausing for as long as each entry took, or three times as long, worked too (47, 30, 32 ms against 50, 59, 59, on a slower machine). It would slow an upload most
+  when main is busiest, so a fixed rate is built.
+- Limiting RocksDB's flushes was a wrong guess again: no gain, and it would cap an import.
+- `SpaceReclaimer` won two of these three rounds, one of three more with pauses, and all three on the shared machine. It stays because the stall that it
+  removes shows directly: in 3 s, 12 deletions held the log's thread for a median of 19 ms and up to 36, against none above 5 ms with it.
+
 ## What remains
 
-The p99 is 1.9 to 2.7 times the undisturbed one in these runs, whose undisturbed p99 is inflated, so the target is probably still missed on
-an idle machine. The p50 doubles, which fits a small land waiting behind a 1 MiB entry. Only smaller entries, or chunks replicated outside the log, would remove that wait.
+The target is missed on one shared disk. Only smaller entries, or chunks replicated outside the log, would remove the wait behind an entry. Stores with
+a disk each were not measured.

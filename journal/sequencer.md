@@ -58,9 +58,10 @@ Swaps equalled batches in every run. The two profiled runs (JFR CPU samples) sep
 
 Wrong guesses: that fsync set the latency (on tmpfs, 6,776 a second against 6,650 on disk), and that a deeper pipeline
 helps (6 in flight made smaller batches and was no faster). Timing each change alone was attempted at a load average of
-75 to 100; rates ranged from 1,584 to 4,417 in no order, so those runs say nothing.
+75 to 100; rates ranged from 1,584 to 4,417 in no order, so those runs say nothing. [On an idle machine](land-rate.md#rate), change 1 gains
+about 12% and keeps followers current, change 2 gains 22%, and change 3 takes the land's p99 from 64 to 44 ms.
 
-## What limits it now
+## What limited it then
 
 The sequencer takes 54 µs per land, 42 of them editing and encoding trees, which caps main near 18,000 lands a second.
 With 64 writers the limit is latency through the chain of threads. Background blame keeps one core busy and derives about

@@ -48,7 +48,8 @@ The first measurement showed a stall that none of this addressed: beside a 100 M
 against 115 before. Each 128 MiB of log takes a snapshot, which paused applying for a flush so that it held whole
 entries. Only a backup needs that, so Raft's snapshots no longer pause.
 
-The figures are in [land-rate.md](land-rate.md#large-changes).
+[land-rate.md](land-rate.md#each-change-by-itself) times staging, deferred history, the smaller window and unpaused snapshots, each by itself.
+The binary search was not timed alone.
 
 ## A failure found on the way
 
