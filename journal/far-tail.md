@@ -8,7 +8,8 @@ remote tail was 18 ms longer than the distance explains.
 
 ## Method
 
-46 machines: 5 stores, 2 central caches and 6 region caches of 4 cores, 30 one-core hosts at the peak load per host, and 3 that merge.
+5 stores, 2 central caches and 6 region caches of 4 cores each, and 30 one-core hosts at the peak load per host. The hosts also made
+all 50 merges a second, 33 times their share.
 A temporary build logged each upstream read of main, each wait for the feed and each feed event, and the JVMs logged their pauses. Variants
 ran at the same time on different nodes of a tier, and changed sides between runs. Each run measures about 80 s.
 
