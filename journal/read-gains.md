@@ -112,7 +112,7 @@ server and the trust store; [the earlier series](interfaces.md#the-first-command
 - **Lower thresholds have a cost.** They save 39% of a warm host cache's CPU time, but a fresh host at the peak load compiles more in its first
   seconds, and its p90 nearly doubles. The two compiler changes are also not independent: without the node limit, the low
   thresholds are worse than the JVM's defaults.
-- **The daemon did not get cheaper**, its compilers aside. C2's code is 19% faster than C1's, which the mark, the ids and the bundle only make up for.
+- **The daemon did not get cheaper**, its compilers aside. C2's code takes 19% less CPU time than C1's, which the mark, the ids and the bundle only make up for.
 - **A request saved is not always CPU time saved.** The bundle and CLOCK save 2 ms of the host's time per request; the hints save a quarter of that.
 - **Four changes show no gain:** pooled response buffers, the resuming scan, the daemon's young generation and the search for Groovy.
   The pool's 5% was from one process per variant, where processes differ by 4%.
