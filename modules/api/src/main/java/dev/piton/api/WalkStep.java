@@ -44,8 +44,8 @@ public sealed interface WalkStep {
 
   /** A changeset, followed by its root. */
   record Header(ChangesetId id, PathSelection paths, Want.Depth depth) implements Read {
-    public Directory expand(Changeset changeset) {
-      return Directory.ofRoot(changeset.root(), paths, depth);
+    public Directory expand(TreeId root) {
+      return Directory.ofRoot(root, paths, depth);
     }
   }
 
@@ -72,10 +72,11 @@ public sealed interface WalkStep {
       List<WalkStep> steps =
           new ArrayList<>((includesAll ? members.size() : 1) * (includesEntries ? 2 : 1));
       for (int index = 0; index < members.size(); index++) {
-        Tree.Member member = members.get(index);
-        if (!includesAll && !paths.hasChildIn(member)) {
-          continue;
+        index = includesAll ? index : paths.findMemberIndex(members, index);
+        if (index == members.size()) {
+          break;
         }
+        Tree.Member member = members.get(index);
         if (member instanceof Tree.Entry entry) {
           expandEntry(entry, includesAll, includesEntries, steps);
         } else {
@@ -141,7 +142,7 @@ public sealed interface WalkStep {
       return directory.expand(treeParser.apply(object), includesEntries);
     }
     if (step instanceof Header header) {
-      return List.of(header.expand(Changeset.decode(object)));
+      return List.of(header.expand(Changeset.decodeRoot(object)));
     }
     return Manifest.decode(object).chunks().stream()
         .<WalkStep>map(chunk -> new Leaf(chunk, Manifest.CHUNK_BYTES))

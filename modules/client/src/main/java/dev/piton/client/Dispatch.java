@@ -262,13 +262,16 @@ final class Dispatch {
    * is not.
    */
   private void markSlowerEndpoints(Attempt winner) {
-    pending.stream()
-        .filter(attempt -> attempt.getStartNanos() - winner.getStartNanos() < 0)
-        .map(Attempt::getEndpoint)
-        .forEach(refusingEndpoints::add);
-    refusingEndpoints.stream()
-        .filter(endpoint -> !endpoint.equals(winner.getEndpoint()))
-        .forEach(Endpoint::markSuspect);
+    for (Attempt attempt : pending) {
+      if (attempt.getStartNanos() - winner.getStartNanos() < 0) {
+        refusingEndpoints.add(attempt.getEndpoint());
+      }
+    }
+    for (Endpoint endpoint : refusingEndpoints) {
+      if (!endpoint.equals(winner.getEndpoint())) {
+        endpoint.markSuspect();
+      }
+    }
   }
 
   private byte[] readBody(Attempt attempt) throws IOException {

@@ -3,8 +3,8 @@ package dev.piton.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +19,7 @@ public final class ReloadingFile<T> {
 
   private final Path file;
   private final Function<Path, T> parser;
-  private String fileVersion;
+  private Map<String, Object> fileVersion;
   private volatile T value;
   private volatile long nextCheckNanos;
 
@@ -40,7 +40,7 @@ public final class ReloadingFile<T> {
 
   public synchronized T reloadIfChanged() {
     nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
-    String currentVersion = readVersion(file);
+    Map<String, Object> currentVersion = readVersion(file);
     if (!currentVersion.equals(fileVersion)) {
       fileVersion = currentVersion;
       try {
@@ -53,14 +53,13 @@ public final class ReloadingFile<T> {
     return value;
   }
 
-  private static String readVersion(Path file) {
+  /** Returns an empty map for an unreadable file. */
+  private static Map<String, Object> readVersion(Path file) {
     try {
-      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
       // The change time also covers a chown or chmod that makes a copied file readable.
-      Object changeTime = Files.getAttribute(file, "unix:ctime");
-      return attributes.fileKey() + "/" + changeTime + "/" + attributes.size();
+      return Files.readAttributes(file, "unix:fileKey,ctime,size");
     } catch (IOException e) {
-      return "unreadable";
+      return Map.of();
     }
   }
 }

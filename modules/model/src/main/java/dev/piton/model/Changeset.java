@@ -51,6 +51,15 @@ public record Changeset(
     return StoredObject.create(ObjectKind.CHANGESET, encoder.toByteArray());
   }
 
+  /** Verifies {@code object} and returns its root, without parsing its description and files. */
+  public static TreeId decodeRoot(StoredObject object) {
+    Decoder decoder = new Decoder(object.decode());
+    decoder.readVersion("changeset", VERSION);
+    decoder.readOptional(Decoder::readChangesetId);
+    decoder.readOptional(Decoder::readVarint);
+    return new TreeId(decoder.readDigest());
+  }
+
   public static Changeset decode(StoredObject object) {
     return Decoder.decodeAll(
         object.decode(),

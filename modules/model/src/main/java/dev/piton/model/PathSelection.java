@@ -80,6 +80,28 @@ public final class PathSelection {
     return index < endIndex && compareChildName(index, member.lastName()) <= 0;
   }
 
+  /**
+   * Returns the first index from {@code fromIndex} whose member satisfies {@link #hasChildIn}, or
+   * the size of {@code members}, which are sorted. It reads few of the members that it skips.
+   */
+  public int findMemberIndex(List<Tree.Member> members, int fromIndex) {
+    int low = fromIndex;
+    while (low < members.size() && !hasChildIn(members.get(low))) {
+      int pathIndex = findBound(members.get(low).lastName(), startIndex, false);
+      int high = members.size();
+      low = pathIndex == endIndex ? high : low + 1;
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (compareChildName(pathIndex, members.get(middle).lastName()) > 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+    }
+    return low;
+  }
+
   /** Returns whether {@code path} is a selected path or lies under one. */
   public boolean contains(RepositoryPath path) {
     PathSelection node = this;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -69,6 +70,7 @@ class PathSelectionTest {
     assertThat(selection.hasChildren()).isEqualTo(!paths.stream().allMatch(RepositoryPath::isRoot));
     RepositoryPath probe = createPath(random);
     assertThat(selection.contains(probe)).isEqualTo(paths.stream().anyMatch(probe::isWithin));
+    assertMemberSearch(selection, random);
     boolean hasChildInPrefix = false;
     for (String name : NAMES) {
       List<RepositoryPath> childPaths =
@@ -88,6 +90,29 @@ class PathSelectionTest {
       if (child != null) {
         assertSelection(child, childPaths, random);
       }
+    }
+  }
+
+  /** Compares the search with a scan, over random entries and shards. */
+  private static void assertMemberSearch(PathSelection selection, Random random) {
+    List<String> names =
+        NAMES.stream().filter(_ -> random.nextInt(4) > 0).sorted(Utf8::compare).toList();
+    TreeValue.Directory value = new TreeValue.Directory(Tree.EMPTY_ID, 0, 0);
+    List<Tree.Member> members = new ArrayList<>();
+    for (int first = 0, last; first < names.size(); first = last + 1) {
+      last = Math.min(names.size() - 1, first + random.nextInt(2));
+      members.add(
+          first == last
+              ? new Tree.Entry(names.get(first), value)
+              : new Tree.Shard(names.get(first), names.get(last), 2, value));
+    }
+    for (int fromIndex = 0; fromIndex <= members.size(); fromIndex++) {
+      int expectedIndex =
+          IntStream.range(fromIndex, members.size())
+              .filter(index -> selection.hasChildIn(members.get(index)))
+              .findFirst()
+              .orElse(members.size());
+      assertThat(selection.findMemberIndex(members, fromIndex)).isEqualTo(expectedIndex);
     }
   }
 

@@ -103,9 +103,11 @@ public final class QueryParameters {
 
   /** Throws INVALID_REQUEST unless {@code text} is a non-negative decimal number. */
   public static long parseNumber(String name, String text) {
-    if (text.isEmpty()
-        || text.length() > 18
-        || !text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+    boolean isValid = !text.isEmpty() && text.length() <= 18;
+    for (int index = 0; isValid && index < text.length(); index++) {
+      isValid = text.charAt(index) >= '0' && text.charAt(index) <= '9';
+    }
+    if (!isValid) {
       throw createError(name, text, "a non-negative integer");
     }
     return Long.parseLong(text);
