@@ -186,7 +186,7 @@ after the warm-up, they had 10 to 33 under every collector; presumably the compi
 
 Flow control does not bound one follower of three, so its apply thread was stopped for 30 s, in a 1 GiB heap, while 100 MB binaries and 500
 small lands a second landed. Its live heap rose from 19 to 246 MiB and stayed there, because SOFAJRaft refuses appends once 256 MiB of entries are
-unapplied. Released, it was back at 19 MiB within 5 s, and every land then checked out against all three stores. `FlowControlTest` holds the bound,
+unapplied. Released, it was back at 19 MiB in the next sample, about 5 s later, and every land then checked out against all three stores. `FlowControlTest` holds the bound,
 and that such a follower confirms no read.
 
 ## What limits it now

@@ -43,7 +43,7 @@ truncated only after its deletion is durable, and not if it has another hard lin
 
 ## On an idle machine
 
-The runs above ended at 1.9 to 2.7 times an inflated undisturbed p99. On an idle machine it was 4 to 10 times, so the segments' deletion had been only one cause.
+The runs above ended at 1.9 to 2.7 times an inflated undisturbed p99. On an idle machine it was 3 to 9 times, so the segments' deletion had been only one cause.
 [land-rate.md](land-rate.md#each-change-by-itself) has the method. Probes and a run on tmpfs show two more:
 
 - **The entry ahead.** Even on tmpfs the p50 goes from 2.1 to 4.6 ms and the p99 from 7.8 to 14.4, since the log is never without a 1 MiB entry.
@@ -66,7 +66,7 @@ The runs above ended at 1.9 to 2.7 times an inflated undisturbed p99. On an idle
   when main is busiest, so a fixed rate is built.
 - Limiting RocksDB's flushes was a wrong guess again: no gain, and it would cap an import.
 - `SpaceReclaimer` won two of these three rounds, one of three more with pauses, and all three on the shared machine. It stays because the stall that it
-  removes shows directly: in 3 s, 12 deletions held the log's thread for a median of 19 ms and up to 36, against none above 5 ms with it.
+  removes shows directly: in 3 s, 12 deletions held the log's thread for a median of 19 ms and up to 36, against 0 to 2 deletions above 5 ms with it.
 
 ## What remains
 

@@ -19,7 +19,7 @@ rounds on an otherwise idle machine, always in the order ZGC, G1, tuned G1.
 | Generational Shenandoah, one earlier run | 11,765 | 27 | 14.5 | 23 |
 
 - Tuned G1 costs 7% of the peak rate, and ZGC 17%. A first single run of each had shown no cost (12,391, 12,800 and 12,258),
-  because the old G1 ran first and paid for the machine's untouched memory.
+  probably because the old G1 ran first and paid for the machine's untouched memory.
 - At full load no collector changes the read of main much: it waits for the batches ahead of it.
 - Shenandoah paused for up to 154 ms beside 100 MB binaries, and small lands' p99 there was 130 ms against 24 to 30.
 - ZGC cannot use the nodes' AOT cache. With heaps of 128 and 256 MiB it stalled allocations hundreds to thousands of times on the leader.
