@@ -1,5 +1,6 @@
 package dev.piton.cache;
 
+import dev.piton.api.TaskThreads;
 import dev.piton.api.MainUnavailableException;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
@@ -90,7 +91,7 @@ final class MainReader {
         CompletableFuture<Tip> batch = new CompletableFuture<>();
         waiting = batch;
         long number = batchCount++;
-        Thread.startVirtualThread(() -> runBatch(number, batch));
+        TaskThreads.startTask(() -> runBatch(number, batch));
       }
       return waiting;
     } finally {
