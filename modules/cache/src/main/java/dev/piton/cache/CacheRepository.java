@@ -1,6 +1,5 @@
 package dev.piton.cache;
 
-import dev.piton.api.TaskThreads;
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
@@ -173,7 +172,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
   private void startPrefetch(ReadHint hint) {
     if (mainReader.getMeanLatencyNanos() >= MIN_PREFETCH_LATENCY_NANOS
         && prefetchPermits.tryAcquire()) {
-      TaskThreads.startTask(() -> prefetch(hint));
+      Thread.startVirtualThread(() -> prefetch(hint));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.piton.cache;
 
-import dev.piton.api.TaskThreads;
 import dev.piton.api.MainUnavailableException;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
@@ -91,7 +90,7 @@ final class MainReader {
         CompletableFuture<Tip> batch = new CompletableFuture<>();
         waiting = batch;
         long number = batchCount++;
-        TaskThreads.startTask(() -> runBatch(number, batch));
+        Thread.startVirtualThread(() -> runBatch(number, batch));
       }
       return waiting;
     } finally {

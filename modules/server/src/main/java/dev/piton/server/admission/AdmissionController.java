@@ -1,6 +1,5 @@
 package dev.piton.server.admission;
 
-import dev.piton.api.TaskThreads;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.PitonException;
@@ -199,17 +198,9 @@ public final class AdmissionController implements AutoCloseable {
       readmission.complete(null);
       return;
     }
-    Runnable task = () -> runRequest(request);
-    RequestClass requestClass = request.getRequestClass();
-    if (requestClass == RequestClass.QUERY) {
-      PLATFORM_THREADS.newThread(task).start();
-    } else if ((requestClass == RequestClass.READ || requestClass == RequestClass.BULK)
-        && getRunningCount(RequestClass.LARGE) == 0) {
-      TaskThreads.startTask(task);
-    } else {
-      // Large answers yield only to virtual threads; see TimeSlices.
-      VIRTUAL_THREADS.newThread(task).start();
-    }
+    ThreadFactory threads =
+        request.getRequestClass() == RequestClass.QUERY ? PLATFORM_THREADS : VIRTUAL_THREADS;
+    threads.newThread(() -> runRequest(request)).start();
   }
 
   private void runRequest(Ticket ticket) {
