@@ -63,6 +63,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [The tail on a one-core host](host-tail.md)
 - [What each read-path change gains by itself](read-gains.md)
 - [Compiling once on a one-core host](host-compilation.md)
+- [What a request costs a host cache](host-request-cost.md)
+- [Reading from the host's socket on the calling thread](host-socket.md)
 - [What a workspace records](workspace-state.md)
 
 ## History and Git

@@ -60,3 +60,4 @@ miss at 100 GB. Four column families, of which the oldest is dropped whole, need
 `UpstreamRequestsTest` once saw 3 requests from a central cache for one read of main, on an overloaded machine. A feed that is silent
 for 2.5 s reconnects with exactly two requests, which the same counter included. Pausing a feed's source reproduces those two; the
 original failure was not reproduced. They now count in `feed_requests_total`, and the test's expected counts are unchanged.
+It then passed once at a load average over 100, and three times on 4 cores beside 24 busy loops.
