@@ -74,5 +74,5 @@ Shares of a host cache's profile without the compilers, after compiling once:
 | Blames, metrics and the rest | 8% |
 
 The first row is the roofline, about 2.5 ms, so a host is at 4.6 times it, down from 8. The requests are near their minimum: one for main and one for the files.
-No method outside the first row has more than 4%. A region cache answers a small request in 0.2 ms when it is busy, so most of the rest is probably cold processor
+No Java method outside the first row has more than 4%. A region cache answers a small request in 0.2 ms when it is busy, so most of the rest is probably cold processor
 caches, and only running less code per exchange would remove it. That means a protocol without Jetty on both hops, for at most about 3 ms.
