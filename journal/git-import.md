@@ -66,7 +66,15 @@ in two of them:
 | Checking that each blob exists, during the first commits of 500 files | 3.5 s, on one thread | A database read for each file | The commits of a batch are checked in parallel |
 | Sequencing, during commits of up to 3 files | 6.0 s, of which 3.8 s read trees | The tip's trees do not fit the cache | The leader and each follower prefetch a batch's trees in parallel |
 
-Neither change was timed by itself: the idle machine had room for one import of this size. With both, at `7ed41cd`, into 3 stores
+Each change was later timed by itself, with the switches of `30c06bc`, which alternated every 1 to 2 s during an import of 300,000 files and
+100,000 commits into 3 stores with 512 MiB heaps. **The machine was shared**, at a load average of 40 to 77. Each figure is one import, in commits/s.
+
+| Change, and the commits that it was timed on | With it | Without it |
+|---|---|---|
+| Prefetching, on commits of up to 3 files | 1,671, 1,598, 943 | 1,402, 1,404, 775 |
+| The parallel check, on commits of 500 files | 62, 54, 40, 61 | 43, 50, 30, 31 |
+
+The idle machine had room for one import of the full size. With both changes, at `7ed41cd`, into 3 stores
 on the idle machine, one run each:
 
 | Repository | Time | Commits/s | |
