@@ -60,6 +60,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Overlapping a checkout with the read of main](checkout-overlap.md)
 - [Writing a checkout's files](checkout-file-writing.md)
 - [The checkout process and cold checkouts, against the baseline](checkout-process.md)
+- [The timeline of one checkout](checkout-timeline.md)
 - [The tail on a one-core host](host-tail.md)
 - [What each read-path change gains by itself](read-gains.md)
 - [Compiling once on a one-core host](host-compilation.md)

@@ -56,4 +56,4 @@ Commit `712fbb1` lowered them for the daemon and the host. On the idle machine, 
 | CPU seconds of the whole run | 185, 152, 153 | 173, 169, 168 |
 
 The ratio improved only because the peers were slower, possibly from the extra compilation beside them. Piton's own time did not fall,
-so the commit was reverted. More writer threads and a shorter read of main have not been tried.
+so the commit was reverted. [The timeline of one checkout](checkout-timeline.md) continues from here.

@@ -37,7 +37,7 @@ An earlier pass of the same build, at a load average of 75 to 120, took up to th
 |---|---|---|
 | A JVM's first command, 0.7 to 2.6 s | See below | A quarter to a half removed |
 | `cat` of 100 MB, 3.6 times Git | The host verifies what it reads from disk, and the client again; Git verifies nothing here. In one profile most of the host's CPU time was G1's concurrent marking: in a small heap each 1 MiB chunk is a humongous object | Hosts use 4 MiB regions. Host CPU time in six alternating pairs: 430 to 760 ms before, 330 to 530 after. A whole archive: 3.1 to 3.6 s, then 2.7 to 2.9 s. The table is after this change |
-| Replacing a workspace of 299 files or more, 1.8 to 4.8 times a fresh checkout | Of the daemon's CPU time for 3,001 files, the two scans for local edits take 27% and removing the old files 16%. Both are serial, while the writing is parallel. The first scan hashes every file, because a checkout [records no fingerprints](workspace-state.md) | Open. Overlapping the first scan with the download could save at most the download, a fifth of the time, and nothing on one core. `--clean` skips both scans |
+| Replacing a workspace of 299 files or more, 1.8 to 4.8 times a fresh checkout | Of the daemon's CPU time for 3,001 files, the two scans for local edits take 27% and removing the old files 16%. Both are serial, while the writing is parallel. The first scan hashes every file, because a checkout [records no fingerprints](workspace-state.md) | Both are [now parallel](checkout-timeline.md#replacing-a-workspace); the table is from before. Overlapping the first scan with the download could save at most the download, a fifth of the time, and nothing on one core. `--clean` skips both scans |
 | A small read, twice Git | The read of main through three tiers. `piton cat` took 14.9 ms at main, 4.5 ms at an id, and `git cat-file` 5.4 ms | Inherent: Git's answer is not fresh |
 | `curl`, 10 ms more than the command | `curl --version` takes 12 ms or more; `tar` writes on one thread | Outside Piton |
 
