@@ -45,3 +45,23 @@ The fixture had a data directory and a backup. It now also has a Raft snapshot w
 deployment with its keys, and workspaces with a pending land and an interrupted update: 126 KiB in all. A store saves a snapshot only after
 128 MiB of log, so the fixture takes the one that a restore writes through the same code. Certificates expire after a year, so the test
 reads and renews the fixture's, and serves its data under new ones.
+The build at `fcc45b1` opens all of it.
+
+## CI
+
+| Run | Cores, shared with other load | Commit | Time | Result |
+|---|---|---|---|---|
+| `.ci/run` | 2 | `404ceb2` | 47 min, without the packaging test and the API check | The deadline defect above, and `SimulatorTest` under faults |
+| `.ci/run` | 2 | `8f0cb75` | 47 min | Passed |
+| `scripts/test`, 3 JVMs | 14 | `ad487eb` | Stopped at the module `store` | `LargeLandTest` timed out |
+| `scripts/test`, 3 JVMs | 14 | `fcc45b1` | 18.5 min | Passed, 918 tests with the skipped ones |
+
+`SimulatorTest` had 8 violations, with about 40 runnable threads on its two cores, and did not print which. It does now. Three repeats
+at a load average of 160 failed too; their examples were watches that never reached the tip, and none showed a wrong answer or a loss. The test is
+unchanged, and passed in both later runs.
+
+`LargeLandTest` holds a land in its scope check with a busy loop, which took 4 s of the land's 8 s timeout. The loop is now a fifth as
+long. With its bug put back the test still fails 3 of 3 times, which a second model confirmed.
+
+Tests now run in one JVM for every 5 cores. Before, unit tests had one JVM and system tests one for every 10 cores. The gain was not
+measured, since no idle machine was free. `SimulatorTest`, with 404 of the system tests' 1,788 s, bounds it.
