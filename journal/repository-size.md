@@ -31,6 +31,8 @@ large one went to its disk; and the store's 256 MiB block cache holds the small 
 directory's objects in one batch is the next thing to try. Blame is slower partly by design: a store derives it ahead only for the last
 100,000 changesets of a backlog, and the rest on the first query.
 
+[cold-checkout-at-scale.md](cold-checkout-at-scale.md) has the fix, and this table after it.
+
 A store took 13.6 GB of disk and at most 5.7 GB of memory with a 4 GiB heap. The cluster was idle 122 s after its caches started.
 The start of a store that holds this state was not timed.
 
