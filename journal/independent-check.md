@@ -170,3 +170,106 @@ were deleted: 1,447 lands, 9 faults, a restore and no violation.
    With both fixed, `NodeLifecycleTest` passes. The random faults ran before this fix.
 3. **The docs promised too much**, and are corrected: an unused upload is durable for 7 days only; a refusal does not use up a key;
    a write of the base's own content does not conflict; a rebase moves the base of `require_unchanged`; a restore reuses sequences.
+
+## Third check, after the work on speed
+
+A model that wrote none of the code read the product changes from `404ceb2` on, and found no path to a wrong answer or a loss.
+**The checked commit is `fcc45b1`**, built with its AOT caches. The machine was shared: the load average was 20 to 234 on 32 cores, with a median of 90.
+No run at that commit failed or was repeated. The scripts are not in the repository.
+
+### Random faults
+
+```sh
+piton sim generate load --seed SEED --scale 0.02 --hosts 12 --job-rate 5 --traces faults --duration 300
+PITON_JAVA_OPTIONS=-Xmx1g piton sim run --repository load/repo.git --trace TRACE --stores 3 \
+  --centrals 2 --region-caches 2 --warm-up 10 --jobs sdk --history history.jsonl.gz --report report.json
+```
+
+Runs with real processes had `--jobs process`, 6 hosts and `--job-rate 6`; 8102 also had `--scale 0.2`. *Mixed* replaces the generator's faults with one
+every 9 s, for 1 to 6.5 s, with any action. Every second one is aimed at a store, usually the leader, except for 30 s after a store lost or damaged its disk. *Central* is 200 s of faults of one
+central cache, in a scratch simulator whose partition cuts only that cache's links to the stores.
+
+| Seed | Stores | Schedule | Jobs run as | Faults | Jobs | Errors | Violations |
+|---|---|---|---|---|---|---|---|
+| 8101 | 3 | Mixed | SDK | 32 | 8,023 | 9 | 0 |
+| 8104 | 3 | Mixed | Processes | 32 | 5,894 | 0 | 0 |
+| 8105 | 3 | Central | SDK | 19 | 5,345 | 0 | 0 |
+| 8107 | 3 | The generator's | SDK | 25 | 8,236 | 64 | 0 |
+| 8102 | 5 | Mixed | Processes | 33 | 5,952 | 11 | 0 |
+| 8103 | 5 | Mixed | SDK | 32 | 8,139 | 0 | 0 |
+| 8106 | 5 | Mixed | SDK | 32 | 8,173 | 15 | 0 |
+| 8108 | 5 | The generator's | SDK | 25 | 7,939 | 219 | 0 |
+| All | | | | 230 | 57,701 | 318 | 0 |
+
+Every error was a job on a host that was down. The next table has the seconds from a fault until a merge, and in every region a read of main, that started after it had succeeded, as median /
+maximum (fault count). It includes the wait for the next such job, which is about 0.5 s, as the followers' row shows.
+
+| Target | 3 stores | 5 stores |
+|---|---|---|
+| Leader | 0.9 / 2.2 (20) | 0.8 / 1.7 (33) |
+| Follower | 0.5 / 0.9 (13) | 0.5 / 0.9 (15) |
+| Central cache | 0.5 / 2.1 (46) | 0.6 / 1.9 (24) |
+| Region cache | 0.4 / 1.1 (16) | 0.5 / 1.6 (19) |
+| Host | 0.6 / 0.8 (5) | 0.6 / 2.2 (14) |
+| Whole region, including the fault's duration | 5.1 / 7.8 (8) | 3.9 / 6.3 (17) |
+
+All 53 leader faults met the bound of 5 s. Four missed the goal of 1.5 s, with 1.6, 1.7, 1.7 and 2.2 s. Of the jobs that started from 0.5 s before a leader fault to 3 s after it, none failed; the slowest read
+took 1.2 s, and the slowest land request 1.9 s. The report's `read_stall_ms` is 4.5 to 6.0 s for three leader faults, because its window reaches into the next fault.
+
+### The other promises
+
+The second check's client ran again, with seeds 81 (3 stores), 82 (5) and 83 (3). Seed 83 instead stopped a node, inverted a bit in each of its table and blob files, restarted it and waited for it. That is the first
+fault run of `ec5ef48` and `fd75552`. A new client (seed 84) edited four workspaces at random through the daemon and the host's socket, while main moved. Its edits included ones that keep a file's size and modification time.
+
+| Promise | Recorded | Violations |
+|---|---|---|
+| Linear main, `require_unchanged`, whole stacks, complete watches | 4,790 lands and 355 conflicts through 47 faults | 0 |
+| Pages and archives are of one fresh changeset | 1,832 paged lists, 2,113 archives | 0 |
+| A damaged node recovers by itself | 17 of 17 stores; 7 of 7 caches dropped their disk cache | 0 |
+| Backup and restore | 3 restores; 3,210 repeated keys got the original answer; 10 backups killed in mid-transfer | 0 |
+| 503 within 10 s, no false 404, reads at known ids in an outage | 132 and 24 requests | 0 |
+| Access | 660 bad tokens, 65 requests out of scope; an open watch ended on expiry and on revocation | 0 |
+| A rolling restart fails no job | 13 nodes, under 229 `piton land` and 1,847 `piton checkout` | 0 |
+| A checkout is exact, and no local edit is lost or missed | 489 checkouts, some after a killed one; 727 `status`, 283 `land`, 90 `update`, 98 refusals to overwrite edits | 0 |
+| Exit codes and limits | As in the second check | 0 |
+| The outside test of the API | 27 of 27 cases | 0 |
+| Overload, refill, slow or full disks, clocks, membership, collection, import and export | Not recorded again | |
+
+### Findings
+
+1. **Large writes keep choosing a central cache that is cut off from the stores only.** It answers probes, so it is soon healthy again, and a request over 256 KiB is not hedged. Seed 8105 showed four lands that
+   waited for the partition's end. In a cut of 35 s (seed 8109), 9 of 70 lands of 400 KB took 6 to 24 s and up to 4 attempts; none of 31 ordinary lands took over 1 s. Every outcome was right. It is not fixed, and is now a documented
+   limit. A fix would rank a cache last for writes while it cannot read main.
+2. **The daemon's memory grows far beyond its live data.** Under the workspace client it held 3.0 GB after 45 s, and in another run 4.4 GB after 90 s, with about 10 MB live. The serial collector
+   extends the old generation instead of collecting it, and the default maximum heap is a quarter of this machine's 125 GiB. With `-Xmx1g`, at `4c5a15d`, it held 1.1 GB and passed. It is not fixed, and is now documented.
+
+Alternating reads of main between two central caches did not slow their failover. With one cut off from the stores for 20 s, one file took 140 ms at the median and 575 ms at most at `404ceb2`, and 96 and 258 ms at `7633faf`;
+before the cut both medians were 93 ms. That is one simultaneous pair of 80 reads each. An earlier pair at a load average of over 200 had medians of 729 and 681 ms.
+
+### Two runs that failed
+
+Both were at `da2caef`, at load averages of up to 275, where a store took 15 to 25 s to restart. Neither had a wrong answer, and neither was repeated.
+
+| Seed | Schedule | Result | Cause, from the stores' logs |
+|---|---|---|---|
+| 7001 | 3 stores; a store fault every 16 s | No main for about two minutes; 93 watches timed out (`explicit-failure`). Nothing was lost | Two stores were damaged at once, and each waited for the other, until the trace wiped one |
+| 7003 | 5 stores; a damaged store every 18 s | Main never returned, so durability is unchecked; 214 watches timed out | After 8 recoveries, three stores were damaged at once |
+
+That wait is the documented limit for a damaged majority, so the schedules were wrong: they assumed a recovery time. Hence the 30 s in *mixed*, chosen before the runs above, and the client that waits for each recovery. Seeds 7002
+(central) and 7005 (mixed, processes) passed before the freeze, with 40 faults.
+
+### Is the new checker as strict as the old?
+
+[The checker for unknown clock offsets](unknown-clock-offsets.md) at `da2caef` was compared with that of `404ceb2`. Each of 120 copies of seed 7002's history got one planted change, and its cats lost their sequences, as a process's do. Each
+copy was checked whole, and split by host into 12 histories with clock offsets of up to 45 ms either way. The unchanged copy passes everywhere. The table counts the copies that failed the check.
+
+| Planted | Copies | One history, old | New | Split, old with 100 ms | New with `--clock-error 100` | New, default |
+|---|---|---|---|---|---|---|
+| Lost, duplicated, overwriting or refused lands; wrong content; false 404s and conflicts; an omitted conflict path; a skipped watch event; answers from the future; every read of a merging host stale | 68 | 67 | 67 | 67 | 67 | 67 |
+| One read moved later, by 0.3 to 2 s or to just after its file changed. That is a violation only if main moved meanwhile | 44 | 34 | 34 | 32 | 32 | 30 |
+| Every read of a host without merges or probes, stale by 0.5 or 5 s | 8 | 8 | 8 | 8 | 8 | **0** |
+
+On one history, and with a stated bound, the two agree on every copy. **The default across machines is weaker.** It passes a host whose reads are all 5 s stale, with only a warning, as docs/simulator-clocks.md says; and it missed two single reads
+that the bound caught. A bound only adds constraints, so a many-machine run should have probes and also state a bound that is known to hold.
+
+The shortened delay in `LargeLandTest` (`fcc45b1`) was checked too: with its bug put back the test failed in 3 of 3 runs, for that bug's reason.
