@@ -51,7 +51,7 @@ All runs had an otherwise idle 32-core machine for the 3 stores and the writers,
 are of `24b1e7d`, "Try the losing sides of the land trade-offs on the faster tree editor", which the next commit reverts.
 Its variable `PITON_EXPERIMENT` selects a variant, and without it the code is main's.
 
-### Five minutes
+### The first five minutes
 
 `piton sim bench --scale 0.1 --sections lands --writers 192 --land-duration 300`, one run:
 
@@ -66,7 +66,7 @@ Its variable `PITON_EXPERIMENT` selects a variant, and without it the code is ma
 | Highest lag in changesets: stores, region cache; blame at the end | 330, 3,232; 100,039 |
 | Read of main on all stores, p99 | 28 ms, none failed |
 
-The best minute was not recorded, so 10,000 for a minute is not shown. The gap of 575 ms is unexplained.
+The best minute was not recorded, and the gap left no trace of its cause. [The final run](#five-minutes) looks at both.
 
 ### Trade-offs
 
@@ -189,8 +189,60 @@ small lands a second landed. Its live heap rose from 19 to 246 MiB and stayed th
 unapplied. Released, it was back at 19 MiB in the next sample, about 5 s later, and every land then checked out against all three stores. `FlowControlTest` holds the bound,
 and that such a follower confirms no read.
 
+## The final code
+
+Commit `fcc45b1` without its AOT caches, on the idle machine, after touching 90 GB of its memory. Every check passed.
+
+### Five minutes
+
+`piton sim bench --scale 0.1 --sections lands --land-duration 300`, with 256 writers, one run:
+
+| Measure | Result |
+|---|---|
+| Lands/s | 10,332, which is 3.3 times the Git queue's 3,151 in its 8 s |
+| Best minute; worst minute | 12,075; 8,738 |
+| Slowest 10 s; slowest second; longest gap | 3,758; 150; 880 ms |
+| Land p50, p99 | 20 ms, 91 ms |
+| Lands found once, with their trees checked | 3,191,445 |
+| Compare-and-swaps, batches | 53,615, 53,615 |
+| Database bytes per land | 4,953 |
+| Highest lag in changesets: stores, region cache; blame at the end | 399, 3,164; 99,999 |
+| Read of main on all stores, p99 | 34 ms, none failed |
+
+It differs from the first five minutes in writers and touched memory too, so the higher mean is no gain of the code. Its tail is worse.
+
+**The gap recurred, and the evidence points to the disk.** A store now logs each append that takes 250 ms. Between 39 and 54 s, one store logged
+eight, of 273 to 577 ms, for one to three entries each. No JVM had a pause above 80 ms, RocksDB logged no write stall, and a separate process that slept for 10 ms
+at a time was never 100 ms late. Only the first eight warnings were kept, so the longest gap, at 296 s, is attributed by elimination. The three
+stores share one virtual disk, so when it stalls there is no healthy majority to commit on.
+
+### Large changes
+
+`piton sim bench --scale 0.01 --sections large --duration 4`, three runs, each on a new cluster:
+
+| Beside | Small lands' p99, ms | Times the p99 alone | p50, ms | The large change takes, s |
+|---|---|---|---|---|
+| Nothing | 7.5, 7.8, 7.1 | | 2.2 | |
+| 5,000 files | 17.5, 15.5, 16.1 | 2.3, 2.0, 2.3 | 3.3 | 0.2 |
+| 150,000 files | 18.7, 15.2, 15.5 | 2.5, 1.9, 2.2 | 3.0 | 3.6 |
+| 100 MB binary | 18.6, 22.0, 32.3 | 2.5, 2.8, 4.5 | 2.8 | 3.1 |
+
+The target of twice is still missed in all three, narrowly for the files. `baseline` had about 64, 618 and 131 ms.
+
 ## What limits it now
 
-With 192 writers, the latency of the chain of threads: 200 s into the long run the sequencer was 47% busy (48 µs per land,
-a ceiling near 21,000), and a follower's apply thread 39%. The rate is lower on a large database than on an empty one, and
-compaction then takes 1.6 to 2.3 cores on each store, so that is where to look next.
+The latency of the chain of threads, on a machine that is nearly full. 200 s into the final run the 32 cores were 81% busy, and no serial thread was near its limit:
+
+| Threads | Leader, % of a core | Each follower |
+|---|---|---|
+| Sequencer; a follower's apply thread | 32 | 25 |
+| Requests, and HTTP | 326 | 24 to 33 |
+| Compaction | 250 | 181 to 210 |
+| Blame | 79 | 92 |
+| Writer threads | 65 | 65 |
+| Garbage collection | 38 | 17 |
+| Flushes | 22 | 21 |
+
+The stores took about 17 cores, and the writers and caches the rest. Compaction is the largest cost of a follower, and it grows with the database, since
+a land's 10 trees, blob and changeset have random keys. The worst seconds are stalls of the one disk. Less compaction, for example with a tiered
+style for the objects, is what to try next. The first five minutes, with 192 writers, had the sequencer 47% busy and compaction at 1.6 to 2.3 cores.

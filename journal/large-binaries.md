@@ -70,5 +70,5 @@ The runs above ended at 1.9 to 2.7 times an inflated undisturbed p99. On an idle
 
 ## What remains
 
-The target is missed on one shared disk. Only smaller entries, or chunks replicated outside the log, would remove the wait behind an entry. Stores with
+The final code has [2.5 to 4.5 times](land-rate.md#the-final-code) the undisturbed p99, so the target is missed on one shared disk. Only smaller entries, or chunks replicated outside the log, would remove the wait behind an entry. Stores with
 a disk each were not measured.
