@@ -68,9 +68,11 @@ public final class Daemon {
     Thread acceptor =
         Thread.ofPlatform().name("acceptor").daemon().start(daemon::acceptConnections);
     Duration idleTimeout = Duration.ofSeconds(Long.getLong("piton.daemon.idle.seconds", 900));
+    HeapGrowthLimiter heapLimiter = new HeapGrowthLimiter();
     try {
       boolean isServing = true;
       while (isServing) {
+        heapLimiter.collectIfAboveThreshold();
         isServing = !acceptor.join(CHECK_INTERVAL) && daemon.isNeeded(idleTimeout);
       }
     } finally {
