@@ -92,6 +92,14 @@ public interface Repository extends ObjectSource {
   void streamFeed(long afterSequence, Consumer<FeedEvent> sink);
 
   /**
+   * As {@link #streamFeed}, but only from the second of several equivalent nodes. Throws
+   * UNAVAILABLE if there is no second node.
+   */
+  default void streamStandbyFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    throw PitonException.unavailable("there is no standby node");
+  }
+
+  /**
    * Streams {@code content} to a quorum of stores. INVALID_REQUEST unless it hashes to {@code id}.
    */
   BlobRef putBlob(Caller caller, BlobId id, InputStream content);

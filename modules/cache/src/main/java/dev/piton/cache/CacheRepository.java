@@ -126,6 +126,11 @@ public final class CacheRepository implements Repository, AutoCloseable {
               feed.warmer(),
               feed.relay());
       cache.threads.add(Thread.ofPlatform().name("feed-follower").daemon().start(follower));
+      if (feed.relay() == null) {
+        // Only a region cache: a new object leaves the stores once per central cache.
+        StandbyFeed standby = new StandbyFeed(cache.upstream, follower);
+        cache.threads.add(Thread.ofPlatform().name("standby-feed").daemon().start(standby));
+      }
       cache.threads.add(Thread.ofPlatform().name("tip-warmer").daemon().start(feed.warmer()));
     }
     return cache;

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Applies the upstream's feed to a central or region cache, so that a tip's objects are here before
  * jobs learn of it. It reconnects indefinitely; nothing but latency depends on it. One thread runs
- * it.
+ * it. The monitor guards the position, which a {@link StandbyFeed} also advances.
  */
 final class FeedFollower implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);
@@ -42,7 +42,9 @@ final class FeedFollower implements Runnable {
   private final RecentHistory history;
   private final TipWarmer warmer;
   private final @Nullable FeedRelay relay;
-  private @Nullable Tip position;
+  private volatile @Nullable Tip position;
+  private boolean isConnected;
+  private boolean isStandbyConnected;
   private Tip tipAtLastHeartbeat = Tip.GENESIS;
   private long backoffMillis = 1;
 
@@ -88,8 +90,45 @@ final class FeedFollower implements Runnable {
         LOGGER.warn("the feed stopped and will reconnect: {}", e.toString());
       }
     } finally {
-      tips.setFedTip(null);
+      recordDisconnection();
     }
+  }
+
+  private synchronized void recordDisconnection() {
+    isConnected = false;
+    publishPosition();
+  }
+
+  synchronized void recordStandbyDisconnection() {
+    isStandbyConnected = false;
+    publishPosition();
+  }
+
+  private void publishPosition() {
+    tips.setFedTip(isConnected || isStandbyConnected ? position : null);
+  }
+
+  /** Returns the newest tip that was applied or skipped to; null before the first. */
+  @Nullable Tip findPosition() {
+    return position;
+  }
+
+  /**
+   * Applies {@code event} if it continues the position. Only the first feed skips a gap, since it
+   * may still deliver the missing events.
+   */
+  synchronized void offerStandbyEvent(FeedEvent event) {
+    if (!event.changesets().isEmpty()
+        && decodeSequence(event.changesets().getFirst())
+            <= requireNonNull(position).sequence() + 1) {
+      applyChangesets(event);
+      isStandbyConnected = true;
+      publishPosition();
+    }
+  }
+
+  private static long decodeSequence(StoredObject header) {
+    return Changeset.decode(header).getLandedSequence();
   }
 
   /** The tip shows a gap for which the source has no events. */
@@ -99,13 +138,14 @@ final class FeedFollower implements Runnable {
     return recent;
   }
 
-  private void applyEvent(FeedEvent event) {
+  private synchronized void applyEvent(FeedEvent event) {
     if (event.changesets().isEmpty()) {
       applyHeartbeat();
     } else {
       applyChangesets(event);
     }
-    tips.setFedTip(position);
+    isConnected = true;
+    publishPosition();
     backoffMillis = 1;
   }
 
@@ -120,6 +160,10 @@ final class FeedFollower implements Runnable {
   }
 
   private void applyChangesets(FeedEvent event) {
+    long previousSequence = requireNonNull(position).sequence();
+    if (decodeSequence(event.changesets().getLast()) <= previousSequence) {
+      return;
+    }
     // Children before parents and headers last, so a reader that finds an object also finds what
     // follows it.
     Map<ObjectId, StoredObject> pages = new HashMap<>();
@@ -129,13 +173,12 @@ final class FeedFollower implements Runnable {
         pages.put(object.id(), object);
       }
     }
-    long previousSequence = requireNonNull(position).sequence();
     for (StoredObject header : event.changesets()) {
       admitObject(header);
       applyChangeset((ChangesetId) header.id(), Changeset.decode(header), pages);
     }
-    if (relay != null && position.sequence() > previousSequence) {
-      relay.publishEvent(position.sequence(), event);
+    if (relay != null) {
+      relay.publishEvent(requireNonNull(position).sequence(), event);
     }
   }
 
@@ -174,8 +217,8 @@ final class FeedFollower implements Runnable {
   }
 
   private Tip skipTo(Tip tip) {
-    position = tip;
     history.resetAt(tip.sequence());
+    position = tip;
     warmer.requestPath(RepositoryPath.ROOT);
     return tip;
   }

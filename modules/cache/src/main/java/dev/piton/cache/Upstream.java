@@ -1,9 +1,11 @@
 package dev.piton.cache;
 
+import dev.piton.api.FeedEvent;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** The tier above, with counts of the traffic to it. Thread-safe. */
 final class Upstream {
@@ -28,6 +30,11 @@ final class Upstream {
   Repository beginFeedRequest() {
     feedRequestCount.increment();
     return repository;
+  }
+
+  /** Not counted, since it fails without a request where there is no standby. */
+  void streamStandbyFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    repository.streamStandbyFeed(afterSequence, sink);
   }
 
   void recordObject(StoredObject object) {

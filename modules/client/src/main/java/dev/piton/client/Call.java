@@ -41,6 +41,7 @@ record Call(
     FETCH(Lane.FETCH, true),
     QUERY(Lane.FETCH, true),
     FEED(Lane.BULK, true),
+    STANDBY_FEED(Lane.BULK, false),
     BULK(Lane.BULK, false);
 
     final Lane lane;

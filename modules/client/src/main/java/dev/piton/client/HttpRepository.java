@@ -37,6 +37,7 @@ import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -164,20 +165,28 @@ public class HttpRepository implements Repository {
   @Override
   public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
     router.keepLaneWarm(Call.Kind.FEED.lane);
-    Attempt attempt =
-        router.openStream(
-            Call.ofBody(
-                "POST",
-                FeedProtocol.PATH,
-                Call.Kind.FEED,
-                Headers.BINARY_TYPE,
-                Rpc.SEQUENCE.encode(afterSequence),
-                null));
+    Attempt attempt = openFeed(Call.Kind.FEED, afterSequence);
+    router.abandonIfQuietOnStandby(attempt);
+    // Calls have moved to another node by then, and its tips would be ahead of this node's feed.
+    readFeed(attempt, sink, () -> router.hasBetterEndpoint(attempt.getEndpoint()));
+  }
+
+  @Override
+  public void streamStandbyFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    readFeed(openFeed(Call.Kind.STANDBY_FEED, afterSequence), sink, () -> false);
+  }
+
+  private Attempt openFeed(Call.Kind kind, long afterSequence) {
+    byte[] body = Rpc.SEQUENCE.encode(afterSequence);
+    return router.openStream(
+        Call.ofBody("POST", FeedProtocol.PATH, kind, Headers.BINARY_TYPE, body, null));
+  }
+
+  private static void readFeed(
+      Attempt attempt, Consumer<FeedEvent> sink, BooleanSupplier isSourceSuspect) {
     try (attempt) {
       attempt.setReadTimeout(FEED_STALL_TIMEOUT);
-      router.abandonIfQuietOnStandby(attempt);
-      // Calls have moved to another node by now, and its tips would be ahead of this node's feed.
-      while (!router.hasBetterEndpoint(attempt.getEndpoint())) {
+      while (!isSourceSuspect.getAsBoolean()) {
         sink.accept(FeedProtocol.readEvent(attempt));
       }
       throw PitonException.unavailable(

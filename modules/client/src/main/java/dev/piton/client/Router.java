@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Deadline;
 import dev.piton.model.Digest;
+import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -132,6 +133,9 @@ final class Router implements AutoCloseable {
    * past the next read.
    */
   List<Endpoint> startCall(Call.Kind kind) {
+    if (kind == Call.Kind.STANDBY_FEED) {
+      return List.of(getStandby());
+    }
     extraAttempts.recordCall();
     List<Endpoint> ranked = rankEndpoints();
     if (kind == Call.Kind.MAIN
@@ -144,6 +148,15 @@ final class Router implements AutoCloseable {
       Collections.swap(ranked, 0, 1);
     }
     return ranked;
+  }
+
+  /** Ignores health, so that the standby's feed stays where it is while the other feed moves. */
+  private Endpoint getStandby() {
+    List<Endpoint> current = endpoints;
+    if (current.size() < 2) {
+      throw PitonException.unavailable("there is no standby for " + current);
+    }
+    return current.get(1);
   }
 
   /** Returns the nodes in the order of preference. */

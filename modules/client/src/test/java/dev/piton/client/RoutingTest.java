@@ -244,6 +244,19 @@ class RoutingTest {
   }
 
   @Test
+  void standbyFeedStaysOnTheSecondNodeWhateverItsHealth() throws IOException {
+    List<MockNode> nodes = List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP));
+    Router router = connectInOrder(nodes).router;
+    List<Endpoint> ranked = router.rankEndpoints();
+    nodes.getFirst().isReady = false;
+    ranked.getFirst().markSuspect();
+
+    assertThat(router.startCall(Call.Kind.STANDBY_FEED)).containsExactly(ranked.getLast());
+    assertThatThrownBy(() -> connectInOrder(nodes.subList(0, 1)).streamStandbyFeed(0, _ -> {}))
+        .hasMessageContaining("no standby");
+  }
+
+  @Test
   void hedgeDelayIgnoresAFewSlowAnswers() {
     HedgeDelay delay = new HedgeDelay();
     IntStream.range(0, 30)
