@@ -57,6 +57,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 ## Checkout on a host
 
 - [Process start: a native launcher, a daemon and AOT caches](process-start.md)
+- [The daemon's memory: a full collection when the heap outgrows the live data](daemon-memory.md)
 - [Overlapping a checkout with the read of main](checkout-overlap.md)
 - [Writing a checkout's files](checkout-file-writing.md)
 - [The checkout process and cold checkouts, against the baseline](checkout-process.md)

@@ -241,7 +241,7 @@ fault run of `ec5ef48` and `fd75552`. A new client (seed 84) edited four workspa
    waited for the partition's end. In a cut of 35 s (seed 8109), 9 of 70 lands of 400 KB took 6 to 24 s and up to 4 attempts; none of 31 ordinary lands took over 1 s. Every outcome was right. It is not fixed, and is now a documented
    limit. A fix would rank a cache last for writes while it cannot read main.
 2. **The daemon's memory grows far beyond its live data.** Under the workspace client it held 3.0 GB after 45 s, and in another run 4.4 GB after 90 s, with about 10 MB live. The serial collector
-   extends the old generation instead of collecting it, and the default maximum heap is a quarter of this machine's 125 GiB. With `-Xmx1g`, at `4c5a15d`, it held 1.1 GB and passed. It is not fixed, and is now documented.
+   extends the old generation instead of collecting it, and the default maximum heap is a quarter of this machine's 125 GiB. With `-Xmx1g`, at `4c5a15d`, it held 1.1 GB and passed. It was fixed after this check, at `8d24aeb`; see [the daemon's memory](daemon-memory.md).
 
 Alternating reads of main between two central caches did not slow their failover. With one cut off from the stores for 20 s, one file took 140 ms at the median and 575 ms at most at `404ceb2`, and 96 and 258 ms at `7633faf`;
 before the cut both medians were 93 ms. That is one simultaneous pair of 80 reads each. An earlier pair at a load average of over 200 had medians of 729 and 681 ms.
