@@ -20,7 +20,7 @@ a command for 30 s. Peak RSS is `VmHWM`, and pauses are from `-Xlog:gc`.
 | Workload | Version | Peak RSS, MiB | Iterations | Explicit collections | Their pauses |
 |---|---|---|---|---|---|
 | Rewrite a 16 MB file and `diff`; three alternating pairs | Before | 13,220; 14,639; 5,542, all still growing | 485; 535; 764 | 0 | |
-| | After | 1,403; 993; 924, all reached in the first 10 s | 555; 566; 568 | 28 in each run | 30 to 163 ms |
+| | After | 1,403; 993; 924, all reached in the first 10 s | 555; 566; 568 | 27 in each run | 30 to 163 ms; medians 90 to 93 ms, and 2.4 to 2.5 s in all per run |
 | Rewrite a 4 MB file, `diff` and `land`; one pair, during builds and tests | Before | 951 | 217 | 0 | |
 | | After | 548 | 266 | 1 | 49 ms |
 
