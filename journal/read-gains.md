@@ -118,3 +118,29 @@ server and the trust store; [the earlier series](interfaces.md#the-first-command
   The pool's 5% was from one process per variant, where processes differ by 4%.
 - **The gains at a region cache do not multiply.** Their ratios give about 1.5, but `baseline` is only 1.17 times slower. Changes of other work, such as
   admission control, lie between the two commits; the difference was not profiled.
+
+## Everything together, on one machine
+
+Commit `fcc45b1` against `baseline`, alternately, on the idle machine. The repository is `piton sim generate --scale 0.3 --commits 300 --seed 60317`, and the
+command `piton sim bench --sections checkout,cold --samples 40 --duration 12`, with `--executable` for `baseline`. Every answer was right. In the order of the runs:
+
+| Measure | `baseline` | `fcc45b1` |
+|---|---|---|
+| `piton checkout`, p50 ms | 21.1, 18.1, 21.5 | 13.8, 15.5, 15.3 |
+| The same, slowest of 40 | 33, 31, 40 | 19, 20, 20 |
+| Git mirror | 26.7, 23.3, 26.9 | 21.3, 23.9, 23.7 |
+| `tar x` | 21.5, 17.4, 20.4 | 16.1, 17.9, 18.3 |
+| Sparse clone | 173, 156, 174 | 138, 158, 161 |
+| Piton / mirror; at most 0.5 is required | 0.79, 0.78, 0.80 | **0.65, 0.65, 0.65** |
+| Piton / `tar x`; the goal is 1 | 0.98, 1.04, 1.06 | 0.86, 0.87, 0.84 |
+| Cold checkouts per region CPU second; 400 is required | 346, 351, 331 | 450, **377, 365** |
+| The same in a node's first 3 s | 93, 110, 100 | 179, 131, 137 |
+| Cold checkouts a second that the load reached | 894, 733, 748 | 1,069, 741, 614 |
+| Sparse clones per CPU second | 9.4, 8.8, 9.1 | 10.8, 9.8, 9.4 |
+
+The checkout process gained 1.38 times, with ranges that do not overlap, and still misses half of the mirror's time.
+
+**Cold checkouts miss the required 400 in two of three runs.** `f21e261` had [495 to 525](checkout-process.md) with the same options and another seed,
+while `baseline` had about the same figure as now. That may be a regression between the two commits. The figure also rises with the rate that the load reaches, as it would if
+a node that has served fewer checkouts is still compiling. One attempt to compare the two commits, on a machine at a load average of 180, reached under 20 checkouts a second and
+showed nothing. The next step is to alternate them on an idle machine, with and without the AOT cache's profiles, whose training changed in between.
