@@ -45,6 +45,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Memory of a path selection](path-selection.md)
 - [Reaching the tier above](upstream-failover.md)
 - [The tail of a read from another region](far-tail.md)
+- [Following the feed from two central caches](standby-feed.md)
 
 ## Serving
 

@@ -40,8 +40,8 @@ No request is added.
 | Run 2, sides changed | 134, 136 | 101, 107 |
 | Run 3 | 132, 136 | 102, 102 |
 
-The p50 was 88 to 90 on both sides. A deployment with one central cache gains nothing. The feed still uses one connection; 1% of the reads
-wait more than 10 ms for it, near and far.
+The p50 was 88 to 90 on both sides. A deployment with one central cache gains nothing. 1% of the reads waited more than 10 ms for the feed, near and far. That looked harmless, and
+was not once a central cache was slow: see [standby-feed.md](standby-feed.md).
 
 ### A hop through a follower
 

@@ -3,7 +3,7 @@
 ## Rehearsals
 
 Each size has the peak load per host and 50 merges/s. [host-tail.md](host-tail.md) has the runs on 30 hosts, and
-[Performance](../docs/performance.md) the run on 975.
+the last column is the first run on 975, at `f21e261`. [Performance](../docs/performance.md) has the second.
 
 | | 30 hosts | 150 hosts | 975 hosts |
 |---|---|---|---|
@@ -52,10 +52,35 @@ The processes were killed, so their connections were reset. The leader's kill ca
 own "resumed after" does not describe it; the median read was slow for the jobs that were due within 0.8 s. The region was cut off by dropping the central caches' packets to its
 caches. Its last waiting read ended 3.4 s after the heal.
 
-## Next
+## Left after the first run
 
 - One file misses its target by 11 ms. On 30 hosts, reads that overlapped no checkout on their host already had a p99 of 154 ms, and several of the slowest
   coincided with merges of over 100 files. Central caches read main from followers, which took 8 to 10 ms against the leader's 6, and which apply a large
-  merge later. Preferring the leader is the first thing to try.
+  merge later. Preferring the leader saved only 2 ms; [the larger cause](far-tail.md) was elsewhere.
 - One host was still saturated 80 s after the load rose 17-fold on cold JVMs. Its jobs took up to 19 s, and none failed.
 - In the report, "recovered after" follows the last slow job of any host, which at this size is noise. It has [a new definition](unknown-clock-offsets.md#the-effect-of-a-fault).
+
+## The second run
+
+| p99 in ms | 150 hosts, `9bd97c2` | 30 hosts, `fcc45b1` | 975 hosts, `fcc45b1` | The first run on 975 |
+|---|---|---|---|---|
+| Tip checkout at peak | 187 | 182 | **258** | 220 |
+| One file at peak | 135 | 155 | **219** | 161 |
+| Tip checkout in the ramp | 537 | 416 | 486 | 987 |
+| Tip checkout with a region cut off for 5 s | 5,204 | 5,148 | 8,680 | 6,631 |
+| Slowest tip checkout at peak | 515 | 446 | 1,182 | 19,153 |
+
+The run on 150 hosts is unchecked. One history was not collected, and it held 82 merges and the final read of main. The checker failed the run and named that cause,
+but also listed 56,192 violations. Its model lacked those merges, from sequence 10,078 on, and the examples that were read all lie later. It should stop comparing content at such a gap.
+
+The rehearsals promised a gain, and the large run was worse than the first. Two of its 25 servers were on slow machines. Their own once-a-second samples show it: they ended
+17 and 22 ms late at the median and 95 and 138 ms at p99, against 4 to 7 and 8 to 27 ms on three other servers. Neither was short of CPU by its own counters, and the cause inside the machines is unknown.
+
+| Hosts by their first-ranked region cache | Share of jobs | Tip checkout p99 | One file p99 |
+|---|---|---|---|
+| Its feed came from the slow central cache | 49% | 253 | 217 |
+| It was the slow region cache | 5% | 370 | 329 |
+| Neither | 46% | 200 | 154 |
+
+The last row is a diagnosis, not a result: a fleet has slow machines. Among 25 servers that should have been expected, yet every
+fault so far had been a stop, a pause or a cut. The [second feed](standby-feed.md) removes the first cause on 30 hosts. The second is open, and so is the slower recovery from the cut, which took until 8 s after the heal.
