@@ -273,3 +273,43 @@ On one history, and with a stated bound, the two agree on every copy. **The defa
 that the bound caught. A bound only adds constraints, so a many-machine run should have probes and also state a bound that is known to hold.
 
 The shortened delay in `LargeLandTest` (`fcc45b1`) was checked too: with its bug put back the test failed in 3 of 3 runs, for that bug's reason.
+
+## Fourth check, after the last two fixes
+
+**The checked commit is `a5763ed`**, built with its AOT caches. It adds a region cache's standby feed and the daemon's heap collection to `fcc45b1`. A model that wrote
+neither read both, and found no wrong answer, deadlock or leak: one monitor orders the two feeds, an event at or below the position is dropped, a standby event after a gap
+is ignored, and the recent history resets itself on any gap. The machine was shared, with a median load average of 160 on 32 cores.
+
+The commands are the third check's, with `--duration 240` and a fault every 9 s. *Caches* aims two thirds of the faults at a central cache, and the rest at region caches and the leader. *Links* has the same
+targets, in a scratch simulator whose partition cuts a central cache off from the stores only or from the regions only, alternately. The simulator always takes the first free node of a kind,
+so seeds 9104 to 9107 used one that draws the cache at random. A scratch jar may invalidate the AOT caches; only 9101 and 9102 ran the unchanged distribution.
+
+| Seed | Stores | Schedule | Jobs run as | Faults | Jobs | Errors | Violations |
+|---|---|---|---|---|---|---|---|
+| 9101 | 3 | Caches | SDK | 26 | 6,392 | 0 | 0 |
+| 9103 | 3 | Links | SDK | 26 | 6,475 | 0 | 0 |
+| 9104 | 3 | Caches | Processes | 26 | 4,770 | 0 | 0 |
+| 9102 | 5 | Caches | Processes | 26 | 4,920 | 18 | 0 |
+| 9106 | 5 | Links | SDK | 26 | 6,422 | 0 | 0 |
+| 9107 | 5 | Mixed | SDK | 26 | 6,475 | 0 | 0 |
+| All | | | | 156 | 35,454 | 18 | 0 |
+
+The jobs include 2,097 blames, 2,815 watches and 10,903 merges. The seconds until reads and merges resumed, defined as above, as median / maximum (fault count):
+
+| Target | 3 stores | 5 stores |
+|---|---|---|
+| Leader | 1.0 / 4.0 (12) | 1.1 / 1.6 (16) |
+| Central cache | 0.6 / 4.9 (54) | 0.6 / 7.6 (46) |
+| Region cache | 0.7 / 1.2 (12) | 0.6 / 1.8 (12) |
+
+All 28 leader faults met the bound of 5 s, and seven missed the goal of 1.5 s. In the 4.9 s case, one central cache was paused while the other was still restarting.
+The outside test of the API passed 27 of 27 cases. The workspace client (seed 94) found no violation in 197 checkouts, 116 lands and 49 updates. The daemon held 0.6 GB after its 90 s,
+against 4.4 GB in the third check, which completed 2.5 times as many commands.
+
+No run was repeated. Two were not clean:
+
+- **Seed 9102 had no leader for 5.4 s without any store fault.** This is the 7.6 s above, and all 18 errors, which were timeouts. An election began as a central cache was killed, at a load average of
+  190, and took that long within one term. The load generator stalled for about 4 s too, but the stores returned their 503s on time, so CPU starvation may not be the whole cause. The cause is not known.
+  The consensus code is that of `fcc45b1`.
+- **Seed 9105 crashed before its first job.** The simulator ran out of memory in `MachineResources.reserveHeap`, which fills up to three quarters of its own heap, here of `-Xmx1g`. It is not fixed.
+  Seed 9107 replaced it, with the same options.
