@@ -144,3 +144,9 @@ The checkout process gained 1.38 times, with ranges that do not overlap, and sti
 while `baseline` had about the same figure as now. That may be a regression between the two commits. The figure also rises with the rate that the load reaches, as it would if
 a node that has served fewer checkouts is still compiling. One attempt to compare the two commits, on a machine at a load average of 180, reached under 20 checkouts a second and
 showed nothing. The next step is to alternate them on an idle machine, with and without the AOT cache's profiles, whose training changed in between.
+
+## A possible loss in the region cache
+
+Cold checkouts per region CPU second were 522 at `f21e261` and 377 at `fcc45b1`, on different repositories and machines. Alternating three times on one machine, `f21e261` had
+381, 474 and 461, and `a5763ed` 389, 408 and 439. The ranges overlap, so most of the difference was the setting, but a loss of about a tenth is likely: the older commit's runs were
+also the more disturbed by other tenants. In a node's first 3 s the order is reversed, 47 to 67 against 104 to 133. The AOT cache's longer training would explain both, and was not tested by itself.
