@@ -301,6 +301,9 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Landed'}
           headers:
+            Piton-Replayed:
+              description: Present if the answer repeats the result of an earlier request with the same key.
+              schema: {type: string, enum: ['true']}
             Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
             Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
         default: {$ref: '#/components/responses/Error'}

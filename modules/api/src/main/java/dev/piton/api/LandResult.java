@@ -6,8 +6,23 @@ import java.util.List;
 
 /** The outcome of a land that was not refused. */
 public sealed interface LandResult {
-  /** Durable on a quorum and on main permanently. For several changesets, the top one. */
-  record Landed(ChangesetId changeset, long sequence) implements LandResult {}
+  /**
+   * Durable on a quorum and on main permanently. For several changesets, the top one.
+   *
+   * @param isReplayed whether this repeats the result of an earlier request with the same key, so
+   *     that later changesets may have undone it. After a failover, the earlier request can be an
+   *     attempt of the same call
+   */
+  record Landed(ChangesetId changeset, long sequence, boolean isReplayed) implements LandResult {
+    public Landed(ChangesetId changeset, long sequence) {
+      this(changeset, sequence, false);
+    }
+
+    /** Returns the answer to a repetition of the request. */
+    public Landed toReplay() {
+      return new Landed(changeset, sequence, true);
+    }
+  }
 
   /** Rejected permanently, because a committed changeset after the base touched {@code paths}. */
   record Conflict(List<RepositoryPath> paths) implements LandResult {

@@ -235,10 +235,9 @@ class LandingTest extends ClusterTestBase {
     CompletableFuture<LandResult> retry = startLand(cluster.getStore(1), request);
     cluster.releaseProposals();
 
-    assertThat(original.join())
-        .isInstanceOf(LandResult.Landed.class)
-        .isEqualTo(retry.join())
-        .isEqualTo(store.land(ADMIN, request));
+    LandResult.Landed landed = (LandResult.Landed) original.join();
+    assertThat(landed.isReplayed()).isFalse();
+    assertThat(landed.toReplay()).isEqualTo(retry.join()).isEqualTo(store.land(ADMIN, request));
     assertThat(store.readMain().sequence()).isEqualTo(1);
   }
 

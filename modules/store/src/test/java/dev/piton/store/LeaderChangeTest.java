@@ -80,8 +80,11 @@ class LeaderChangeTest extends ClusterTestBase {
     Tip tip = cluster.getLeader().readMain();
 
     assertThat(cluster.getStore(1).land(ADMIN, request))
-        .isEqualTo(new LandResult.Landed(tip.changeset(), 1))
-        .isEqualTo(original.join());
+        .isEqualTo(new LandResult.Landed(tip.changeset(), 1, true));
+    assertThat(original.join())
+        .usingRecursiveComparison()
+        .ignoringFields("isReplayed")
+        .isEqualTo(new LandResult.Landed(tip.changeset(), 1));
     assertThat(store.readMain()).isEqualTo(tip);
   }
 

@@ -40,7 +40,8 @@ class RecoveryTest extends ClusterTestBase {
     cluster.stopStore(0);
     cluster.startStore(0);
 
-    assertThat(cluster.getLeader().land(ADMIN, request)).isEqualTo(result);
+    assertThat(cluster.getLeader().land(ADMIN, request))
+        .isEqualTo(((LandResult.Landed) result).toReplay());
     assertThat(cluster.getLeader().getStatus().batchCount()).as("replayed batches").isZero();
   }
 

@@ -67,7 +67,7 @@ public class InMemoryRepository implements Repository {
   public static final Caller ADMIN = new Caller("test", Scope.ADMIN, "test-token");
   public static final String AUTHOR = "Test <test@example.com>";
 
-  private record KeyedLand(LandRequest request, LandResult result) {}
+  private record KeyedLand(LandRequest request, LandResult.Landed result) {}
 
   private final Map<ObjectId, StoredObject> objects = new ConcurrentHashMap<>();
   private final Map<BlobId, BlobRef> largeBlobs = new ConcurrentHashMap<>();
@@ -224,7 +224,7 @@ public class InMemoryRepository implements Repository {
         throw PitonException.invalidRequest(
             "idempotency_key=" + request.idempotencyKey() + " was used for another change");
       }
-      return previous.result();
+      return previous.result().toReplay();
     }
     LandResult result =
         switch (request) {
@@ -236,8 +236,8 @@ public class InMemoryRepository implements Repository {
                   ? appendCommits(land.commits())
                   : new LandResult.Conflict(List.of());
         };
-    if (result instanceof LandResult.Landed) {
-      landsByKey.put(key, new KeyedLand(request, result));
+    if (result instanceof LandResult.Landed landed) {
+      landsByKey.put(key, new KeyedLand(request, landed));
     }
     return result;
   }

@@ -125,6 +125,8 @@ class LandTest extends WorkspaceFixture {
                   failpoint, workspace -> Lander.landChanges(workspace, createCommit(content))));
       assertThat(land(createCommit(content)))
           .as("call %d", callIndex)
+          .usingRecursiveComparison()
+          .ignoringFields("result.isReplayed")
           .isEqualTo(
               new LandOutcome(
                   new LandResult.Landed(repository.readMain().changeset(), sequence + 1), null));

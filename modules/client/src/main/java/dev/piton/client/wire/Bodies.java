@@ -28,6 +28,9 @@ public final class Bodies {
     }
   }
 
+  /** The answer of {@code POST /v1/land}, which is the same for every repetition. */
+  public record Landed(ChangesetId changeset, long sequence) {}
+
   /** The answer of a request that creates a draft. */
   public record Created(ChangesetId changeset) {}
 

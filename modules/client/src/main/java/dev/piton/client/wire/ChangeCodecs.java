@@ -105,7 +105,7 @@ final class ChangeCodecs {
     switch (result) {
       case LandResult.Landed landed ->
           encoder
-              .writeByte(0)
+              .writeByte(landed.isReplayed() ? 3 : 0)
               .writeDigest(landed.changeset().digest())
               .writeVarint(landed.sequence());
       case LandResult.Conflict conflict ->
@@ -121,6 +121,7 @@ final class ChangeCodecs {
       case 0 -> new LandResult.Landed(decoder.readChangesetId(), decoder.readVarint());
       case 1 -> new LandResult.Conflict(decoder.readList(Decoder::readPath));
       case 2 -> new LandResult.Unknown(decoder.readString());
+      case 3 -> new LandResult.Landed(decoder.readChangesetId(), decoder.readVarint(), true);
       default -> throw new CorruptDataException("a land result has an unknown type");
     };
   }

@@ -7,6 +7,9 @@ public final class Headers {
   public static final String EPOCH = "Piton-Epoch";
   public static final String REQUEST_ID = "Piton-Request-Id";
 
+  /** Marks the answer of a land that repeats the result of an earlier request. */
+  public static final String REPLAYED = "Piton-Replayed";
+
   /** The milliseconds within which the sender needs an answer or an error. */
   public static final String TIMEOUT = "Piton-Timeout";
 

@@ -198,7 +198,7 @@ record RandomValues(Random random) {
 
   LandResult createLandResult() {
     return switch (random.nextInt(3)) {
-      case 0 -> new LandResult.Landed(createChangesetId(), createCount());
+      case 0 -> new LandResult.Landed(createChangesetId(), createCount(), random.nextBoolean());
       case 1 -> new LandResult.Conflict(createList(this::createPath));
       default -> new LandResult.Unknown(createName());
     };

@@ -11,6 +11,7 @@ import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.query.Queries;
 import dev.piton.client.wire.Bodies;
+import dev.piton.client.wire.Headers;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -58,7 +59,10 @@ public final class WriteEndpoints {
       case LandResult.Landed landed -> {
         exchange.setOutcome(describeLand(landed));
         exchange.setRevisionHeaders(landed.changeset(), landed.sequence());
-        exchange.sendJson(landed);
+        if (landed.isReplayed()) {
+          exchange.setHeader(Headers.REPLAYED, "true");
+        }
+        exchange.sendJson(new Bodies.Landed(landed.changeset(), landed.sequence()));
       }
       case LandResult.Conflict conflict -> throw new LandException(conflict);
       case LandResult.Unknown unknown -> throw new LandException(unknown);
@@ -91,7 +95,11 @@ public final class WriteEndpoints {
   }
 
   static String describeLand(LandResult.Landed landed) {
-    return "landed changeset=" + landed.changeset() + " sequence=" + landed.sequence();
+    return (landed.isReplayed() ? "replayed" : "landed")
+        + " changeset="
+        + landed.changeset()
+        + " sequence="
+        + landed.sequence();
   }
 
   private static ChangesetId getId(Map<String, String> fields, String field) {

@@ -137,7 +137,7 @@ final class LeaderLander implements AutoCloseable {
               + " was used for another change");
     }
     return new LandPreparer.Settled(
-        new LandResult.Landed(main.readChangesetId(landed.sequence()), landed.sequence()));
+        new LandResult.Landed(main.readChangesetId(landed.sequence()), landed.sequence(), true));
   }
 
   /** Returns null if the land must be checked again. */
