@@ -60,8 +60,9 @@ public interface ReplicatedLog extends AutoCloseable {
   LogStatus getStatus();
 
   /**
-   * Hands leadership to {@code nodeId}, or to the most up-to-date follower if it is null. Leader
-   * only. Completes once this replica follows a new leader.
+   * Hands leadership to {@code nodeId}, or to a follower with every committed entry if it is null.
+   * Leader only. Completes once this replica follows the new leader. Fails with INVALID_REQUEST if
+   * the target is unreachable, is behind, or does not take over.
    */
   CompletableFuture<Void> transferLeadership(@Nullable String nodeId);
 

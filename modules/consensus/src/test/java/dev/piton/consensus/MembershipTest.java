@@ -57,7 +57,7 @@ class MembershipTest {
       cluster.stopNode(dead);
 
       assertThat(awaitFailure(leader.log.transferLeadership(dead.id)))
-          .isEqualTo(Reason.OUTCOME_UNKNOWN);
+          .isEqualTo(Reason.INVALID_REQUEST);
 
       cluster.commitValue("value");
       assertThat(readValues(leader)).containsExactly("value");

@@ -139,8 +139,8 @@ public final class Replica implements ReplicatedLog {
     raftNode = new RaftNode(options.nodeId(), storage, options.electionTimeout());
     proposals = new Proposals(lifecycle);
     reads = new Reads(lifecycle);
-    administration = new Administration(raftNode, addressBook, lifecycle);
     gate = new RecoveryGate(options, raftNode, client);
+    administration = new Administration(raftNode, addressBook, lifecycle, gate::probePeer);
     gateThread = Thread.ofPlatform().daemon().name("raft-recovery-gate").unstarted(this::runGate);
     var commitNotifier = new CommitNotifier(client);
     stateMachine =

@@ -1,0 +1,59 @@
+package dev.piton.consensus;
+
+import static dev.piton.consensus.TestCluster.awaitFailure;
+import static dev.piton.consensus.TestCluster.readValues;
+import static dev.piton.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.consensus.ConsensusException.Reason;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeadershipTransferTest {
+  @TempDir Path directory;
+
+  @Test
+  void refusesPausedTargetWithoutRejectingProposals() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      TestNode leader = cluster.startAll();
+      TestNode paused = cluster.listOthers(leader).getFirst();
+      cluster.commitValue("first");
+      cluster.isolateNode(paused);
+
+      CompletableFuture<Void> transfer = leader.log.transferLeadership(paused.id);
+      while (!transfer.isDone()) {
+        assertThat(awaitFailure(leader.proposeValue("second"))).isNull();
+      }
+
+      assertThat(awaitFailure(transfer)).isEqualTo(Reason.INVALID_REQUEST);
+      assertThat(awaitFailure(leader.log.transferLeadership(null))).isNull();
+    }
+  }
+
+  @Test
+  void transfersWhileNewVoterCatchesUp() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      TestNode leader = cluster.startAll();
+      TestNode successor = cluster.listOthers(leader).getFirst();
+      cluster.commitValue("value");
+      TestNode added =
+          cluster.addNode("store-3", List.of("store-0", "store-1", "store-2", "store-3"));
+      cluster.startNode(added);
+      Link link = cluster.getLink(leader, added);
+      link.stalled = true;
+      CompletableFuture<Void> addition = leader.log.addVoter(cluster.getAddress(leader, added));
+
+      assertThat(awaitFailure(leader.log.transferLeadership(successor.id))).isNull();
+
+      assertThat(awaitFailure(addition)).isNotNull();
+      link.stalled = false;
+      waitUntil(
+          "the addition by the new leader",
+          () -> awaitFailure(successor.log.addVoter(cluster.getAddress(successor, added))) == null);
+      assertThat(readValues(added)).containsExactly("value");
+    }
+  }
+}
