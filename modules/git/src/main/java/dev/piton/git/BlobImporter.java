@@ -1,5 +1,7 @@
 package dev.piton.git;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Caller;
@@ -8,7 +10,10 @@ import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.BlobWriter;
 import dev.piton.model.Digest;
+import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.Limits;
+import dev.piton.model.TreeValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,6 +23,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
+import org.eclipse.jgit.util.RawParseUtils;
 
 /**
  * Copies Git blobs, and skips the recently copied ones that moves and reverts repeat. Thread-safe.
@@ -25,6 +31,13 @@ import org.eclipse.jgit.lib.ObjectLoader;
 final class BlobImporter {
   private static final int MAX_REMEMBERED_BLOB_COUNT = 200_000;
   private static final int MAX_CONCURRENT_STREAM_COUNT = 4;
+  private static final int MAX_LFS_POINTER_BYTES = 1024;
+  private static final byte[] LFS_POINTER_PREFIX =
+      "version https://git-lfs.github.com/spec/".getBytes(US_ASCII);
+
+  record ImportedFile(TreeValue value, boolean isLfsPointer) {}
+
+  private record CopiedBlob(BlobRef reference, boolean isLfsPointer) {}
 
   private final GitSource git;
   private final Repository repository;
@@ -32,7 +45,7 @@ final class BlobImporter {
   private final ObjectUploader uploader;
   private final LongAdder contentBytes;
   private final Semaphore streamPermits = new Semaphore(MAX_CONCURRENT_STREAM_COUNT);
-  private final Cache<ObjectId, BlobRef> copiedBlobs =
+  private final Cache<ObjectId, CopiedBlob> copiedBlobs =
       Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_BLOB_COUNT).build();
 
   /** {@code contentBytes} counts the uncompressed bytes that were copied. */
@@ -49,22 +62,31 @@ final class BlobImporter {
     this.contentBytes = contentBytes;
   }
 
-  /** The blob is durable after the uploader's next flush. */
-  BlobRef importBlob(ObjectId id) throws IOException {
-    BlobRef blob = copiedBlobs.getIfPresent(id);
-    if (blob == null) {
-      ObjectLoader loader = git.openBlob(id);
-      Limits.checkLimit("blob size_bytes", loader.getSize(), Limits.MAX_BLOB_BYTES);
-      blob =
-          loader.getSize() <= Limits.MAX_OBJECT_BYTES
-              ? BlobWriter.writeBlob(
-                  loader.getCachedBytes(Limits.MAX_OBJECT_BYTES), uploader::addObject)
-              : streamLargeBlob(loader);
-      contentBytes.add(blob.sizeBytes());
-      // Published only now, so that a flush after any cache hit covers the blob.
-      copiedBlobs.put(id, blob);
+  /** The file's content is durable after the uploader's next flush. */
+  ImportedFile importFile(GitFile file) throws IOException {
+    if (file.mode() == FileMode.SUBMODULE) {
+      return new ImportedFile(new TreeValue.Submodule(new GitCommitId(file.id().name())), false);
     }
-    return blob;
+    CopiedBlob blob = copiedBlobs.getIfPresent(file.id());
+    if (blob == null) {
+      blob = copyBlob(git.openBlob(file.id()));
+      contentBytes.add(blob.reference().sizeBytes());
+      // Published only now, so that a flush after any cache hit covers the blob.
+      copiedBlobs.put(file.id(), blob);
+    }
+    return new ImportedFile(new TreeValue.File(file.mode(), blob.reference()), blob.isLfsPointer());
+  }
+
+  private CopiedBlob copyBlob(ObjectLoader loader) throws IOException {
+    Limits.checkLimit("blob size_bytes", loader.getSize(), Limits.MAX_BLOB_BYTES);
+    if (loader.getSize() > Limits.MAX_OBJECT_BYTES) {
+      return new CopiedBlob(streamLargeBlob(loader), false);
+    }
+    byte[] content = loader.getCachedBytes(Limits.MAX_OBJECT_BYTES);
+    return new CopiedBlob(
+        BlobWriter.writeBlob(content, uploader::addObject),
+        content.length <= MAX_LFS_POINTER_BYTES
+            && RawParseUtils.match(content, 0, LFS_POINTER_PREFIX) >= 0);
   }
 
   /** Reads the blob twice, because an upload states its id first. */

@@ -12,7 +12,6 @@ import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
-import dev.piton.model.TreeValue;
 import dev.piton.model.Utf8;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -21,6 +20,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import org.eclipse.jgit.errors.MissingObjectException;
@@ -38,6 +38,7 @@ record CommitConverter(
     BlobImporter blobs,
     ObjectUploader uploader,
     ResumePoint resumePoint,
+    OmissionCounter omissions,
     ExecutorService fileExecutor) {
   /**
    * The files of one task. A task for each file costs more in thread wakeups than a small file's
@@ -47,13 +48,23 @@ record CommitConverter(
 
   private static final int MAX_PENDING_GROUP_COUNT = 32;
 
-  ImportedCommit convertCommit(ObjectId id) throws IOException {
+  /**
+   * A converted commit.
+   *
+   * @param overlaps its files that are at, above or under a landed path
+   */
+  record Conversion(GitCommit source, ImportedCommit commit, List<Difference> overlaps) {}
+
+  /** Leaves out {@code appliedPaths}, at which main already equals the commit. */
+  Conversion convertCommit(ObjectId id, Set<RepositoryPath> appliedPaths) throws IOException {
     try {
       GitCommit commit = git.readCommit(id);
       ObjectId parentTree =
-          commit.firstParent() == null ? null : git.readTreeId(commit.firstParent());
-      FileListBuilder files = new FileListBuilder(new GitTreeDiff(git, parentTree, commit.tree()));
-      return new ImportedCommit(describeCommit(commit), files.buildList());
+          commit.parents().isEmpty() ? null : git.readTreeId(commit.parents().getFirst());
+      FileListBuilder files =
+          new FileListBuilder(new GitTreeDiff(git, parentTree, commit.tree()), appliedPaths);
+      return new Conversion(
+          commit, new ImportedCommit(describeCommit(commit), files.buildList()), files.overlaps);
     } catch (PitonException e) {
       throw new PitonException(e.getCode(), "commit " + id.name() + ": " + e.getMessage(), e);
     } catch (MissingObjectException e) {
@@ -105,38 +116,46 @@ record CommitConverter(
     if (file == null) {
       return new FileChange(path, null, null);
     }
+    BlobImporter.ImportedFile imported = blobs.importFile(file);
+    omissions.countFile(path, file, imported.isLfsPointer());
     if (file.mode() == FileMode.SUBMODULE) {
-      return new FileChange(path, new TreeValue.Submodule(new GitCommitId(file.id().name())), null);
+      return new FileChange(path, imported.value(), null);
     }
     RepositoryPath source = renames == null ? null : renames.findSource(path, file);
     return new FileChange(
-        path,
-        new TreeValue.File(file.mode(), blobs.importBlob(file.id())),
-        source == null ? null : new FileChange.CopySource(source, null));
+        path, imported.value(), source == null ? null : new FileChange.CopySource(source, null));
   }
 
   /** Holds a bounded number of a commit's files at a time, however many it has. */
   private final class FileListBuilder {
     private final GitTreeDiff diff;
+    private final Set<RepositoryPath> appliedPaths;
+    private final List<Difference> overlaps = new ArrayList<>();
     private final FileListWriter writer = new FileListWriter(uploader::addObject);
     private final Deque<Future<List<FileChange>>> pendingGroups = new ArrayDeque<>();
     private List<Difference> group = new ArrayList<>();
     private @Nullable RenameSources renameSources;
 
-    FileListBuilder(GitTreeDiff diff) {
+    FileListBuilder(GitTreeDiff diff, Set<RepositoryPath> appliedPaths) {
       this.diff = diff;
+      this.appliedPaths = appliedPaths;
     }
 
     FileList buildList() throws IOException {
       diff.visitDifferences(this::addDifference);
       List<FileChange> lastGroup = convertFiles(group, renameSources);
       writePendingGroups(0);
-      lastGroup.forEach(writer::addFile);
+      lastGroup.forEach(this::writeFile);
       return writer.finishList();
     }
 
     private void addDifference(Difference difference) throws IOException {
-      resumePoint.checkNotLanded(difference.path());
+      if (appliedPaths.contains(difference.path())) {
+        return;
+      }
+      if (!resumePoint.findLandedOverlaps(difference.path()).isEmpty()) {
+        overlaps.add(difference);
+      }
       // Collecting the sources costs a second diff, so only a commit that adds a file pays for it.
       if (difference.oldFile() == null && renameSources == null) {
         renameSources = RenameSources.collect(diff);
@@ -153,8 +172,15 @@ record CommitConverter(
 
     private void writePendingGroups(int remainingCount) throws IOException {
       while (pendingGroups.size() > remainingCount) {
-        Futures.awaitResult(pendingGroups.removeFirst()).forEach(writer::addFile);
+        Futures.awaitResult(pendingGroups.removeFirst()).forEach(this::writeFile);
       }
+    }
+
+    /** A copy source that a land has already deleted is not in the changeset's parent. */
+    private void writeFile(FileChange file) {
+      boolean isSourceAbsent =
+          file.copySource() != null && appliedPaths.contains(file.copySource().path());
+      writer.addFile(isSourceAbsent ? new FileChange(file.path(), file.value(), null) : file);
     }
   }
 }

@@ -7,7 +7,6 @@ import dev.piton.api.Repository;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.StoredObject;
-import dev.piton.model.Text;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -42,12 +41,8 @@ final class FastImportStream {
   }
 
   /** Writes a {@code data} command. */
-  void writeData(Text text) throws IOException {
-    switch (text) {
-      case Text.Inline(String value) ->
-          writeText("data " + value.getBytes(UTF_8).length + "\n" + value + "\n");
-      case Text.Stored(BlobRef blob) -> writeData(blob);
-    }
+  void writeData(String text) throws IOException {
+    writeText("data " + text.getBytes(UTF_8).length + "\n" + text + "\n");
   }
 
   /** Writes a {@code data} command. */

@@ -11,13 +11,17 @@ import dev.piton.model.GitCommitId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.Set;
+import java.util.function.Function;
+import org.eclipse.jgit.lib.Constants;
 
 /** Writes main as a {@code git fast-import} stream for {@code refs/heads/main}. */
 public final class GitExporter {
@@ -26,12 +30,18 @@ public final class GitExporter {
   /** Told of each exported changeset, on the calling thread. */
   public interface Listener {
     void onExported(long sequence, long tipSequence);
+
+    /** Called once for each path that Git gets under another name or with another mode. */
+    default void onSubstituted(RepositoryPath path) {}
   }
 
   private final Repository repository;
   private final FastImportStream stream;
+  private final Listener listener;
+  private final Set<RepositoryPath> substitutedPaths = new HashSet<>();
 
-  private GitExporter(Repository repository, OutputStream output) {
+  private GitExporter(Repository repository, OutputStream output, Listener listener) {
+    this.listener = listener;
     this.repository = repository;
     this.stream = new FastImportStream(repository, output);
   }
@@ -39,18 +49,22 @@ public final class GitExporter {
   /** Exports through the tip at the start of the call. Git rejects a stream that is truncated. */
   public static void exportMain(Repository repository, OutputStream output, Listener listener)
       throws IOException {
-    new GitExporter(repository, output).writeHistory(repository.readMain().sequence(), listener);
+    new GitExporter(repository, output, listener).writeHistory(repository.readMain().sequence());
   }
 
-  private void writeHistory(long tipSequence, Listener listener) throws IOException {
+  private void writeHistory(long tipSequence) throws IOException {
     stream.writeText("feature done\n");
     long sequence = 0;
     while (sequence < tipSequence) {
       HistoryQuery query =
           new HistoryQuery(List.of(RepositoryPath.ROOT), sequence, tipSequence, false, PAGE_SIZE);
-      for (Changeset changeset :
-          Retries.sendRequest(() -> Changesets.readHistory(repository, query))) {
-        writeCommit(changeset);
+      List<Changeset> page = Retries.sendRequest(() -> Changesets.readHistory(repository, query));
+      Function<Text, String> messages =
+          Retries.sendRequest(() -> Changesets.prefetchMessages(repository, page));
+      for (Changeset changeset : page) {
+        writeCommit(
+            changeset,
+            Retries.sendRequest(() -> messages.apply(changeset.description().message())));
         sequence = changeset.getLandedSequence();
         listener.onExported(sequence, tipSequence);
       }
@@ -59,7 +73,7 @@ public final class GitExporter {
     stream.flush();
   }
 
-  private void writeCommit(Changeset changeset) throws IOException {
+  private void writeCommit(Changeset changeset, String message) throws IOException {
     Description description = changeset.description();
     GitIdentity author = new GitIdentity(description.author(), description.time());
     String committerHeader = description.extensions().get(GitIdentity.COMMITTER_EXTENSION);
@@ -67,7 +81,8 @@ public final class GitExporter {
     stream.writeText(
         "commit refs/heads/main\nauthor %s\ncommitter %s\n"
             .formatted(author.formatHeader(), committer.formatHeader()));
-    stream.writeData(description.message());
+    // Git's tools end a message at NUL, and its object check rejects one.
+    stream.writeData(message.replace('\0', '\ufffd'));
     RepositoryPath lastWritten = null;
     for (Iterator<FileChange> files = changeset.files().iterateFiles(this::readPage);
         files.hasNext(); ) {
@@ -90,36 +105,49 @@ public final class GitExporter {
   }
 
   private void writeFile(FileChange change) throws IOException {
-    String path = quotePath(change.path());
-    switch (change.value()) {
-      case null -> stream.writeText("D " + path + "\n");
+    ExportedPath path = new ExportedPath(change.path());
+    TreeValue value = change.value();
+    if (value == null) {
+      writeDeletions(path.listSpellings());
+      return;
+    }
+    boolean isInvalidSubmodule =
+        value instanceof TreeValue.Submodule(GitCommitId commit) && !isValidSha1(commit);
+    FileMode mode = isInvalidSubmodule ? FileMode.FILE : value.mode();
+    String spelling = path.formatPath(mode);
+    Set<String> otherSpellings = path.listSpellings();
+    otherSpellings.remove(spelling);
+    writeDeletions(otherSpellings);
+    if ((isInvalidSubmodule || path.isRenamed(mode)) && substitutedPaths.add(change.path())) {
+      listener.onSubstituted(change.path());
+    }
+    String gitMode =
+        mode == FileMode.SYMLINK ? "120000" : mode == FileMode.EXECUTABLE ? "100755" : "100644";
+    switch (value) {
+      case TreeValue.Submodule(GitCommitId commit) when isInvalidSubmodule -> {
+        stream.writeText("M " + gitMode + " inline " + spelling + "\n");
+        stream.writeData("Subproject commit " + commit + "\n");
+      }
       case TreeValue.Submodule(GitCommitId commit) ->
-          stream.writeText("M 160000 " + commit + " " + path + "\n");
-      case TreeValue.File(FileMode mode, BlobRef blob) -> {
-        String gitMode =
-            mode == FileMode.SYMLINK ? "120000" : mode == FileMode.EXECUTABLE ? "100755" : "100644";
-        stream.writeText("M " + gitMode + " inline " + path + "\n");
+          stream.writeText("M 160000 " + commit + " " + spelling + "\n");
+      case TreeValue.File(FileMode _, BlobRef blob) -> {
+        stream.writeText("M " + gitMode + " inline " + spelling + "\n");
         stream.writeData(blob);
       }
       case TreeValue.Directory _ ->
-          throw new IllegalStateException("a changeset lists the directory " + path);
+          throw new IllegalStateException("a changeset lists the directory " + spelling);
     }
   }
 
-  /** Returns the C-style quoted form, in ASCII, of the path's original bytes. */
-  private static String quotePath(RepositoryPath path) {
-    StringJoiner quotedPath = new StringJoiner("/", "\"", "\"");
-    for (String name : path.getComponents()) {
-      StringBuilder quotedName = new StringBuilder();
-      for (byte value : GitNames.unescapeName(name)) {
-        if (value < ' ' || value == '"' || value == '\\' || value == 0x7f) {
-          quotedName.append("\\%03o".formatted(Byte.toUnsignedInt(value)));
-        } else {
-          quotedName.append((char) value);
-        }
-      }
-      quotedPath.add(quotedName);
+  /** Git ignores the deletion of an absent path. */
+  private void writeDeletions(Set<String> spellings) throws IOException {
+    for (String spelling : spellings) {
+      stream.writeText("D " + spelling + "\n");
     }
-    return quotedPath.toString();
+  }
+
+  private static boolean isValidSha1(GitCommitId commit) {
+    return commit.hex().length() == Constants.OBJECT_ID_STRING_LENGTH
+        && commit.hex().chars().anyMatch(digit -> digit != '0');
   }
 }

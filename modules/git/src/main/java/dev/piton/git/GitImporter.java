@@ -5,11 +5,13 @@ import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
+import dev.piton.git.CommitConverter.Conversion;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Encoder;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -49,6 +52,7 @@ public final class GitImporter {
   private final Caller caller;
   private final Consumer<ImportProgress> listener;
   private final LongAdder contentBytes = new LongAdder();
+  private final OmissionCounter omissions;
   private long importedCount;
   private long commitCount;
   private ChangesetId tip = Changeset.GENESIS_ID;
@@ -60,6 +64,7 @@ public final class GitImporter {
     this.repository = repository;
     this.caller = caller;
     this.listener = listener;
+    this.omissions = new OmissionCounter(git);
   }
 
   /**
@@ -82,12 +87,13 @@ public final class GitImporter {
     }
   }
 
-  private ImportProgress importThrough(ObjectId branchTip)
+  private ImportProgress importThrough(GitSource.Branch branch)
       throws IOException, InterruptedException {
+    omissions.countRefs(branch.refName());
     int failedAttemptCount = 0;
     while (failedAttemptCount < MAX_ATTEMPTS_WITHOUT_PROGRESS) {
       ResumePoint resumePoint = ResumePoint.read(repository);
-      List<ObjectId> commits = listNewCommits(resumePoint.lastCommit(), branchTip);
+      List<ObjectId> commits = listNewCommits(resumePoint.lastCommit(), branch.tip());
       long previousCount = importedCount;
       commitCount = importedCount + commits.size();
       tip = resumePoint.tip().changeset();
@@ -119,16 +125,24 @@ public final class GitImporter {
         ExecutorService commitExecutor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       BlobImporter blobs = new BlobImporter(git, repository, caller, uploader, contentBytes);
       CommitConverter converter =
-          new CommitConverter(git, blobs, uploader, resumePoint, fileExecutor);
+          new CommitConverter(git, blobs, uploader, resumePoint, omissions, fileExecutor);
+      LandReconciler reconciler = new LandReconciler(repository, blobs, resumePoint);
       Iterator<ObjectId> remainingCommits = commits.iterator();
-      Deque<Future<ImportedCommit>> conversions = new ArrayDeque<>();
+      Deque<Future<Conversion>> conversions = new ArrayDeque<>();
       try {
         while (remainingCommits.hasNext() || !conversions.isEmpty()) {
           while (remainingCommits.hasNext() && conversions.size() < MAX_PENDING_COMMIT_COUNT) {
             ObjectId id = remainingCommits.next();
-            conversions.add(commitExecutor.submit(() -> converter.convertCommit(id)));
+            conversions.add(commitExecutor.submit(() -> converter.convertCommit(id, Set.of())));
           }
-          List<ImportedCommit> batch = takeBatch(conversions);
+          List<Conversion> batch = takeBatch(conversions, reconciler);
+          // Only the first commit of a batch needs a check, so those before a conflict have landed.
+          Conversion first = batch.getFirst();
+          Set<RepositoryPath> appliedPaths =
+              reconciler.reconcileCommit(first.source(), first.overlaps());
+          if (!appliedPaths.isEmpty()) {
+            batch.set(0, converter.convertCommit(first.source().id(), appliedPaths));
+          }
           uploader.flush();
           if (!landBatch(batch)) {
             return false;
@@ -146,24 +160,27 @@ public final class GitImporter {
   }
 
   /** Waits for the next commit, and takes those behind it that are ready and fit. */
-  private List<ImportedCommit> takeBatch(Deque<Future<ImportedCommit>> conversions)
+  private List<Conversion> takeBatch(
+      Deque<Future<Conversion>> conversions, LandReconciler reconciler)
       throws IOException, InterruptedException {
     while (!Futures.awaitCompletion(conversions.getFirst(), PROGRESS_INTERVAL)) {
       listener.accept(getProgress());
     }
-    List<ImportedCommit> batch = new ArrayList<>();
+    List<Conversion> batch = new ArrayList<>();
     Encoder encodedBatch = new Encoder();
     long fileCount = 0;
     do {
-      ImportedCommit commit = Futures.awaitResult(conversions.getFirst());
+      Conversion conversion = Futures.awaitResult(conversions.getFirst());
+      ImportedCommit commit = conversion.commit();
       commit.writeTo(encodedBatch);
       fileCount += commit.files().getFileCount();
       if (!batch.isEmpty()
-          && (fileCount > MAX_BATCH_FILE_COUNT
+          && (!reconciler.isSettled(conversion.overlaps())
+              || fileCount > MAX_BATCH_FILE_COUNT
               || encodedBatch.getSizeBytes() > LandRequest.OfImport.MAX_BATCH_BYTES / 2)) {
         break;
       }
-      batch.add(commit);
+      batch.add(conversion);
       conversions.removeFirst();
     } while (batch.size() < MAX_BATCH_COMMIT_COUNT
         && !conversions.isEmpty()
@@ -171,9 +188,11 @@ public final class GitImporter {
     return batch;
   }
 
-  private boolean landBatch(List<ImportedCommit> batch) throws IOException {
+  private boolean landBatch(List<Conversion> batch) throws IOException {
     // The expected tip makes any repetition harmless, so the key only has to be unique.
-    LandRequest request = new LandRequest.OfImport("import-" + UUID.randomUUID(), tip, batch);
+    LandRequest request =
+        new LandRequest.OfImport(
+            "import-" + UUID.randomUUID(), tip, batch.stream().map(Conversion::commit).toList());
     LandResult result =
         Retries.sendRequest(() -> {
           LandResult attempt = repository.land(caller, request);
@@ -188,11 +207,13 @@ public final class GitImporter {
     tip = landed.changeset();
     sequence = landed.sequence();
     importedCount += batch.size();
+    batch.forEach(conversion -> omissions.countCommit(conversion.source()));
     listener.accept(getProgress());
     return true;
   }
 
   private ImportProgress getProgress() {
-    return new ImportProgress(importedCount, commitCount, contentBytes.sum(), tip, sequence);
+    return new ImportProgress(
+        importedCount, commitCount, contentBytes.sum(), tip, sequence, omissions.getCounts());
   }
 }

@@ -31,6 +31,11 @@ public final class GitNames {
     return decodeName(name).orElseGet(() -> name.getBytes(UTF_8));
   }
 
+  static boolean hasEscapedName(RepositoryPath path) {
+    return path.toString().contains(PREFIX)
+        && path.getComponents().stream().anyMatch(name -> decodeName(name).isPresent());
+  }
+
   private static boolean needsEscaping(byte[] gitName) {
     String text = new String(gitName, UTF_8);
     if (text.isEmpty() || text.contains("/") || text.contains("\0")) {

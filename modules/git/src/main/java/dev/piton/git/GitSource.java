@@ -4,6 +4,7 @@ import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jgit.errors.RepositoryNotFoundException;
+import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
@@ -22,18 +24,21 @@ import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
 import org.eclipse.jgit.util.FS;
 import org.jspecify.annotations.Nullable;
 
-/** Read-only access to a Git repository. Thread-safe: each thread has its own reader. */
+/**
+ * Read-only access to a Git repository, with its {@link Grafts} applied. Thread-safe: each thread
+ * has its own reader.
+ */
 final class GitSource implements AutoCloseable {
   private static final int MAX_COMMIT_BYTES = 64 << 20;
   private static final int MAX_LISTED_BRANCH_COUNT = 10;
 
   private final Repository repository;
-  private final Set<ObjectId> shallowCommits;
+  private final Grafts grafts;
   private final Map<Thread, ObjectReader> readers = new ConcurrentHashMap<>();
 
   private GitSource(Repository repository) throws IOException {
     this.repository = repository;
-    this.shallowCommits = repository.getObjectDatabase().getShallowCommits();
+    this.grafts = Grafts.read(repository);
   }
 
   /** Opens a bare repository, a {@code .git} directory or a work tree. */
@@ -59,12 +64,15 @@ final class GitSource implements AutoCloseable {
     return new GitSource(repository);
   }
 
+  /** A ref's full name, and its commit. */
+  record Branch(String refName, ObjectId tip) {}
+
   /** Resolves a branch, or failing that a tag or any other ref, to a commit. */
-  ObjectId resolveBranch(String branch) throws IOException {
+  Branch resolveBranch(String branch) throws IOException {
     Ref ref = repository.exactRef(Constants.R_HEADS + branch);
     ref = ref != null ? ref : repository.findRef(branch);
     ObjectId commit = ref == null ? null : repository.resolve(ref.getName() + "^{commit}");
-    if (commit == null) {
+    if (ref == null || commit == null) {
       List<String> branches =
           repository.getRefDatabase().getRefsByPrefix(Constants.R_HEADS).stream()
               .limit(MAX_LISTED_BRANCH_COUNT)
@@ -74,7 +82,13 @@ final class GitSource implements AutoCloseable {
           "branch=%s does not exist in %s; its branches include %s"
               .formatted(PitonException.quoteValue(branch), repository.getDirectory(), branches));
     }
-    return commit;
+    return new Branch(ref.getLeaf().getName(), commit);
+  }
+
+  long countRefs(String prefix, String excludedRef) throws IOException {
+    return repository.getRefDatabase().getRefsByPrefix(prefix).stream()
+        .filter(ref -> !ref.getName().equals(excludedRef))
+        .count();
   }
 
   /**
@@ -86,19 +100,25 @@ final class GitSource implements AutoCloseable {
   Optional<List<ObjectId>> listCommits(@Nullable ObjectId base, ObjectId tip)
       throws IOException, InterruptedException {
     List<ObjectId> commits = new ArrayList<>();
+    Set<ObjectId> graftedCommits = new HashSet<>();
     ObjectId id = tip;
     while (id != null && !id.equals(base)) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
+      if (grafts.isGrafted(id) && !graftedCommits.add(id)) {
+        throw new IOException("grafts make commit " + id.name() + " its own ancestor");
+      }
       commits.add(id);
-      id = shallowCommits.contains(id) ? null : GitCommit.parseFirstParent(readRawCommit(id));
+      List<ObjectId> parents = getParents(id, readRawCommit(id));
+      id = parents.isEmpty() ? null : parents.getFirst();
     }
     return Objects.equals(id, base) ? Optional.of(commits.reversed()) : Optional.empty();
   }
 
   GitCommit readCommit(ObjectId id) throws IOException {
-    return GitCommit.parse(id, readRawCommit(id), shallowCommits.contains(id));
+    byte[] raw = readRawCommit(id);
+    return GitCommit.parse(id, raw, getParents(id, raw));
   }
 
   ObjectId readTreeId(ObjectId commit) throws IOException {
@@ -114,7 +134,7 @@ final class GitSource implements AutoCloseable {
   }
 
   ObjectReader getReader() {
-    return readers.computeIfAbsent(Thread.currentThread(), _ -> repository.newObjectReader());
+    return readers.computeIfAbsent(Thread.currentThread(), _ -> createReader());
   }
 
   /** Releases the readers, and their caches, of all threads. None may be reading. */
@@ -127,6 +147,34 @@ final class GitSource implements AutoCloseable {
   public void close() {
     closeReaders();
     repository.close();
+  }
+
+  private ObjectReader createReader() {
+    ObjectReader reader = repository.newObjectReader();
+    if (grafts.replacements().isEmpty()) {
+      return reader;
+    }
+    return new ObjectReader.Filter() {
+      @Override
+      protected ObjectReader delegate() {
+        return reader;
+      }
+
+      @Override
+      public ObjectLoader open(AnyObjectId id, int typeHint) throws IOException {
+        return reader.open(grafts.resolveObject(id), typeHint);
+      }
+
+      @Override
+      public long getObjectSize(AnyObjectId id, int typeHint) throws IOException {
+        return reader.getObjectSize(grafts.resolveObject(id), typeHint);
+      }
+    };
+  }
+
+  private List<ObjectId> getParents(ObjectId id, byte[] raw) {
+    List<ObjectId> graftedParents = grafts.parents().get(id);
+    return graftedParents != null ? graftedParents : GitCommit.parseParents(raw);
   }
 
   private byte[] readRawCommit(ObjectId id) throws IOException {

@@ -5,10 +5,9 @@ import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.model.Changeset;
 import dev.piton.model.Description;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastCommit the newest imported commit; null if there is none
  * @param firstLandedSequence the oldest changeset that did not come from Git; null if there is none
- * @param landedPaths the files that such changesets touched, which an import must not overwrite
+ * @param landedPaths the files that such changesets touched, the only ones at which main can differ
+ *     from {@code lastCommit}
  */
 record ResumePoint(
     Tip tip,
@@ -70,22 +70,24 @@ record ResumePoint(
         : Map.of(FIRST_LANDED_EXTENSION, firstLandedSequence.toString());
   }
 
-  /** Throws CONFLICT if a land touched {@code path}, a file above it or anything under it. */
-  void checkNotLanded(RepositoryPath path) {
+  /** Returns the landed paths that are at, above or under {@code path}. */
+  List<RepositoryPath> findLandedOverlaps(RepositoryPath path) {
     if (landedPaths.isEmpty()) {
-      return;
+      return List.of();
+    }
+    List<RepositoryPath> overlaps = new ArrayList<>();
+    for (RepositoryPath parent = path.getParent(); !parent.isRoot(); parent = parent.getParent()) {
+      if (landedPaths.contains(parent)) {
+        overlaps.add(parent);
+      }
     }
     // Descendants directly follow a path in this order.
-    RepositoryPath next = landedPaths.ceiling(path);
-    boolean isLanded = next != null && next.isWithin(path);
-    for (RepositoryPath parent = path.getParent(); !parent.isRoot(); parent = parent.getParent()) {
-      isLanded |= landedPaths.contains(parent);
+    for (RepositoryPath landedPath : landedPaths.tailSet(path)) {
+      if (!landedPath.isWithin(path)) {
+        break;
+      }
+      overlaps.add(landedPath);
     }
-    if (isLanded) {
-      throw new PitonException(
-          ErrorCode.CONFLICT,
-          "path=%s was also changed by a land on main, which the import would overwrite"
-              .formatted(PitonException.quoteValue(path.toString())));
-    }
+    return overlaps;
   }
 }

@@ -1,7 +1,6 @@
 package dev.piton.git;
 
 import static dev.piton.git.TestGitRepository.formatFile;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +16,6 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.testing.InMemoryRepository;
-import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -25,22 +23,9 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
-class ImportExportTest {
-  @TempDir private Path directory;
-  private TestGitRepository git;
-  private InMemoryRepository repository = new InMemoryRepository();
-
-  @BeforeEach
-  void createGitRepository() throws Exception {
-    git = TestGitRepository.create(directory.resolve("source"));
-  }
-
+class ImportExportTest extends GitFixture {
   @Test
   void roundTripKeepsCommitIdsThroughEveryKindOfEntry() throws Exception {
     git.addCommits(
@@ -245,23 +230,6 @@ class ImportExportTest {
     assertThat(exported.runGit("for-each-ref", "--format=%(refname)")).isEqualTo("refs/heads/main");
     assertThat(exported.runGit("log", "--format=%B")).isEqualTo(text);
     assertThat(exported.runGit("fsck", "--strict")).isEmpty();
-  }
-
-  private ImportProgress importMain() throws Exception {
-    return GitImporter.importBranch(
-        git.directory(), "main", repository, InMemoryRepository.ADMIN, _ -> {});
-  }
-
-  private TestGitRepository exportMain() throws Exception {
-    ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    GitExporter.exportMain(repository, stream, (_, _) -> {});
-    TestGitRepository exported = TestGitRepository.create(directory.resolve("exported"));
-    exported.loadStream(stream.toString(ISO_8859_1));
-    return exported;
-  }
-
-  private Changeset readTip() {
-    return repository.readChangeset(repository.readMain().changeset());
   }
 
   private static String formatLines(String label, int lineCount) {

@@ -5,7 +5,9 @@ import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
 import dev.piton.git.GitExporter;
+import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 
@@ -24,9 +26,23 @@ public final class ExportCommand implements Subcommand {
       GitExporter.exportMain(
           invocation.getRepository(),
           invocation.getStdout().getStream(),
-          (sequence, tipSequence) ->
+          new GitExporter.Listener() {
+            @Override
+            public void onExported(long sequence, long tipSequence) {
               reporter.updateStatus(
-                  () -> "Exported " + sequence + " of " + tipSequence + " changesets"));
+                  () -> "Exported " + sequence + " of " + tipSequence + " changesets");
+            }
+
+            @Override
+            public void onSubstituted(RepositoryPath path) {
+              invocation
+                  .getStderr()
+                  .printLine(
+                      "piton: warning: Git rejects "
+                          + TerminalText.quotePath(path)
+                          + ", so it is exported under another name or mode");
+            }
+          });
     }
   }
 }

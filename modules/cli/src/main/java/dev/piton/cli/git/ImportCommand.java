@@ -2,15 +2,19 @@ package dev.piton.cli.git;
 
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.git.GitImporter;
 import dev.piton.git.ImportProgress;
+import dev.piton.git.Omission;
 import dev.piton.model.ChangesetId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Locale;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,7 +41,8 @@ public final class ImportCommand implements Subcommand {
       long contentBytes,
       double seconds,
       ChangesetId changeset,
-      long sequence) {}
+      long sequence,
+      Map<String, Long> notCarried) {}
 
   @Override
   public void run(Invocation invocation) throws IOException, InterruptedException {
@@ -54,6 +59,11 @@ public final class ImportCommand implements Subcommand {
     }
     double seconds = Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1000.0;
     if (json.isEnabled()) {
+      Map<String, Long> notCarried = new LinkedHashMap<>();
+      result
+          .omissions()
+          .forEach(
+              (omission, count) -> notCarried.put(omission.name().toLowerCase(Locale.ROOT), count));
       invocation
           .getStdout()
           .printJson(
@@ -62,7 +72,8 @@ public final class ImportCommand implements Subcommand {
                   result.contentBytes(),
                   seconds,
                   result.tip(),
-                  result.sequence()));
+                  result.sequence(),
+                  notCarried));
     } else {
       invocation
           .getStdout()
@@ -74,7 +85,17 @@ public final class ImportCommand implements Subcommand {
                   seconds,
                   result.tip(),
                   result.sequence()));
+      invocation.getStdout().flush();
+      printOmissions(invocation.getStderr(), result.omissions());
     }
+  }
+
+  private static void printOmissions(Output output, Map<Omission, Long> omissions) {
+    if (!omissions.isEmpty()) {
+      output.printLine("Not carried into Piton:");
+    }
+    omissions.forEach((omission, count) ->
+        output.printLine(String.format(Locale.ROOT, "%8d %s", count, omission.getDescription())));
   }
 
   private static String formatProgress(ImportProgress progress) {

@@ -1,0 +1,90 @@
+package dev.piton.git;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.model.FileMode;
+import dev.piton.model.GitPathRule;
+import dev.piton.model.RepositoryPath;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A path as an export spells it, C-quoted in ASCII. Each name is that of {@link GitNames}, except
+ * that one which Git rejects gets the prefix {@code %git%}, with '%' and '\' percent-encoded. So
+ * does a name that has this prefix already, which keeps two paths from sharing a spelling.
+ */
+final class ExportedPath {
+  private static final String PREFIX = "%git%";
+
+  /** Each char is one byte of a Git name. */
+  private final List<String> names;
+
+  ExportedPath(RepositoryPath path) {
+    this.names =
+        path.getComponents().stream()
+            .map(name -> new String(GitNames.unescapeName(name), ISO_8859_1))
+            .toList();
+  }
+
+  String formatPath(FileMode mode) {
+    return joinNames(mode);
+  }
+
+  boolean isRenamed(FileMode mode) {
+    return !joinNames(mode).equals(joinNames(null))
+        || names.stream().anyMatch(name -> name.startsWith(PREFIX));
+  }
+
+  /**
+   * Returns every spelling under which a parent commit may hold this path: as a file, as any other
+   * entry, and as an old Git wrote it. An ordinary path has one.
+   */
+  Set<String> listSpellings() {
+    return new LinkedHashSet<>(
+        List.of(joinNames(FileMode.FILE), joinNames(FileMode.DIRECTORY), joinNames(null)));
+  }
+
+  /** With a null {@code mode}, no name counts as rejected. */
+  private String joinNames(@Nullable FileMode mode) {
+    StringJoiner path = new StringJoiner("/", "\"", "\"");
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
+      boolean needsPrefix =
+          name.startsWith(PREFIX)
+              || (mode != null
+                  && isRejected(name, index + 1 < names.size() ? FileMode.DIRECTORY : mode));
+      path.add(
+          quoteName(needsPrefix ? PREFIX + name.replace("%", "%25").replace("\\", "%5C") : name));
+    }
+    return path.toString();
+  }
+
+  private static boolean isRejected(String name, FileMode mode) {
+    String text = new String(name.getBytes(ISO_8859_1), UTF_8);
+    // Git's HFS+ comparison takes malformed UTF-8 for the end of the name.
+    int malformedIndex = text.indexOf('\ufffd');
+    return name.equals(".")
+        || name.equals("..")
+        || GitPathRule.isRejectedName(text, mode)
+        || (malformedIndex > 0
+            && !name.equals(new String(text.getBytes(UTF_8), ISO_8859_1))
+            && GitPathRule.isRejectedName(text.substring(0, malformedIndex), mode));
+  }
+
+  private static String quoteName(String name) {
+    StringBuilder quotedName = new StringBuilder();
+    for (int index = 0; index < name.length(); index++) {
+      char value = name.charAt(index);
+      if (value < ' ' || value == '"' || value == '\\' || value >= 0x7f) {
+        quotedName.append("\\%03o".formatted((int) value));
+      } else {
+        quotedName.append(value);
+      }
+    }
+    return quotedName.toString();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.piton.git;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jgit.lib.AnyObjectId;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.Ref;
+import org.eclipse.jgit.lib.Repository;
+
+/**
+ * What {@code git log} substitutes in a repository's history, and JGit ignores. Immutable.
+ *
+ * @param parents from {@code info/grafts}; none for a commit at the boundary of a shallow clone
+ * @param replacements from {@code refs/replace/}
+ */
+record Grafts(Map<ObjectId, List<ObjectId>> parents, Map<ObjectId, ObjectId> replacements) {
+  private static final String REPLACE_PREFIX = "refs/replace/";
+
+  /** Git's limit on a chain of replacements. */
+  private static final int MAX_REPLACEMENT_DEPTH = 5;
+
+  static Grafts read(Repository repository) throws IOException {
+    Map<ObjectId, List<ObjectId>> parents =
+        readGraftFile(repository.getCommonDirectory().toPath().resolve("info/grafts"));
+    repository.getObjectDatabase().getShallowCommits().forEach(id -> parents.put(id, List.of()));
+    Map<ObjectId, ObjectId> replacements = new HashMap<>();
+    if (repository.getConfig().getBoolean("core", "useReplaceRefs", true)) {
+      for (Ref ref : repository.getRefDatabase().getRefsByPrefix(REPLACE_PREFIX)) {
+        String replacedId = ref.getName().substring(REPLACE_PREFIX.length());
+        if (ObjectId.isId(replacedId) && ref.getObjectId() != null) {
+          replacements.put(ObjectId.fromString(replacedId), ref.getObjectId());
+        }
+      }
+    }
+    return new Grafts(parents, replacements);
+  }
+
+  /** Returns the object whose content stands for {@code id}. */
+  AnyObjectId resolveObject(AnyObjectId id) throws IOException {
+    AnyObjectId current = id;
+    for (int depth = 0; depth < MAX_REPLACEMENT_DEPTH; depth++) {
+      ObjectId replacement = replacements.get(current.toObjectId());
+      if (replacement == null) {
+        return current;
+      }
+      current = replacement;
+    }
+    throw new IOException(
+        "object %s has a chain of %d or more replace refs"
+            .formatted(id.name(), MAX_REPLACEMENT_DEPTH));
+  }
+
+  boolean isGrafted(ObjectId commit) {
+    return parents.containsKey(commit) || replacements.containsKey(commit);
+  }
+
+  /** Each line is a commit and then its parents. The first line for a commit counts. */
+  private static Map<ObjectId, List<ObjectId>> readGraftFile(Path file) throws IOException {
+    Map<ObjectId, List<ObjectId>> parents = new HashMap<>();
+    for (String line :
+        Files.exists(file) ? Files.readAllLines(file, ISO_8859_1) : List.<String>of()) {
+      if (line.isBlank() || line.startsWith("#")) {
+        continue;
+      }
+      List<String> fields = Arrays.asList(line.strip().split("\\s", -1));
+      if (!fields.stream().allMatch(ObjectId::isId)) {
+        throw new IOException(file + " has the malformed line " + PitonException.quoteValue(line));
+      }
+      List<ObjectId> ids = fields.stream().map(ObjectId::fromString).toList();
+      parents.putIfAbsent(ids.getFirst(), ids.subList(1, ids.size()));
+    }
+    return parents;
+  }
+}

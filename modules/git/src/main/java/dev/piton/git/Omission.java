@@ -1,0 +1,25 @@
+package dev.piton.git;
+
+/** Something in a Git repository that an import does not carry into Piton. */
+public enum Omission {
+  TAGS("tags"),
+  BRANCHES("other branches"),
+  NOTES_REFS("notes refs"),
+  MERGES("side histories of merges"),
+  SIGNATURES("commit signatures"),
+  LFS_POINTERS("contents of Git LFS files (the pointer is imported)"),
+  SUBMODULES("contents of submodules (the commit id is imported)"),
+  ATTRIBUTE_FILES(".gitattributes files whose eol, text, filter or export rules are not applied"),
+  ESCAPED_PATHS("paths whose original name is illegal (an escaped name is imported)");
+
+  private final String description;
+
+  Omission(String description) {
+    this.description = description;
+  }
+
+  /** Returns what is counted, in the plural. */
+  public String getDescription() {
+    return description;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.piton.git;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.piton.api.Blobs;
+import dev.piton.model.Changeset;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeValue;
+import dev.piton.testing.InMemoryRepository;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An empty Git repository and an empty Piton repository, with import and export between them. */
+@Timeout(120)
+abstract class GitFixture {
+  @TempDir Path directory;
+  TestGitRepository git;
+  InMemoryRepository repository = new InMemoryRepository();
+
+  @BeforeEach
+  void createGitRepository() throws Exception {
+    git = TestGitRepository.create(directory.resolve("source"));
+  }
+
+  ImportProgress importMain() throws Exception {
+    return GitImporter.importBranch(
+        git.directory(), "main", repository, InMemoryRepository.ADMIN, _ -> {});
+  }
+
+  TestGitRepository exportMain() throws Exception {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    GitExporter.exportMain(repository, stream, (_, _) -> {});
+    TestGitRepository exported =
+        TestGitRepository.create(Files.createTempDirectory(directory, "exported"));
+    exported.loadStream(stream.toString(ISO_8859_1));
+    return exported;
+  }
+
+  Changeset readTip() {
+    return repository.readChangeset(repository.readMain().changeset());
+  }
+
+  /** Returns the content of each file at main's tip, by path. */
+  Map<String, String> readMainFiles() {
+    Map<String, String> files = new TreeMap<>();
+    TreeDiff.visitDifferences(
+        repository,
+        Tree.EMPTY_ID,
+        readTip().root(),
+        PathSelection.of(List.of(RepositoryPath.ROOT)),
+        null,
+        difference -> {
+          if (difference.newValue() instanceof TreeValue.File file) {
+            files.put(
+                difference.path().toString(),
+                new String(Blobs.readBytes(repository, file.blob()), ISO_8859_1));
+          }
+          return true;
+        });
+    return files;
+  }
+}
