@@ -11,13 +11,14 @@
 #include <sched.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-enum { MAX_GROUP_COUNT = 1024 };
+enum { MAX_GROUP_COUNT = 1024, IOPRIO_WHO_PROCESS = 1, KEYCTL_GET_KEYRING_ID = 0, KEY_SPEC_SESSION_KEYRING = -3 };
 
 /* FNV-1a. The socket directory, not this hash, keeps other users out. */
 static void hash_bytes(uint64_t *hash, const void *bytes, size_t length) {
@@ -29,6 +30,16 @@ static void hash_bytes(uint64_t *hash, const void *bytes, size_t length) {
 static void hash_number(uint64_t *hash, uint64_t number) { hash_bytes(hash, &number, sizeof number); }
 
 static void hash_string(uint64_t *hash, const char *text) { hash_bytes(hash, text, strlen(text) + 1); }
+
+static void hash_file(uint64_t *hash, const char *path) {
+  int descriptor = open(path, O_RDONLY | O_CLOEXEC);
+  if (descriptor >= 0) {
+    char content[4096];
+    ssize_t length = read(descriptor, content, sizeof content);
+    if (length > 0) hash_bytes(hash, content, (size_t)length);
+    close(descriptor);
+  }
+}
 
 static bool hash_inode(uint64_t *hash, const char *path, struct stat *status) {
   if (stat(path, status) != 0) return false;
@@ -63,6 +74,9 @@ static bool hash_credentials(uint64_t *hash) {
   hash_bytes(hash, groups, (size_t)group_count * sizeof *groups);
   hash_bytes(hash, capabilities, sizeof capabilities);
   hash_number(hash, (uint64_t)prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0));
+  /* The AppArmor or SELinux label, and the keys of encrypted and network file systems. */
+  hash_file(hash, "/proc/self/attr/current");
+  hash_number(hash, (uint64_t)syscall(SYS_keyctl, KEYCTL_GET_KEYRING_ID, KEY_SPEC_SESSION_KEYRING, 0));
   mode_t mask = umask(0);
   umask(mask);
   hash_number(hash, mask);
@@ -73,8 +87,8 @@ static bool hash_namespaces(uint64_t *hash) {
   struct stat status;
   if (!hash_inode(hash, "/", &status)) return false;
   static const char *const LINKS[] = {"/proc/self/ns/mnt", "/proc/self/ns/net", "/proc/self/ns/user",
-                                      "/proc/self/ns/pid"};
-  for (size_t index = 0; index < sizeof LINKS / sizeof *LINKS; index++) {
+                                      "/proc/self/ns/pid", "/proc/self/ns/time"};
+  for (size_t index = 0; index < LENGTH(LINKS); index++) {
     char target[64];
     ssize_t length = readlink(LINKS[index], target, sizeof target);
     /* A kernel can lack the other kinds, but always has mount namespaces. */
@@ -85,26 +99,31 @@ static bool hash_namespaces(uint64_t *hash) {
 }
 
 static void hash_resource_limits(uint64_t *hash) {
-  struct rlimit file_size = {0};
-  getrlimit(RLIMIT_FSIZE, &file_size);
-  hash_number(hash, file_size.rlim_cur);
+  for (int resource = 0; resource < RLIM_NLIMITS; resource++) {
+    struct rlimit limit = {0};
+    getrlimit(resource, &limit);
+    hash_number(hash, resource == RLIMIT_NOFILE ? limit.rlim_max : limit.rlim_cur);
+  }
+  hash_number(hash, (uint64_t)personality(0xffffffff));
+  hash_number(hash, (uint64_t)sched_getscheduler(0));
+  hash_number(hash, (uint64_t)syscall(SYS_ioprio_get, IOPRIO_WHO_PROCESS, 0));
+  hash_file(hash, "/proc/self/oom_score_adj");
   hash_number(hash, (uint64_t)getpriority(PRIO_PROCESS, 0));
   cpu_set_t processors;
   if (sched_getaffinity(0, sizeof processors, &processors) == 0) {
     hash_bytes(hash, &processors, sizeof processors);
   }
   /* Killing one job's control group must not kill a daemon that serves another job. */
-  int descriptor = open("/proc/self/cgroup", O_RDONLY | O_CLOEXEC);
-  if (descriptor >= 0) {
-    char content[4096];
-    ssize_t length = read(descriptor, content, sizeof content);
-    if (length > 0) hash_bytes(hash, content, (size_t)length);
-    close(descriptor);
-  }
+  hash_file(hash, "/proc/self/cgroup");
 }
 
 bool compute_daemon_key(const char *home, uint64_t *key) {
+  /* The caller states that every command with this id runs under the same filters and rules. */
+  const char *sandbox_id = getenv("PITON_SANDBOX_ID");
+  if (sandbox_id == NULL) sandbox_id = "";
+  if (!has_shareable_limits() || (sandbox_id[0] == '\0' && !is_unconfined())) return false;
   *key = 0xcbf29ce484222325u;
+  hash_string(key, sandbox_id);
   hash_resource_limits(key);
   return hash_distribution(key, home) && hash_credentials(key) && hash_namespaces(key);
 }

@@ -3,12 +3,21 @@
 #define PITON_LAUNCHER_H
 
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
+
+#define LENGTH(array) (sizeof(array) / sizeof *(array))
 
 /* Returned by relay_command when the daemon has not started the command and never will. */
 enum { COMMAND_NOT_STARTED = -1 };
 
-/* identity.c: hashes everything that a daemon inherits and cannot change for one command. */
+/* sandbox.c: whether no resource limit would be divided among the commands of a daemon. */
+bool has_shareable_limits(void);
+
+/* sandbox.c: whether the process certainly has no seccomp filter and no Landlock rule. */
+bool is_unconfined(void);
+
+/* identity.c: hashes everything that a daemon inherits; false if the caller may share no daemon. */
 bool compute_daemon_key(const char *home, uint64_t *key);
 
 /* connection.c: returns a connection to the daemon for key, starting it if needed, or -1. */

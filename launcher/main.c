@@ -1,14 +1,13 @@
 #define _GNU_SOURCE
 #include "launcher.h"
 
+#include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
-
-#define LENGTH(array) (sizeof(array) / sizeof *(array))
 
 /* Short client commands. The others own their process: they start children or run for long. */
 static const char *const DAEMON_COMMANDS[] = {"checkout", "cat",  "blame",  "ls",     "log",
@@ -78,6 +77,11 @@ int main(int argument_count, char **arguments) {
   char java_script[PATH_MAX + sizeof "/libexec/piton-java"];
   strcpy(stpcpy(java_script, home), "/libexec/piton-java");
   open_closed_standard_streams();
+  char working_directory[PATH_MAX];
+  if (getcwd(working_directory, sizeof working_directory) == NULL && errno == ENOENT) {
+    fputs("piton: the working directory was deleted; change to one that exists\n", stderr);
+    return 1;
+  }
 
   uint64_t key;
   if (can_use_daemon(arguments + 1) && compute_daemon_key(home, &key)) {

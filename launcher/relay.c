@@ -131,7 +131,7 @@ static void handle_signal(int signal_number) {
 static void install_signal_handlers(int connection) {
   cancelled_connection = connection;
   static const int SIGNALS[] = {SIGINT, SIGTERM, SIGHUP};
-  for (size_t index = 0; index < sizeof SIGNALS / sizeof *SIGNALS; index++) {
+  for (size_t index = 0; index < LENGTH(SIGNALS); index++) {
     struct sigaction previous;
     if (sigaction(SIGNALS[index], NULL, &previous) == 0 && previous.sa_handler != SIG_IGN) {
       sigaction(SIGNALS[index], &(struct sigaction){.sa_handler = handle_signal}, NULL);

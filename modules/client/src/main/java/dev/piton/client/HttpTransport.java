@@ -35,11 +35,17 @@ public final class HttpTransport implements AutoCloseable {
   private static final int MAX_QUEUED_REQUESTS = 65_536;
   private static final int MAX_REQUEST_HEADER_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
-  // A stream sustains 50 MB/s across 80 ms, and a few stalled readers cannot stop the connection.
-  private static final int STREAM_WINDOW_BYTES = 4 << 20;
-  private static final int SESSION_WINDOW_BYTES = 64 << 20;
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * The HTTP/2 receive windows. A reader that stalls holds up to {@code streamBytes}, and a
+   * connection stops for all its readers once they hold half of {@code connectionBytes}.
+   */
+  public record ReceiveWindows(int streamBytes, int connectionBytes) {
+    /** A stream sustains 50 MB/s across 80 ms. */
+    public static final ReceiveWindows DEFAULT = new ReceiveWindows(4 << 20, 64 << 20);
+  }
 
   private static final class BatchingConnector extends ClientConnector {
     @Override
@@ -66,13 +72,19 @@ public final class HttpTransport implements AutoCloseable {
   }
 
   private final @Nullable SSLContext sslContext;
+  private final ReceiveWindows windows;
   private final Map<Path, SocketPool> socketPools = new HashMap<>();
   private @Nullable HttpClient plainClient;
   private @Nullable HttpClient tlsClient;
 
   /** {@code sslContext} may be null for the JDK's default trust and no client certificate. */
   public HttpTransport(@Nullable SSLContext sslContext) {
+    this(sslContext, ReceiveWindows.DEFAULT);
+  }
+
+  public HttpTransport(@Nullable SSLContext sslContext, ReceiveWindows windows) {
     this.sslContext = sslContext;
+    this.windows = windows;
   }
 
   synchronized HttpClient getClient(boolean isSecure) {
@@ -103,8 +115,8 @@ public final class HttpTransport implements AutoCloseable {
         createConnector(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
     connector.setSslContextFactory(tls);
     HTTP2Client http2 = new HTTP2Client(connector);
-    http2.setInitialStreamRecvWindow(STREAM_WINDOW_BYTES);
-    http2.setInitialSessionRecvWindow(SESSION_WINDOW_BYTES);
+    http2.setInitialStreamRecvWindow(windows.streamBytes());
+    http2.setInitialSessionRecvWindow(windows.connectionBytes());
     // A node writes 64 KiB at a time; the default would split each write into four frames.
     http2.setMaxFrameSize(BUFFER_BYTES);
     http2.setInputBufferSize(BUFFER_BYTES);

@@ -3,7 +3,7 @@ package dev.piton.cli.daemon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.cli.dispatch.CommandRunner;
-import dev.piton.cli.framework.ClientPool;
+import dev.piton.client.HttpTransport;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -17,7 +17,6 @@ import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import jdk.net.ExtendedSocketOptions;
 
 /**
@@ -28,20 +27,20 @@ import jdk.net.ExtendedSocketOptions;
  * occupy the only carrier of virtual threads and stall every other command.
  */
 public final class Daemon {
-  /** Further launchers wait in the listen queue, and then start a JVM of their own. */
-  private static final int MAX_RUNNING_COMMANDS = 512;
+  private static final int WATCH_WINDOW_BYTES = 256 << 10;
 
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final ServerSocketChannel listener;
   private final Path home;
   private final CommandRunner runner = new CommandRunner();
-  private final ClientPool clients = new ClientPool();
   private final FileIdentity socketFile;
   private final FileIdentity buildIdFile;
   private final UserPrincipal owner;
   private final long key;
-  private final Semaphore commandPermits = new Semaphore(MAX_RUNNING_COMMANDS);
+  private final CommandGroup shortCommands =
+      new CommandGroup(HttpTransport.ReceiveWindows.DEFAULT.streamBytes());
+  private final CommandGroup watches = new CommandGroup(WATCH_WINDOW_BYTES);
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("command-", 0).daemon().factory());
   private volatile long lastActivityNanos = System.nanoTime();
@@ -79,12 +78,14 @@ public final class Daemon {
       daemon.stopListening();
     }
     acceptor.join();
-    daemon.commandPermits.acquire(MAX_RUNNING_COMMANDS);
+    daemon.watches.drainCommands();
+    daemon.shortCommands.drainCommands();
   }
 
   private boolean isNeeded(Duration idleTimeout) {
     boolean isActive =
-        commandPermits.availablePermits() < MAX_RUNNING_COMMANDS
+        shortCommands.hasCommands()
+            || watches.hasCommands()
             || System.nanoTime() - lastActivityNanos < idleTimeout.toNanos();
     return isActive && socketFile.isCurrent() && buildIdFile.isCurrent();
   }
@@ -106,7 +107,6 @@ public final class Daemon {
     try {
       while (true) {
         SocketChannel channel = listener.accept();
-        commandPermits.acquireUninterruptibly();
         executor.execute(() -> serveConnection(channel));
       }
     } catch (ClosedChannelException _) {
@@ -121,15 +121,22 @@ public final class Daemon {
       if (channel.getOption(ExtendedSocketOptions.SO_PEERCRED).user().equals(owner)) {
         LauncherConnection connection = new LauncherConnection(channel);
         LauncherRequest request = connection.readRequest();
-        if (request.key() == key) {
-          new CommandSession(connection, home, clients).runCommand(request, runner, executor);
+        CommandGroup group =
+            request.arguments().getFirst().equals("watch") ? watches : shortCommands;
+        // A launcher whose connection is closed here starts a JVM of its own at once.
+        if (request.key() == key && group.tryAddCommand()) {
+          try {
+            new CommandSession(connection, home, group.getClients())
+                .runCommand(request, runner, executor);
+          } finally {
+            group.removeCommand();
+          }
         }
       }
     } catch (IOException _) {
       // The launcher is gone, so nobody is left to tell.
     } finally {
       lastActivityNanos = System.nanoTime();
-      commandPermits.release();
     }
   }
 }

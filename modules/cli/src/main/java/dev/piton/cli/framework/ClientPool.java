@@ -47,6 +47,16 @@ public final class ClientPool implements AutoCloseable {
   /** One per trust that a client has; the null key is the JDK's default trust. */
   private final Map<@Nullable Trust, HttpTransport> transports = new LinkedHashMap<>();
 
+  private final HttpTransport.ReceiveWindows windows;
+
+  public ClientPool() {
+    this(HttpTransport.ReceiveWindows.DEFAULT);
+  }
+
+  public ClientPool(HttpTransport.ReceiveWindows windows) {
+    this.windows = windows;
+  }
+
   synchronized Lease acquireClient(String urls, String token, @Nullable Path caFile) {
     Trust trust = caFile == null ? null : readTrust(caFile);
     Lease lease =
@@ -86,7 +96,7 @@ public final class ClientPool implements AutoCloseable {
         trust,
         _ ->
             new HttpTransport(
-                trust == null ? null : TlsContexts.createClientContext(trust.caFile())));
+                trust == null ? null : TlsContexts.createClientContext(trust.caFile()), windows));
   }
 
   private void closeTransportIfUnused(@Nullable Trust trust) {
