@@ -43,6 +43,7 @@ paths:
     get:
       operationId: readArchive
       summary: A tar stream of paths, named from the repository root.
+      description: Needs HTTP/1.1 or later, as does a patch.
       parameters:
         - {$ref: '#/components/parameters/rev'}
         - {$ref: '#/components/parameters/paths'}
@@ -198,6 +199,7 @@ paths:
     get:
       operationId: watchChangesets
       summary: Server-sent events in order, whose id is the sequence and whose data is a LogEntry.
+      description: The first message and each heartbeat have an id and no data.
       parameters:
         - name: after
           in: query

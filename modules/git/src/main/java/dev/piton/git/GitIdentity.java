@@ -1,5 +1,6 @@
 package dev.piton.git;
 
+import dev.piton.api.GitCommitter;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -15,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param person by convention "Name &lt;address&gt;"
  */
 record GitIdentity(String person, OffsetDateTime time) {
-  /** The extension that holds an imported commit's committer, if it differs from the author. */
-  static final String COMMITTER_EXTENSION = "git.committer";
+  static final String COMMITTER_EXTENSION = GitCommitter.EXTENSION;
 
   private static final Pattern TIME =
       Pattern.compile(" *(-?[0-9]{1,14})(?: +([+-][0-9]{4}))?\\b.*");

@@ -2,6 +2,7 @@ package dev.piton.server.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.GitCommitter;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Walker;
@@ -112,7 +113,7 @@ public final class ArchiveWriter implements Walker.Visitor {
     if (object.id() instanceof ChangesetId) {
       Changeset changeset = Changeset.decode(object);
       headerListener.accept(changeset);
-      tar = new TarWriter(output, changeset.description().time().toInstant());
+      tar = new TarWriter(output, GitCommitter.getCommitTime(changeset.description()));
     }
   }
 

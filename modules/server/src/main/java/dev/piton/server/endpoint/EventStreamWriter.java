@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
-/** Writes a watch as server-sent events. A heartbeat is a comment, which clients ignore. */
+/**
+ * Writes a watch as server-sent events. A heartbeat has an id and no data: it dispatches no event,
+ * and moves the position from which an EventSource reconnects.
+ */
 final class EventStreamWriter implements WatchListener {
   private final OutputStream output;
 
@@ -26,7 +29,7 @@ final class EventStreamWriter implements WatchListener {
 
   @Override
   public void acceptHeartbeat(long throughSequence) {
-    sendText(Bodies.WATCH_HEARTBEAT_PREFIX + throughSequence + "\n\n");
+    sendText(Bodies.WATCH_HEARTBEAT_PREFIX + throughSequence + "\nid: " + throughSequence + "\n\n");
   }
 
   private void sendText(String text) {

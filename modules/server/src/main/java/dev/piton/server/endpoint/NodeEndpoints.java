@@ -39,13 +39,13 @@ public final class NodeEndpoints {
         CompletableFuture.supplyAsync(
                 registry::scrape, Thread.ofPlatform().name("metrics").daemon()::start)
             .join();
-    exchange.openResponse(METRICS_TYPE).write(metrics.getBytes(UTF_8));
+    exchange.sendBytes(METRICS_TYPE, metrics.getBytes(UTF_8));
   }
 
   private static void serveOpenApi(Exchange exchange) throws IOException {
     try (InputStream description =
         requireNonNull(NodeEndpoints.class.getResourceAsStream("/openapi.yaml"))) {
-      description.transferTo(exchange.openResponse("application/yaml"));
+      exchange.sendBytes("application/yaml", description.readAllBytes());
     }
   }
 }

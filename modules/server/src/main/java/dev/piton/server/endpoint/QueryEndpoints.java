@@ -103,6 +103,7 @@ public final class QueryEndpoints {
   }
 
   private void sendPatch(Exchange exchange, Revision from, Revision to) throws IOException {
+    exchange.checkCanStream();
     List<RepositoryPath> paths = exchange.getQuery().getPaths();
     ChangesetId toId = to.resolveId(repository);
     exchange.setRevisionHeaders(toId, repository.readChangeset(toId).sequence());

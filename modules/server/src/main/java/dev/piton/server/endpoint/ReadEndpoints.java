@@ -79,6 +79,7 @@ public final class ReadEndpoints {
   }
 
   private void serveArchive(Exchange exchange) throws IOException {
+    exchange.checkCanStream();
     List<RepositoryPath> paths = exchange.getQuery().getPaths();
     PathSelection selection = paths.isEmpty() ? PathSelection.ALL : PathSelection.of(paths);
     ChangesetId changeset = resolveRevision(exchange, selection, Want.Depth.CONTENT);

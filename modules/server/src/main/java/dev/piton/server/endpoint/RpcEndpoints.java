@@ -61,7 +61,7 @@ public final class RpcEndpoints {
     if (answer instanceof LandResult.Landed landed) {
       exchange.setOutcome(WriteEndpoints.describeLand(landed));
     }
-    exchange.openResponse(Headers.BINARY_TYPE).write(rpc.answerCodec().encode(answer));
+    exchange.sendBytes(Headers.BINARY_TYPE, rpc.answerCodec().encode(answer));
   }
 
   private void serveFetch(Exchange exchange) throws IOException {

@@ -268,6 +268,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     }
 
     private void abortConnection(Throwable failure) {
+      channel.resetOnClose();
       completeRequest(RequestRecord.ABORTED, failure);
     }
 

@@ -1,13 +1,20 @@
 package dev.piton.server.http;
 
+import java.io.IOException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.ConnectionMetaData;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
@@ -58,11 +65,43 @@ final class ClientChannel {
 
   void writeBytes(ByteBuffer bytes, boolean isLast) throws ClientException {
     checkIsOpen();
+    if (!isLast && !response.isCommitted()) {
+      requireFraming();
+    }
     Callback.Completable written = new Callback.Completable();
     response.write(isLast, bytes, written);
     awaitClient(written);
     // Every completed write is progress: a quiet stream writes little, but does not wait.
     recordProgress(PROGRESS_BYTES);
+  }
+
+  /**
+   * After {@code Connection: close}, Jetty would end a body of unknown length by closing the
+   * connection, which a client cannot tell from a failure.
+   */
+  private void requireFraming() {
+    if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1
+        && !response.getHeaders().contains(HttpHeader.CONTENT_LENGTH)) {
+      response.getHeaders().put(HttpHeader.TRANSFER_ENCODING, "chunked");
+    }
+  }
+
+  /**
+   * Makes the coming close of an HTTP/1 connection a TCP reset. A client that does not check the
+   * body's length then fails too, and the kernel drops what a stalled client has not read.
+   */
+  void resetOnClose() {
+    ConnectionMetaData connection = request.getConnectionMetaData();
+    EndPoint endPoint = connection.getConnection().getEndPoint();
+    if (connection.getHttpVersion() != HttpVersion.HTTP_2
+        && endPoint.getTransport() instanceof SocketChannel socket
+        && socket.supportedOptions().contains(StandardSocketOptions.SO_LINGER)) {
+      try {
+        socket.setOption(StandardSocketOptions.SO_LINGER, 0);
+      } catch (IOException _) {
+        // The socket is already closed.
+      }
+    }
   }
 
   long getStallNanos() {

@@ -16,6 +16,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +183,22 @@ public final class Exchange {
     outcome = message;
   }
 
+  /**
+   * Throws INVALID_REQUEST for HTTP/1.0, which cannot mark the end of a body of unknown length. An
+   * endpoint calls it first if a prefix of its answer could pass for the whole.
+   */
+  public void checkCanStream() {
+    if (isHttp10()) {
+      throw PitonException.invalidRequest(
+          "protocol=HTTP/1.0 cannot tell a truncated answer from a complete one; use HTTP/1.1 or"
+              + " later (in nginx, set \"proxy_http_version 1.1;\")");
+    }
+  }
+
+  private boolean isHttp10() {
+    return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0;
+  }
+
   /** Returns the answer's body. Headers must be set before it is written. */
   public OutputStream openResponse(String contentType) {
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
@@ -193,6 +210,8 @@ public final class Exchange {
    * token again, so that the answer fails once the token expires or its key is revoked.
    */
   public OutputStream openEndlessResponse(String contentType) {
+    // Otherwise nginx holds events back until they fill its buffer.
+    setHeader("X-Accel-Buffering", "no");
     OutputStream body = openResponse(contentType);
     if (isFromNode()) {
       return body;
@@ -208,16 +227,27 @@ public final class Exchange {
 
   public void sendJson(Object value) throws IOException {
     try {
+      if (isHttp10()) {
+        ByteCounter counter = new ByteCounter();
+        JSON_WRITER.writeValue(counter, value);
+        setHeader("Content-Length", Long.toString(counter.sizeBytes));
+      }
       JSON_WRITER.writeValue(openResponse(Headers.JSON_TYPE), value);
     } catch (JacksonIOException e) {
       throw e.getCause();
     }
   }
 
+  /** Sends {@code body} as the whole answer. */
+  public void sendBytes(String contentType, byte[] body) throws IOException {
+    response.getHeaders().put(HttpHeader.CONTENT_LENGTH, body.length);
+    openResponse(contentType).write(body);
+  }
+
   /** Answers with an error body under a status that has no error code of its own. */
   public void sendError(int status, PitonException error) throws IOException {
     setStatus(status);
-    openResponse(Headers.JSON_TYPE).write(ErrorBody.of(error, null).toBytes());
+    sendBytes(Headers.JSON_TYPE, ErrorBody.of(error, null).toBytes());
   }
 
   @Nullable String getOutcome() {
@@ -230,5 +260,19 @@ public final class Exchange {
 
   void closeRequestBody() {
     requestBody.close();
+  }
+
+  private static final class ByteCounter extends OutputStream {
+    long sizeBytes;
+
+    @Override
+    public void write(int value) {
+      sizeBytes++;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      sizeBytes += length;
+    }
   }
 }
