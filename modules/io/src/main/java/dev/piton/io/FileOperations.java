@@ -1,6 +1,7 @@
 package dev.piton.io;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -28,11 +29,28 @@ public final class FileOperations {
     syncPath(path.toAbsolutePath().resolveSibling("."));
   }
 
-  /** Creates {@code directory} if it is absent, and syncs its entry. */
+  /**
+   * Creates {@code directory} if it is absent, and syncs it and its entry. A previous process may
+   * have ended between a change of either and its sync.
+   */
   public static void createDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory);
-      syncParent(directory);
+    Files.createDirectories(directory);
+    syncPath(directory);
+    syncParent(directory);
+  }
+
+  /**
+   * Writes the bytes of {@code file} again, without a sync. After a failed writeback Linux keeps
+   * the pages readable but marks them clean, so that a later sync succeeds without writing them.
+   * Verify the content afterwards: such a page can be evicted at any time.
+   */
+  public static void rewriteFile(Path file) throws IOException {
+    try (var content = new RandomAccessFile(file.toFile(), "rw")) {
+      byte[] buffer = new byte[1 << 20];
+      for (int count = content.read(buffer); count > 0; count = content.read(buffer)) {
+        content.seek(content.getFilePointer() - count);
+        content.write(buffer, 0, count);
+      }
     }
   }
 

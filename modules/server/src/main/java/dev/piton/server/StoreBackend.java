@@ -63,6 +63,7 @@ final class StoreBackend implements Backend {
             config.getDiskReserveBytes(),
             fatalErrorHandler);
     ReplicatedLogOptions logOptions = createLogOptions(config, stateDirectory);
+    FileOperations.createDirectory(stateDirectory);
     Path checkpointsDirectory = stateDirectory.resolve("checkpoints");
     FileOperations.deleteRecursively(checkpointsDirectory); // Left by a crash.
     Files.createDirectories(checkpointsDirectory);

@@ -51,7 +51,11 @@ final class LogSegment implements AutoCloseable {
   void recoverRecords(boolean lastSegment, Consumer<byte[]> payloadConsumer) throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
     int offset = 0;
+    int lastWriteOffset = 0;
     while (isValidRecord(bytes, offset, getLastIndex() + 1)) {
+      if (bytes.getLong(offset + WRITE_INDEX_OFFSET) == getLastIndex() + 1) {
+        lastWriteOffset = offset;
+      }
       int endOffset = offset + HEADER_BYTES + bytes.getInt(offset);
       payloadConsumer.accept(Arrays.copyOfRange(bytes.array(), offset + HEADER_BYTES, endOffset));
       addRecord(endOffset - offset);
@@ -61,7 +65,10 @@ final class LogSegment implements AutoCloseable {
       throw createCorruptionError(getLastIndex() + 1);
     }
     if (lastSegment) {
-      // Also syncs records that a killed process left in the page cache.
+      // Only the last write can be unconfirmed. If its writeback failed, its pages are readable but
+      // clean, and a sync alone would skip them.
+      writer.seek(lastWriteOffset);
+      writer.write(bytes.array(), lastWriteOffset, offset - lastWriteOffset);
       truncateAfter(getLastIndex());
     }
   }

@@ -5,6 +5,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Queue;
@@ -13,13 +14,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Copies a leader's snapshot into the local store.
  *
  * <p>Files are downloaded under a name that includes their size and checksum, so an interrupted
  * download resumes at its last byte, after a restart or for a newer snapshot too. Files that the
- * local snapshot already has are linked instead. Every file is verified before publication.
+ * local snapshot already has are linked instead. A file is renamed once it is synced and verified;
+ * until then a resumed download writes it again, because its writeback may have failed.
  */
 public final class SnapshotDownload {
   private static final int MAX_CHUNKS_IN_FLIGHT = 4;
@@ -52,7 +55,9 @@ public final class SnapshotDownload {
     var manifest = SnapshotManifest.decode(awaitResponse(sendRequest(SnapshotRequest.MANIFEST, 0)));
     Files.createDirectories(store.downloadDirectory);
     Set<Path> expectedPaths =
-        manifest.files().stream().map(this::resolveDownload).collect(Collectors.toSet());
+        manifest.files().stream()
+            .flatMap(file -> Stream.of(resolvePartial(file), resolveComplete(file)))
+            .collect(Collectors.toSet());
     for (Path path : FileOperations.listDirectory(store.downloadDirectory)) {
       if (!expectedPaths.contains(path)) {
         Files.delete(path);
@@ -80,14 +85,23 @@ public final class SnapshotDownload {
     store.downloadedIndex = manifest.position().index();
   }
 
-  private Path resolveDownload(SnapshotFile file) {
+  private Path resolveComplete(SnapshotFile file) {
+    return store.downloadDirectory.resolve(resolvePartial(file).getFileName() + ".complete");
+  }
+
+  private Path resolvePartial(SnapshotFile file) {
     return store.downloadDirectory.resolve(
         file.name() + "." + file.sizeBytes() + "." + Integer.toHexString(file.checksum()));
   }
 
   private Path downloadFile(int fileIndex, SnapshotFile file) throws IOException {
-    Path path = resolveDownload(file);
+    Path completePath = resolveComplete(file);
+    if (file.matchesContent(completePath)) {
+      return completePath;
+    }
+    Path path = resolvePartial(file);
     try (var output = new FileOutputStream(path.toFile(), true)) {
+      FileOperations.rewriteFile(path);
       Queue<CompletableFuture<byte[]>> chunks = new ArrayDeque<>();
       long nextOffset = Files.size(path);
       while (nextOffset < file.sizeBytes() || !chunks.isEmpty()) {
@@ -105,7 +119,7 @@ public final class SnapshotDownload {
       awaitResponse(sendRequest(fileIndex, SnapshotRequest.VERIFY));
       throw new IOException("downloaded file=" + path + " fails its checksum");
     }
-    return path;
+    return Files.move(path, completePath, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private CompletableFuture<byte[]> sendRequest(int fileIndex, long offset) {

@@ -36,6 +36,8 @@ public final class TermStorage implements RaftMetaStorage {
     this.failureHandler = failureHandler;
     var input = Binary.openInput(ChecksummedFile.read(file));
     vote = new Vote(input.readLong(), input.readUTF());
+    // After a failed write, the page cache holds a vote that the disk lacks.
+    writeVote(vote.term(), vote.candidateId());
   }
 
   static void createFile(Path file) throws IOException {

@@ -29,12 +29,13 @@ final class DatabaseDirectory {
 
   /** Finishes a replacement and returns the directory to open. The database must be closed. */
   Path prepareCurrent() throws IOException {
-    Files.createDirectories(root);
+    FileOperations.createDirectory(root);
     FileOperations.deleteRecursively(partial);
     if (Files.exists(incoming)) {
       FileOperations.deleteRecursively(current);
       moveDirectory(incoming, current);
     }
+    FileOperations.createDirectory(current);
     return current;
   }
 
