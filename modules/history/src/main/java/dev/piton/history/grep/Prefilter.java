@@ -1,62 +1,41 @@
 package dev.piton.history.grep;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Finds the lines that may match a pattern, many times faster than the engine. It uses the JDK's
- * vectorized substring search if the pattern has long literals, and otherwise the bit-parallel
- * Shift-And algorithm. Immutable.
+ * Finds the lines that may match a pattern with the JDK's vectorized substring search, which is
+ * many times faster than the automaton. Immutable.
  */
 final class Prefilter {
-  private static final int MIN_LITERAL_BYTES = 4;
-  private static final int VALUE_COUNT = 256;
+  // A search takes at most the text's length times the literals' total length.
+  private static final int MAX_LITERAL_COUNT = 16;
+  private static final int MAX_LITERAL_BYTES = 16;
 
-  /** Each factor's longest literal, one byte per char. */
+  /** Also matches malformed bytes. */
+  private static final int REPLACEMENT_CHARACTER = 0xfffd;
+
+  /** Every match contains one of these, one byte per char; with none, any line may match. */
   private final List<String> literals;
 
-  // Bit N of each mask stands for class N of the concatenated factors.
-  private final long[] advanceMasks = new long[VALUE_COUNT];
-  private final long[] repeatMasks = new long[VALUE_COUNT];
-  private long startMask;
-  private long acceptMask;
-
-  /** Every match contains one of {@code factors}; with none, any line may match. */
-  Prefilter(List<List<ByteClass>> factors) {
-    literals = factors.stream().map(Prefilter::findLongestLiteral).toList();
-    int bitIndex = 0;
-    for (List<ByteClass> factor : factors) {
-      startMask |= 1L << bitIndex;
-      for (ByteClass element :
-          factor.subList(0, Math.min(factor.size(), Long.SIZE / factors.size()))) {
-        long bit = 1L << bitIndex++;
-        element.values().stream()
-            .forEach(value -> {
-              advanceMasks[value] |= bit;
-              repeatMasks[value] |= element.isRepeated() ? bit : 0;
-            });
-      }
-      acceptMask |= 1L << (bitIndex - 1);
-    }
+  Prefilter(Expression expression) {
+    literals = findLiterals(expression);
   }
 
   /**
-   * Returns a function from a line's offset to the first offset at or after it in a line that may
-   * match, or {@code content.length} if there is none. Its arguments must not decrease.
+   * Returns a function from a line's offset in {@code text}, which has one byte per char, to the
+   * first offset at or after it in a line that may match, or the text's length if there is none.
+   * Its arguments must not decrease.
    */
-  IntUnaryOperator createCandidateFinder(byte[] content) {
+  IntUnaryOperator createCandidateFinder(String text) {
     if (literals.isEmpty()) {
       return offset -> offset;
     }
-    return literals.stream().allMatch(literal -> literal.length() >= MIN_LITERAL_BYTES)
-        ? createLiteralFinder(new String(content, ISO_8859_1))
-        : offset -> findFactorEnd(content, offset);
-  }
-
-  private IntUnaryOperator createLiteralFinder(String text) {
     int[] occurrences = new int[literals.size()];
     Arrays.fill(occurrences, -1);
     return offset -> {
@@ -72,29 +51,44 @@ final class Prefilter {
     };
   }
 
-  private int findFactorEnd(byte[] content, int startOffset) {
-    long state = 0;
-    for (int offset = startOffset; offset < content.length; offset++) {
-      int value = content[offset] & 0xff;
-      state = ((state << 1 | startMask) & advanceMasks[value]) | (state & repeatMasks[value]);
-      if ((state & acceptMask) != 0) {
-        return offset;
-      }
-    }
-    return content.length;
+  private static List<String> findLiterals(Expression expression) {
+    return switch (expression) {
+      case Expression.Sequence(List<Expression> items) -> findSequenceLiterals(items);
+      case Expression.Alternatives(List<Expression> branches) -> findBranchLiterals(branches);
+      case Expression.Repetition repetition when repetition.minCount() > 0 ->
+          findLiterals(repetition.item());
+      default -> List.of();
+    };
   }
 
-  private static String findLongestLiteral(List<ByteClass> factor) {
-    String longest = "";
-    StringBuilder run = new StringBuilder();
-    for (ByteClass element : factor) {
-      if (element.isLiteral()) {
-        run.append((char) element.values().nextSetBit(0));
-        longest = run.length() > longest.length() ? run.toString() : longest;
-      } else {
-        run.setLength(0);
+  private static List<String> findBranchLiterals(List<Expression> branches) {
+    List<String> literals = new ArrayList<>();
+    for (Expression branch : branches) {
+      if (!literals.addAll(findLiterals(branch)) || literals.size() > MAX_LITERAL_COUNT) {
+        return List.of();
       }
     }
-    return longest;
+    return literals;
+  }
+
+  private static List<String> findSequenceLiterals(List<Expression> items) {
+    List<String> best = List.of();
+    StringBuilder run = new StringBuilder();
+    for (Expression item : items) {
+      List<String> literals;
+      if (item instanceof Expression.Literal(int codePoint) && codePoint != REPLACEMENT_CHARACTER) {
+        run.append(new String(Character.toString(codePoint).getBytes(UTF_8), ISO_8859_1));
+        literals = List.of(run.substring(Math.max(0, run.length() - MAX_LITERAL_BYTES)));
+      } else {
+        run.setLength(0);
+        literals = findLiterals(item);
+      }
+      best = getMinLength(literals) >= getMinLength(best) ? literals : best;
+    }
+    return best;
+  }
+
+  private static int getMinLength(List<String> literals) {
+    return literals.stream().mapToInt(String::length).min().orElse(0);
   }
 }
