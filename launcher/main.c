@@ -12,7 +12,8 @@
 /* Short client commands. The others own their process: they start children or run for long. */
 static const char *const DAEMON_COMMANDS[] = {"checkout", "cat",  "blame",  "ls",     "log",
                                               "show",     "grep", "diff",   "watch",  "status",
-                                              "commit",   "land", "update", "rebase", "revert"};
+                                              "commit",   "land", "update", "rebase", "revert",
+                                              "add"};
 
 /* Paths whose meaning depends on the process that opens them. */
 static const char *const PROCESS_PATHS[] = {"/dev/fd/", "/dev/std", "/dev/tty", "/proc/"};

@@ -20,10 +20,6 @@
       <artifactId>piton-history</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.eclipse.jgit</groupId>
-      <artifactId>org.eclipse.jgit</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.piton</groupId>
       <artifactId>piton-testing</artifactId>
       <scope>test</scope>

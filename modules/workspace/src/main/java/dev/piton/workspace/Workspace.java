@@ -3,6 +3,7 @@ package dev.piton.workspace;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.SystemCalls;
@@ -13,6 +14,7 @@ import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.BootId;
+import dev.piton.workspace.state.ForcedPaths;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceException;
@@ -34,7 +36,7 @@ public final class Workspace implements AutoCloseable {
   private final LockedWorkspace locked;
   private final Supplier<Repository> repository;
   private WorkspaceState state;
-  private List<RepositoryPath> lastOutsidePaths = List.of();
+  private @Nullable WorkspaceStatus lastStatus;
 
   private Workspace(LockedWorkspace locked, Supplier<Repository> repository) {
     this.locked = locked;
@@ -128,22 +130,38 @@ public final class Workspace implements AutoCloseable {
 
   public WorkspaceStatus getStatus() {
     ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository);
-    lastOutsidePaths = scan.outsidePaths();
     Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
     try (LocalFiles files = openLocalFiles()) {
-      return new WorkspaceStatus(
-          scan,
-          LocalRenames.detectRenames(scan.changes(), files, repository),
-          scan.changes().stream()
-              .map(LocalChange::path)
-              .filter(unresolvedPaths::contains)
-              .toList());
+      lastStatus =
+          new WorkspaceStatus(
+                  scan,
+                  LocalRenames.detectRenames(scan.changes(), files, repository),
+                  scan.changes().stream()
+                      .map(LocalChange::path)
+                      .filter(unresolvedPaths::contains)
+                      .toList())
+              .inheritModes(locked.getExecutableBit());
+      return lastStatus;
     }
   }
 
-  /** Returns the files that the last {@link #getStatus} found outside the checked-out paths. */
-  public List<RepositoryPath> getLastOutsidePaths() {
-    return lastOutsidePaths;
+  /** Returns the last result of {@link #getStatus}. */
+  public @Nullable WorkspaceStatus findLastStatus() {
+    return lastStatus;
+  }
+
+  /** With {@code isForced}, makes the ignored files under {@code paths} local changes. */
+  public void addPaths(List<RepositoryPath> paths, boolean isForced) {
+    WorkspaceScanner.checkAddable(locked, state, repository, paths, isForced);
+    if (isForced) {
+      PathSelection selection = PathSelection.of(paths);
+      ForcedPaths.addPaths(
+          locked,
+          WorkspaceScanner.scanChanges(locked, state, repository, paths).changes().stream()
+              .filter(change -> change.base() == null && selection.contains(change.path()))
+              .map(LocalChange::path)
+              .toList());
+    }
   }
 
   /** Moves to another base; see {@link Updater}. */
@@ -157,6 +175,7 @@ public final class Workspace implements AutoCloseable {
     UpdateResult result =
         Updater.updateWorkspace(locked, state, getRepository(), request, finishState);
     state = recoverState(locked);
+    ForcedPaths.removePaths(locked, request.isCommitted());
     return result;
   }
 

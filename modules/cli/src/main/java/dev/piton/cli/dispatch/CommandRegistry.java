@@ -21,6 +21,7 @@ import dev.piton.cli.read.ShowCommand;
 import dev.piton.cli.read.WatchCommand;
 import dev.piton.cli.sim.DemoCommand;
 import dev.piton.cli.sim.SimCommand;
+import dev.piton.cli.workspace.AddCommand;
 import dev.piton.cli.workspace.CheckoutCommand;
 import dev.piton.cli.workspace.CommitCommand;
 import dev.piton.cli.workspace.DiffCommand;
@@ -62,6 +63,7 @@ final class CommandRegistry {
     FACTORIES.put("checkout", () -> new CheckoutCommand());
     FACTORIES.put("status", () -> new StatusCommand());
     FACTORIES.put("diff", () -> new DiffCommand());
+    FACTORIES.put("add", () -> new AddCommand());
     FACTORIES.put("commit", () -> new CommitCommand());
     FACTORIES.put("land", () -> new LandCommand());
     FACTORIES.put("update", () -> new UpdateCommand());

@@ -57,6 +57,11 @@ public final class Invocation implements AutoCloseable {
     return err;
   }
 
+  public void printWarning(String warning) {
+    err.printLine("piton: warning: " + TerminalText.escapeLine(warning));
+    err.flush();
+  }
+
   /** Returns the value of an environment variable, treating a blank value as absent. */
   public Optional<String> getVariable(String name) {
     return Optional.ofNullable(environment.get(name))

@@ -1,5 +1,8 @@
 package dev.piton.cli.read;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Revision;
 import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.Queries;
 import dev.piton.cli.framework.Invocation;
@@ -12,6 +15,7 @@ import dev.piton.cli.framework.TerminalText;
 import dev.piton.model.RepositoryPath;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,9 +51,16 @@ public final class GrepCommand implements Subcommand {
     Queries queries = invocation.getQueries();
     Output output = invocation.getStdout();
     String expression = ignoresCase ? "(?i)" + pattern : pattern;
+    AbsentPaths absentPaths = new AbsentPaths(invocation, paths);
+    AtomicReference<Revision> searched = new AtomicReference<>();
     PagedListing<GrepPage, GrepPage.Match> listing =
         PagedListing.of(
-            page -> queries.grepFiles(revision.getRevision(), paths, expression, page),
+            request -> {
+              GrepPage page = queries.grepFiles(revision.getRevision(), paths, expression, request);
+              searched.set(new Revision.Id(page.changeset()));
+              page.matches().forEach(match -> absentPaths.removeFile(match.path()));
+              return page;
+            },
             "matches",
             GrepPage::matches);
     if (json.isEnabled()) {
@@ -65,5 +76,6 @@ public final class GrepCommand implements Subcommand {
                   + output.escapeFileLine(match.text())
                   + (match.truncated() ? " [truncated]" : ""));
     }
+    absentPaths.removePresentAt(requireNonNull(searched.get())).printWarnings("at this revision");
   }
 }

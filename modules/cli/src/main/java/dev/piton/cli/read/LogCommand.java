@@ -46,9 +46,16 @@ public final class LogCommand implements Subcommand {
       throw new CommandException(ExitCode.USAGE, "--limit=" + maxCount + " is less than 1");
     }
     Queries queries = invocation.getQueries();
+    AbsentPaths absentPaths = new AbsentPaths(invocation, paths);
     PagedListing<LogPage, LogEntry> listing =
         new PagedListing<>(
-            page -> queries.readLog(revision.getRevision(), paths, page),
+            request -> {
+              LogPage page = queries.readLog(revision.getRevision(), paths, request);
+              if (paths.size() == 1 && !page.changesets().isEmpty()) {
+                absentPaths.removeFile(paths.getFirst());
+              }
+              return page;
+            },
             "changesets",
             LogPage::changesets,
             PageRequest.DEFAULT_LIMIT,
@@ -63,5 +70,8 @@ public final class LogCommand implements Subcommand {
                   ? ChangesetText.formatSummary(entry)
                   : ChangesetText.formatDetails(entry, ""));
     }
+    absentPaths
+        .removePresentUpTo(revision.getRevision())
+        .printWarnings("at this revision or any before it");
   }
 }

@@ -1,5 +1,6 @@
 package dev.piton.cli.read;
 
+import dev.piton.api.Revision;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
@@ -7,6 +8,7 @@ import dev.piton.cli.framework.Json;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,17 +43,29 @@ public final class WatchCommand implements Subcommand {
       throw new CommandException(ExitCode.USAGE, "--after=" + afterSequence + " is negative");
     }
     Output output = invocation.getStdout();
+    long startSequence =
+        afterSequence != null ? afterSequence : invocation.getRepository().readMain().sequence();
+    warnOfAbsentPaths(invocation);
     invocation
         .getQueries()
         .watchChangesets(
-            afterSequence != null
-                ? afterSequence
-                : invocation.getRepository().readMain().sequence(),
+            startSequence,
             paths,
             entry -> {
               output.printLine(
                   json.isEnabled() ? Json.formatValue(entry) : ChangesetText.formatSummary(entry));
               output.flush();
             });
+  }
+
+  private void warnOfAbsentPaths(Invocation invocation) {
+    try {
+      new AbsentPaths(invocation, paths).removePresentUpTo(Revision.main()).printWarnings("yet");
+    } catch (PitonException e) {
+      // A watch can start while main is unavailable.
+      if (!e.getCode().isTransient()) {
+        throw e;
+      }
+    }
   }
 }

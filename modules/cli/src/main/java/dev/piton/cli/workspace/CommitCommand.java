@@ -28,7 +28,7 @@ public final class CommitCommand implements Subcommand {
           invocation,
           json,
           new Base(Drafts.commitChanges(workspace, options.createRequest(invocation)), null));
-      Workspaces.warnOfOutsideFiles(invocation, workspace);
+      Workspaces.reportNewFiles(invocation, workspace);
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.PagedListing;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.read.AbsentPaths;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
@@ -67,9 +68,15 @@ public final class DiffCommand implements Subcommand {
 
   private void diffRevisions(Invocation invocation, Revision oldRevision, Revision newRevision)
       throws IOException {
+    AbsentPaths absentPaths = new AbsentPaths(invocation, paths);
     PagedListing<DiffPage, DiffPage.File> listing =
         PagedListing.of(
-            page -> invocation.getQueries().diffFiles(oldRevision, newRevision, paths, page),
+            request -> {
+              DiffPage page =
+                  invocation.getQueries().diffFiles(oldRevision, newRevision, paths, request);
+              page.files().forEach(file -> absentPaths.removeFile(file.path()));
+              return page;
+            },
             "files",
             DiffPage::files);
     if (json.isEnabled()) {
@@ -82,6 +89,10 @@ public final class DiffCommand implements Subcommand {
           .getQueries()
           .writePatch(oldRevision, newRevision, paths, openPatchStream(invocation.getStdout()));
     }
+    absentPaths
+        .removePresentAt(newRevision)
+        .removePresentAt(oldRevision)
+        .printWarnings("at either revision");
   }
 
   private void diffWorkspace(Invocation invocation) throws IOException {
@@ -111,6 +122,9 @@ public final class DiffCommand implements Subcommand {
             localFiles,
             openPatchStream(invocation.getStdout()));
       }
+      AbsentPaths absentPaths = new AbsentPaths(invocation, paths);
+      status.scan().changes().forEach(change -> absentPaths.removeFile(change.path()));
+      absentPaths.removeIf(localFiles::hasPath).printWarnings("in the workspace");
     }
   }
 

@@ -53,9 +53,9 @@ public final class LandCommand implements Subcommand {
       LandOutcome outcome = Lander.landChanges(workspace, options.createRequest(invocation));
       printResult(invocation, outcome.result());
       if (outcome.warning() != null) {
-        Workspaces.printWarning(invocation, outcome.warning());
+        invocation.printWarning(outcome.warning());
       }
-      Workspaces.warnOfOutsideFiles(invocation, workspace);
+      Workspaces.reportNewFiles(invocation, workspace);
       Workspaces.warnOfSavedFiles(invocation, workspace);
     }
   }

@@ -41,6 +41,7 @@ public final class StatusCommand implements Subcommand {
       List<File> files,
       List<RepositoryPath> unresolved,
       List<RepositoryPath> outside,
+      List<RepositoryPath> nested,
       List<String> unsupported,
       boolean pendingLand) {}
 
@@ -59,6 +60,7 @@ public final class StatusCommand implements Subcommand {
               listFiles(status),
               status.unresolvedPaths(),
               status.scan().outsidePaths(),
+              status.scan().nestedPaths(),
               // Such a name has unpaired surrogates, which JSON cannot hold.
               status.scan().unsupportedPaths().stream()
                   .map(path -> new String(path.getBytes(UTF_8), UTF_8))
@@ -117,6 +119,7 @@ public final class StatusCommand implements Subcommand {
     report.files().forEach(file -> output.printLine(formatFile(file)));
     report.unresolved().forEach(path -> output.printLine(formatLine("unresolved", path)));
     report.outside().forEach(path -> output.printLine(formatLine("outside", path)));
+    report.nested().forEach(path -> output.printLine(formatLine("nested", path)));
     report.unsupported().forEach(path -> output.printLine(formatLine("unsupported", path)));
   }
 }

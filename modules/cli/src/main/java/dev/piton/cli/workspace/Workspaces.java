@@ -4,11 +4,13 @@ import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.files.SystemCalls;
+import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateResult;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the workspace commands share. */
 final class Workspaces {
+  private static final int MAX_LISTED_FILE_COUNT = 1000;
+
   private Workspaces() {}
 
   static Workspace openWorkspace(Invocation invocation) {
@@ -72,26 +76,39 @@ final class Workspaces {
 
   static void warnOfSavedFiles(Invocation invocation, Workspace workspace) {
     if (workspace.hasSavedFiles()) {
-      printWarning(
-          invocation,
+      invocation.printWarning(
           ".piton/saved holds local files that obstructed an update; remove it once you have what you need");
     }
   }
 
-  static void warnOfOutsideFiles(Invocation invocation, Workspace workspace) {
-    List<RepositoryPath> paths = workspace.getLastOutsidePaths();
-    if (!paths.isEmpty()) {
-      printWarning(
-          invocation,
+  /** Lists on standard error the new files that a commit took, and those that it left out. */
+  static void reportNewFiles(Invocation invocation, Workspace workspace) {
+    WorkspaceStatus status = workspace.findLastStatus();
+    if (status == null) {
+      return;
+    }
+    Output stderr = invocation.getStderr();
+    List<RepositoryPath> newFiles = status.listNewFiles();
+    newFiles.stream()
+        .limit(MAX_LISTED_FILE_COUNT)
+        .forEach(path -> stderr.printLine("piton: new file: " + TerminalText.quotePath(path)));
+    if (newFiles.size() > MAX_LISTED_FILE_COUNT) {
+      stderr.printLine(
+          "piton: " + (newFiles.size() - MAX_LISTED_FILE_COUNT) + " more new files are not listed");
+    }
+    stderr.flush();
+    if (!status.scan().outsidePaths().isEmpty()) {
+      invocation.printWarning(
           "files outside the checked-out paths were left out: "
-              + WorkspaceException.describePaths(paths)
+              + WorkspaceException.describePaths(status.scan().outsidePaths())
               + "; piton update --add PATH includes them");
     }
-  }
-
-  static void printWarning(Invocation invocation, String warning) {
-    invocation.getStderr().printLine("piton: warning: " + TerminalText.escapeLine(warning));
-    invocation.getStderr().flush();
+    if (!status.scan().nestedPaths().isEmpty()) {
+      invocation.printWarning(
+          "nested repositories were left out: "
+              + WorkspaceException.describePaths(status.scan().nestedPaths())
+              + "; piton add --force PATH includes their files");
+    }
   }
 
   /** Returns {@code option}, or else the author that the environment names. */

@@ -16,23 +16,23 @@ import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.Queries;
 import dev.piton.history.Fixtures;
 import dev.piton.history.RepositoryQueries;
-import dev.piton.model.ErrorCode;
-import dev.piton.model.FileMode;
-import dev.piton.testing.InMemoryRepository;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.FileMode;
 import dev.piton.model.TreeId;
+import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Timeout;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class GrepTest {
   private static final List<String> PATTERN_TOKENS =
@@ -101,8 +101,24 @@ class GrepTest {
           "\\");
   private static final List<String> TEXT_TOKENS =
       List.of(
-          "a", "a", "b", "A", "B", "ab", "abab", "K", "\u212a", "é", "É", ".", "{", "]", "-", "1",
-          "\ud83d\ude00", "_",
+          "a",
+          "a",
+          "b",
+          "A",
+          "B",
+          "ab",
+          "abab",
+          "K",
+          "\u212a",
+          "é",
+          "É",
+          ".",
+          "{",
+          "]",
+          "-",
+          "1",
+          "\ud83d\ude00",
+          "_",
           " ");
 
   private final InMemoryRepository repository = new InMemoryRepository();
@@ -211,7 +227,8 @@ class GrepTest {
   void resumesInsideALine(@ForAll long seed) {
     Random random = new Random(seed);
     List<String> sources =
-        List.of("^[^x]*$", "a.{12}x$", "\\bx\\b.*\u00e9{3}", "\ufffd{4}x", "\\r$", "^(..)*$", "xax");
+        List.of(
+            "^[^x]*$", "a.{12}x$", "\\bx\\b.*\u00e9{3}", "\ufffd{4}x", "\\r$", "^(..)*$", "xax");
     String source = sources.get(random.nextInt(sources.size()));
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     List<String> expected = new ArrayList<>();
@@ -232,8 +249,7 @@ class GrepTest {
       content.writeBytes((random.nextBoolean() ? "\r\n" : "\n").getBytes(UTF_8));
     }
     InMemoryRepository files = new InMemoryRepository();
-    TreeId root =
-        files.landFiles(writeBytes("a", content.toByteArray(), FileMode.FILE)).root();
+    TreeId root = files.landFiles(writeBytes("a", content.toByteArray(), FileMode.FILE)).root();
 
     List<String> actual = new ArrayList<>();
     int pageCount = 0;

@@ -9,6 +9,7 @@ import dev.piton.systemtests.harness.TestCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,40 @@ class WorkspaceCommandsTest {
                 .runSuccessfully()
                 .getStdout())
         .isEqualTo("600 names/é \"x\n");
+  }
+
+  @Test
+  void landListsNewFilesAndLeavesOutNestedRepositories() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("nested/.gitignore", "*.log\n"));
+    Path workspace = checkOut("nested");
+    runIn(workspace, 0, "checkout", "nested/inner", "nested");
+    TestCommand.of("git", "init", "-q", workspace.resolve("nested/clone")).runSuccessfully();
+    for (String name : List.of("clone/secret", "new", "forced.log", "other.log")) {
+      Files.writeString(workspace.resolve("nested/" + name), name);
+    }
+    runIn(workspace, 0, "add", "-f", "nested/forced.log");
+
+    assertThat(runIn(workspace, 0, "land", "-m", "m").stderr())
+        .contains("new file: nested/new", "nested repositories", "nested/clone", "nested/inner");
+    assertThat(runIn(workspace, 0, "ls", "-r", "nested").getStdout())
+        .isEqualTo("nested/.gitignore\nnested/forced.log\nnested/new\n");
+  }
+
+  @Test
+  void queriesWarnOnlyOfPathsThatExistAtNoRevisionInvolved() throws IOException {
+    String old = CLUSTER.getApi().landFiles("m", Map.of("typo/kept", "1", "typo/gone", "2"));
+    Path workspace = checkOut("typo");
+    Files.delete(workspace.resolve("typo/gone"));
+    for (String query : List.of("diff", "diff --from " + old, "log", "log -n 1", "grep absent")) {
+      if (query.startsWith("diff --from")) {
+        runIn(workspace, 0, "land", "-m", "m");
+      }
+      String paths = " typo/kept typo/*.c" + (query.startsWith("grep") ? "" : " typo/gone");
+      assertThat(runIn(workspace, 0, (Object[]) (query + paths).split(" ")).stderr())
+          .as(query)
+          .hasLineCount(1)
+          .contains("warning", "typo/*.c");
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * container whose lock is free has lost its process. The last user removes the container.
  */
 final class StagingArea implements AutoCloseable {
-  private static final String CONTAINER_PREFIX = ".piton-staging-";
+  private static final String CONTAINER_PREFIX = Layout.STAGING_PREFIX;
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   /**

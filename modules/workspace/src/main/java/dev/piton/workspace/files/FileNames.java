@@ -10,7 +10,7 @@ import java.util.Arrays;
  * Converts names to and from UTF-8, whatever the locale. In a name that is not UTF-8, each byte
  * above 127 becomes a low surrogate, so that any file on disk can be named and removed.
  */
-final class FileNames {
+public final class FileNames {
   private static final char ESCAPE_BASE = 0xdc00;
 
   private FileNames() {}
@@ -40,7 +40,7 @@ final class FileNames {
         .address();
   }
 
-  static byte[] encodeName(String name) {
+  public static byte[] encodeName(String name) {
     if (!isEscaped(name)) {
       return name.getBytes(UTF_8);
     }

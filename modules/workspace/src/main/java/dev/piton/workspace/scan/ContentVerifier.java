@@ -1,9 +1,12 @@
 package dev.piton.workspace.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileBatcher;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceState;
@@ -20,11 +23,13 @@ final class ContentVerifier implements AutoCloseable {
   /** {@code change} is what to report if the file differs from {@code entry}. */
   private record Candidate(int position, IndexEntry entry, LocalChange change, long clockNanos) {}
 
+  private final ExecutableBit executableBit;
   private final FingerprintCache fingerprints;
   private final FileBatcher<Candidate> batcher;
   private final List<LocalChange> changes = Collections.synchronizedList(new ArrayList<>());
 
   ContentVerifier(LockedWorkspace workspace) {
+    this.executableBit = workspace.getExecutableBit();
     this.fingerprints = new FingerprintCache(workspace);
     this.batcher = new FileBatcher<>(workspace.getRoot(), this::findAndCompare);
   }
@@ -38,7 +43,7 @@ final class ContentVerifier implements AutoCloseable {
         new LocalChange(
             entry.path(),
             entry.version(),
-            status.getFileMode(),
+            executableBit.resolveMode(requireNonNull(status.getFileMode()), entry.version().mode()),
             status.sizeBytes(),
             status.changedNanos());
     Candidate candidate = new Candidate(position, entry, change, fingerprints.getClockNanos());
@@ -59,7 +64,9 @@ final class ContentVerifier implements AutoCloseable {
 
   private void compareFile(
       Candidate candidate, @Nullable Directory parent, @Nullable FileStatus status) {
-    if (parent == null || status == null || !candidate.entry().matchesFile(parent, status)) {
+    if (parent == null
+        || status == null
+        || !candidate.entry().matchesFile(parent, status, executableBit)) {
       changes.add(candidate.change());
     } else if (status.changedNanos() < candidate.clockNanos()) {
       // The clock was read before the content. A write after that has a change time at or past the

@@ -1,6 +1,6 @@
 package dev.piton.workspace.scan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
@@ -15,12 +15,9 @@ import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FileNames;
 import dev.piton.workspace.files.FileStatus;
-import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.WorkspaceState;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -28,7 +25,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.eclipse.jgit.ignore.IgnoreNode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +36,7 @@ final class IgnoreRules implements AutoCloseable {
   private static final String FILE_NAME = ".gitignore";
   private static final int MAX_FILE_BYTES = 16 << 20;
 
-  private record Level(RepositoryPath path, IgnoreNode rules, boolean isIgnored) {}
+  private record Level(RepositoryPath path, IgnoreFile rules, boolean isIgnored) {}
 
   private final DirectoryCursor cursor;
   private final WorkspaceState state;
@@ -57,9 +53,6 @@ final class IgnoreRules implements AutoCloseable {
   }
 
   boolean isIgnored(RepositoryPath parent, String name, boolean isDirectory) {
-    if (name.equals(".git") || name.equals(Layout.METADATA)) {
-      return true;
-    }
     while (!levels.isEmpty() && !parent.isWithin(levels.getLast().path())) {
       levels.removeLast();
     }
@@ -79,18 +72,22 @@ final class IgnoreRules implements AutoCloseable {
     if (levels.getLast().isIgnored()) {
       return true;
     }
-    String relativePath = name;
+    String relativePath = toBytes(name);
     for (Level level : levels.reversed()) {
-      Boolean isIgnored = level.rules().checkIgnored(relativePath, isDirectory);
+      Boolean isIgnored = level.rules().findVerdict(relativePath, isDirectory);
       if (isIgnored != null) {
         return isIgnored;
       }
-      relativePath = level.path().getName() + "/" + relativePath;
+      relativePath = toBytes(level.path().getName()) + "/" + relativePath;
     }
     return false;
   }
 
-  private IgnoreNode readRules(RepositoryPath directoryPath) {
+  private static String toBytes(String name) {
+    return new String(FileNames.encodeName(name), ISO_8859_1);
+  }
+
+  private IgnoreFile readRules(RepositoryPath directoryPath) {
     RepositoryPath path = directoryPath.resolve(FILE_NAME);
     Directory directory = cursor.findParent(path);
     FileStatus status = directory == null ? null : directory.findStatus(FILE_NAME);
@@ -101,19 +98,7 @@ final class IgnoreRules implements AutoCloseable {
     } else if (!selection.contains(path)) {
       content = getInheritedFiles().get(path);
     }
-    IgnoreNode rules = new IgnoreNode();
-    if (content != null) {
-      boolean hasByteOrderMark =
-          content.length >= 3 && new String(content, 0, 3, UTF_8).equals("\ufeff");
-      int offset = hasByteOrderMark ? 3 : 0;
-      try {
-        rules.parse(
-            path.toString(), new ByteArrayInputStream(content, offset, content.length - offset));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-    return rules;
+    return new IgnoreFile(content == null ? new byte[0] : content);
   }
 
   private Map<RepositoryPath, byte[]> getInheritedFiles() {

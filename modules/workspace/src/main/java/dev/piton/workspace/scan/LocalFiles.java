@@ -1,7 +1,10 @@
 package dev.piton.workspace.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
@@ -19,14 +22,25 @@ public final class LocalFiles implements AutoCloseable {
     cursor = new DirectoryCursor(root);
   }
 
+  /** Returns whether anything is on disk at {@code path}. */
+  public boolean hasPath(RepositoryPath path) {
+    Directory parent = path.isRoot() ? null : cursor.findParent(path);
+    return path.isRoot() || (parent != null && parent.findStatus(path.getName()) != null);
+  }
+
   /** {@code change} is not a deletion. */
   public FileVersion computeVersion(LocalChange change) {
     Directory parent = cursor.findParent(change.path());
     FileStatus status = parent == null ? null : parent.findStatus(change.path().getName());
-    if (parent == null || status == null || status.getFileMode() != change.mode()) {
+    FileMode mode = requireNonNull(change.mode());
+    if (parent == null
+        || status == null
+        || status.getFileMode() == null
+        || status.isDirectory()
+        || (status.getFileMode() == FileMode.SYMLINK) != (mode == FileMode.SYMLINK)) {
       throw createChangedError(change);
     }
-    return FileVersion.compute(parent, change.path().getName(), status);
+    return FileVersion.compute(parent, change.path().getName(), status).withMode(mode);
   }
 
   /** {@code change} is a regular file. */

@@ -1,13 +1,19 @@
 package dev.piton.workspace.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Repository;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Utf8;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.ExecutableBit;
+import dev.piton.workspace.state.ForcedPaths;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
@@ -17,6 +23,8 @@ import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +33,48 @@ public final class WorkspaceScanner {
   /** Enough for a message. */
   private static final int MAX_REPORTED_FILE_COUNT = 21;
 
+  /** A directory with one of these is the root of a repository or a workspace. */
+  private static final List<String> METADATA_NAMES =
+      List.of(".git", ".hg", ".jj", ".svn", Layout.METADATA);
+
+  /**
+   * A directory that the scan has entered.
+   *
+   * @param selection the checked-out paths at or below it
+   * @param forced the forced paths at or below it
+   * @param isNew whether it holds no tracked file
+   * @param nestedRoot the root of the nested repository that it is within
+   */
+  private record Scope(
+      Directory directory,
+      RepositoryPath path,
+      @Nullable PathSelection selection,
+      @Nullable PathSelection forced,
+      boolean isNew,
+      @Nullable RepositoryPath nestedRoot) {
+    Scope enterChild(
+        Directory child, RepositoryPath childPath, boolean isNewChild, boolean isRoot) {
+      String name = childPath.getName();
+      return new Scope(
+          child,
+          childPath,
+          selection == null ? null : selection.getRecursiveChild(name),
+          // Forcing a directory does not reach into the repositories beneath it.
+          forced == null ? null : isRoot ? forced.getChild(name) : forced.getRecursiveChild(name),
+          isNewChild,
+          isRoot ? childPath : nestedRoot);
+    }
+  }
+
   private final IndexReader index;
+  private final ExecutableBit executableBit;
   private final ContentVerifier verifier;
   private final @Nullable IgnoreRules ignoreRules;
+  private final @Nullable IgnoredMoves ignoredMoves;
   private final int maxResultCount;
   private final ScanResult result =
-      new ScanResult(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      new ScanResult(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+  private final Set<RepositoryPath> nestedRoots = new TreeSet<>();
   private int position;
 
   private WorkspaceScanner(
@@ -40,21 +84,63 @@ public final class WorkspaceScanner {
       int maxResultCount) {
     this.index = index;
     this.verifier = new ContentVerifier(workspace);
+    this.executableBit = workspace.getExecutableBit();
     this.ignoreRules = ignoreRules;
+    this.ignoredMoves = ignoreRules == null ? null : new IgnoredMoves(ignoreRules);
     this.maxResultCount = maxResultCount;
   }
 
   /** Returns what a commit would record. Throws TOO_LARGE past the limit of one change. */
   public static ScanResult scanChanges(
       LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
+    return scanChanges(workspace, state, repository, ForcedPaths.readPaths(workspace));
+  }
+
+  /** As above, where the ignored files at or below {@code forcedPaths} count as new files. */
+  public static ScanResult scanChanges(
+      LockedWorkspace workspace,
+      WorkspaceState state,
+      Supplier<Repository> repository,
+      List<RepositoryPath> forcedPaths) {
     try (IndexReader index = workspace.openIndex(state, repository);
         IgnoreRules ignoreRules = new IgnoreRules(workspace.getRoot(), state, repository)) {
       WorkspaceScanner scanner =
           new WorkspaceScanner(workspace, index, ignoreRules, Limits.MAX_CHANGE_FILE_COUNT + 1);
-      ScanResult result = scanner.scanRoot(workspace, state);
+      ScanResult result = scanner.scanRoot(workspace, state, PathSelection.of(forcedPaths));
       Limits.checkLimit(
           "changed files count", scanner.getResultCount(), Limits.MAX_CHANGE_FILE_COUNT);
       return result;
+    }
+  }
+
+  /**
+   * Throws unless each of {@code paths} is on disk and checked out, and, without {@code isForced},
+   * is not ignored.
+   */
+  public static void checkAddable(
+      LockedWorkspace workspace,
+      WorkspaceState state,
+      Supplier<Repository> repository,
+      List<RepositoryPath> paths,
+      boolean isForced) {
+    PathSelection selection = PathSelection.of(state.paths());
+    try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot());
+        IgnoreRules rules = new IgnoreRules(workspace.getRoot(), state, repository)) {
+      for (RepositoryPath path : paths.stream().filter(path -> !path.isRoot()).toList()) {
+        Directory parent = cursor.findParent(path);
+        FileStatus status = parent == null ? null : parent.findStatus(path.getName());
+        String field = "path=" + PitonException.quoteValue(path.toString());
+        if (status == null) {
+          throw new WorkspaceException(
+              field + " does not exist; a path starts at the repository root");
+        } else if (!status.isDirectory() && !selection.contains(path)) {
+          throw new WorkspaceException(
+              field + " is outside the checked-out paths; piton update --add PATH includes it");
+        } else if (!isForced
+            && rules.isIgnored(path.getParent(), path.getName(), status.isDirectory())) {
+          throw new WorkspaceException(field + " is ignored; --force adds it");
+        }
+      }
     }
   }
 
@@ -63,17 +149,28 @@ public final class WorkspaceScanner {
       LockedWorkspace workspace, WorkspaceState state, Repository repository) {
     try (IndexReader index = workspace.openIndex(state, () -> repository)) {
       return new WorkspaceScanner(workspace, index, null, MAX_REPORTED_FILE_COUNT)
-          .scanRoot(workspace, state)
+          .scanRoot(workspace, state, null)
           .listPaths();
     }
   }
 
-  private ScanResult scanRoot(LockedWorkspace workspace, WorkspaceState state) {
+  private ScanResult scanRoot(
+      LockedWorkspace workspace, WorkspaceState state, @Nullable PathSelection forced) {
+    Directory root = workspace.getRoot();
+    PathSelection selection = PathSelection.of(state.paths());
     try (verifier) {
-      scanDirectory(workspace.getRoot(), RepositoryPath.ROOT, PathSelection.of(state.paths()));
+      scanDirectory(
+          new Scope(root, RepositoryPath.ROOT, selection, forced, false, null), root.listNames());
       verifier.finishVerification(state, result.changes());
     }
     result.changes().sort(Comparator.comparing(LocalChange::path));
+    result.nestedPaths().addAll(nestedRoots);
+    if (ignoredMoves != null) {
+      ignoredMoves
+          .findMovedFiles(root, result.changes())
+          .forEach((path, status) -> reportAddition(path, status, selection.contains(path)));
+      result.changes().sort(Comparator.comparing(LocalChange::path));
+    }
     return result;
   }
 
@@ -84,10 +181,10 @@ public final class WorkspaceScanner {
         + result.unsupportedPaths().size();
   }
 
-  private void scanDirectory(
-      Directory directory, RepositoryPath path, @Nullable PathSelection selection) {
+  private void scanDirectory(Scope scope, List<String> names) {
     WorkspaceException.checkNotInterrupted();
-    for (String name : directory.listNames()) {
+    RepositoryPath path = scope.path;
+    for (String name : names) {
       IndexEntry entry = peekEntryBelow(path);
       int order = 1;
       while (entry != null
@@ -98,30 +195,25 @@ public final class WorkspaceScanner {
       if (getResultCount() >= maxResultCount) {
         return;
       }
-      PathSelection childSelection = selection == null ? null : selection.getRecursiveChild(name);
       if (entry != null && order == 0) {
-        scanTracked(directory, path, name, entry, childSelection);
-      } else if (!path.isRoot() || !Layout.isReserved(directory, name)) {
-        scanUntracked(directory, path, name, childSelection);
+        scanTracked(scope, name, entry);
+      } else if (!path.isRoot() || !Layout.isReserved(scope.directory, name)) {
+        scanUntracked(scope, name);
       }
     }
     reportDeletionsBelow(path);
   }
 
   /** {@code entry} is at or below the child {@code name}. */
-  private void scanTracked(
-      Directory directory,
-      RepositoryPath parent,
-      String name,
-      IndexEntry entry,
-      @Nullable PathSelection selection) {
-    RepositoryPath path = parent.resolve(name);
+  private void scanTracked(Scope scope, String name, IndexEntry entry) {
+    Directory directory = scope.directory;
+    RepositoryPath path = scope.path.resolve(name);
     if (!entry.path().equals(path)) {
       try (Directory child = directory.findDirectory(name)) {
         if (child != null) {
-          scanDirectory(child, path, selection);
+          scanChild(scope, child, path, false);
         } else {
-          scanUntracked(directory, parent, name, selection);
+          scanUntracked(scope, name);
           reportDeletionsBelow(path);
         }
       }
@@ -133,36 +225,83 @@ public final class WorkspaceScanner {
       skipEntry();
       // The content of a submodule is never committed, but a checkout would discard it.
       if (ignoreRules == null) {
-        scanUntracked(directory, parent, name, selection);
+        scanUntracked(scope, name);
       }
     } else if (status == null || mode == null || mode == FileMode.DIRECTORY) {
       reportDeletion(entry);
-      scanUntracked(directory, parent, name, selection);
+      scanUntracked(scope, name);
     } else {
       verifier.verifyFile(position, entry, directory, status);
       skipEntry();
     }
   }
 
-  private void scanUntracked(
-      Directory directory, RepositoryPath parent, String name, @Nullable PathSelection selection) {
-    FileStatus status = directory.findStatus(name);
-    if (status == null
-        || (ignoreRules != null && ignoreRules.isIgnored(parent, name, status.isDirectory()))) {
+  private void scanUntracked(Scope scope, String name) {
+    FileStatus status = scope.directory.findStatus(name);
+    if (status == null || (ignoreRules != null && isMetadata(name))) {
       return;
     }
-    RepositoryPath path = Layout.resolveIfLegal(parent, name);
+    RepositoryPath path = Layout.resolveIfLegal(scope.path, name);
     FileMode mode = status.getFileMode();
-    if (path == null || mode == null) {
+    if (isLeftOut(scope, name, status)) {
+      if (ignoredMoves != null && path != null) {
+        ignoredMoves.addEntry(path, status, scope.isNew);
+      }
+    } else if (path == null || mode == null) {
       // As in Git, sockets and pipes are invisible to a commit.
       if (mode != null || ignoreRules == null) {
-        result.unsupportedPaths().add(parent.isRoot() ? name : parent + "/" + name);
+        result.unsupportedPaths().add(scope.path.isRoot() ? name : scope.path + "/" + name);
       }
     } else if (mode == FileMode.DIRECTORY) {
-      try (Directory child = directory.openDirectory(name)) {
-        scanDirectory(child, path, selection);
+      try (Directory child = scope.directory.openDirectory(name)) {
+        scanChild(scope, child, path, true);
       }
-    } else if (selection != null && selection.isSelected()) {
+    } else {
+      PathSelection selection =
+          scope.selection == null ? null : scope.selection.getRecursiveChild(name);
+      reportAddition(path, status, selection != null && selection.isSelected());
+    }
+  }
+
+  private static boolean isMetadata(String name) {
+    return name.equals(".git")
+        || name.equals(Layout.METADATA)
+        || name.startsWith(Layout.STAGING_PREFIX);
+  }
+
+  private boolean isLeftOut(Scope scope, String name, FileStatus status) {
+    if (ignoreRules == null
+        || (scope.forced != null && scope.forced.getRecursiveChild(name) != null)) {
+      return false;
+    }
+    if (ignoreRules.isIgnored(scope.path, name, status.isDirectory())) {
+      return true;
+    }
+    if (scope.nestedRoot != null) {
+      nestedRoots.add(scope.nestedRoot);
+    }
+    return scope.nestedRoot != null;
+  }
+
+  private void scanChild(Scope parent, Directory child, RepositoryPath path, boolean isNew) {
+    List<String> names = child.listNames();
+    boolean isRoot =
+        isNew ? names.stream().anyMatch(METADATA_NAMES::contains) : isCheckoutRoot(child, names);
+    scanDirectory(parent.enterChild(child, path, isNew, isRoot), names);
+  }
+
+  /** A tracked directory needs more evidence, since it may hold a test's copy of such metadata. */
+  private static boolean isCheckoutRoot(Directory directory, List<String> names) {
+    try (Directory git = names.contains(".git") ? directory.findDirectory(".git") : null) {
+      return git != null
+          ? git.findStatus("objects") != null
+          : names.contains(".git") || names.contains(Layout.METADATA);
+    }
+  }
+
+  private void reportAddition(RepositoryPath path, FileStatus status, boolean isCheckedOut) {
+    if (isCheckedOut) {
+      FileMode mode = executableBit.resolveMode(requireNonNull(status.getFileMode()), null);
       result
           .changes()
           .add(new LocalChange(path, null, mode, status.sizeBytes(), status.changedNanos()));

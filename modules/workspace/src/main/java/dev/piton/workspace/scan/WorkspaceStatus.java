@@ -1,6 +1,8 @@
 package dev.piton.workspace.scan;
 
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.state.ExecutableBit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -13,4 +15,32 @@ import java.util.Map;
 public record WorkspaceStatus(
     ScanResult scan,
     Map<RepositoryPath, LocalChange> renameSources,
-    List<RepositoryPath> unresolvedPaths) {}
+    List<RepositoryPath> unresolvedPaths) {
+  /** Gives each renamed file its source's executable bit, if the file system stores none. */
+  public WorkspaceStatus inheritModes(ExecutableBit executableBit) {
+    List<LocalChange> changes = new ArrayList<>(scan.changes());
+    changes.replaceAll(change -> {
+      LocalChange source = renameSources.get(change.path());
+      return source == null || source.base() == null || change.mode() == null
+          ? change
+          : new LocalChange(
+              change.path(),
+              change.base(),
+              executableBit.resolveMode(change.mode(), source.base().mode()),
+              change.sizeBytes(),
+              change.changedNanos());
+    });
+    return new WorkspaceStatus(
+        new ScanResult(changes, scan.outsidePaths(), scan.nestedPaths(), scan.unsupportedPaths()),
+        renameSources,
+        unresolvedPaths);
+  }
+
+  /** Returns the new files that no deleted file was renamed to. */
+  public List<RepositoryPath> listNewFiles() {
+    return scan.changes().stream()
+        .filter(change -> change.base() == null && !renameSources.containsKey(change.path()))
+        .map(LocalChange::path)
+        .toList();
+  }
+}

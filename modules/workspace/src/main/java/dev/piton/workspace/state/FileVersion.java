@@ -59,6 +59,10 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
     return new FileVersion(mode, new BlobId(Digest.fromBytes(hasher.digest(), 0)), sizeBytes);
   }
 
+  public FileVersion withMode(FileMode newMode) {
+    return new FileVersion(newMode, blob, sizeBytes);
+  }
+
   void writeTo(Encoder encoder) {
     encoder
         .writeByte(

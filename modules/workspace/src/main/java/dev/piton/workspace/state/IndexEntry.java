@@ -1,5 +1,6 @@
 package dev.piton.workspace.state;
 
+import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FileStatus;
@@ -34,10 +35,14 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
   }
 
   /** Returns whether the file {@code path().getName()} with {@code status} has this version. */
-  public boolean matchesFile(Directory directory, FileStatus status) {
-    return status.getFileMode() == version.mode()
+  public boolean matchesFile(Directory directory, FileStatus status, ExecutableBit executableBit) {
+    FileMode mode = status.getFileMode();
+    return mode != null
+        && executableBit.resolveMode(mode, version.mode()) == version.mode()
         && status.sizeBytes() == version.sizeBytes()
         && (fingerprint == computeFingerprint(status)
-            || FileVersion.compute(directory, path.getName(), status).equals(version));
+            || FileVersion.compute(directory, path.getName(), status)
+                .blob()
+                .equals(version.blob()));
   }
 }

@@ -11,6 +11,12 @@ public final class Layout {
   public static final String STATE = "state";
   public static final String INDEX = "index";
 
+  /** See {@link ForcedPaths}. */
+  static final String FORCED = "forced";
+
+  /** Starts the name of a directory in which checkouts of its siblings are staged. */
+  public static final String STAGING_PREFIX = ".piton-staging-";
+
   /** Local files that an update had to move away. Only the user or a clean checkout removes it. */
   public static final String SAVED = "saved";
 

@@ -26,6 +26,7 @@ public final class LockedWorkspace implements AutoCloseable {
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final Directory root;
+  private final ExecutableBit executableBit = new ExecutableBit(this::getMetadata);
   private @Nullable Directory metadata;
 
   private LockedWorkspace(Directory root) {
@@ -69,6 +70,10 @@ public final class LockedWorkspace implements AutoCloseable {
 
   public Directory getRoot() {
     return root;
+  }
+
+  public ExecutableBit getExecutableBit() {
+    return executableBit;
   }
 
   public boolean hasMetadata() {

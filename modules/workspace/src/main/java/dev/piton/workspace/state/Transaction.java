@@ -154,6 +154,7 @@ public final class Transaction implements AutoCloseable {
    */
   private static void removeAll(LockedWorkspace workspace, boolean isRecovery) {
     Directory root = workspace.getRoot();
+    workspace.getMetadata().removeFile(Layout.FORCED);
     if (!isRecovery) {
       Directories.removeTree(workspace.getMetadata(), Layout.SAVED);
     }
@@ -177,7 +178,7 @@ public final class Transaction implements AutoCloseable {
     }
     if (status.isDirectory()) {
       parent.removeEmptyDirectory(name);
-    } else if (entry.matchesFile(parent, status)) {
+    } else if (entry.matchesFile(parent, status, workspace.getExecutableBit())) {
       parent.removeFile(name);
     } else {
       saveFile(workspace, parent, entry.path().getParent(), name);

@@ -8,8 +8,10 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,23 +37,30 @@ final class UpdatePlan {
   final NavigableSet<RepositoryPath> conflictPaths = new TreeSet<>();
 
   private final Repository repository;
+  private final ExecutableBit executableBit;
   private final DirectoryCursor cursor;
   private final DirectoryCursor stagingCursor;
 
-  private UpdatePlan(Repository repository, DirectoryCursor cursor, DirectoryCursor stagingCursor) {
+  private UpdatePlan(
+      Repository repository,
+      ExecutableBit executableBit,
+      DirectoryCursor cursor,
+      DirectoryCursor stagingCursor) {
     this.repository = repository;
+    this.executableBit = executableBit;
     this.cursor = cursor;
     this.stagingCursor = stagingCursor;
   }
 
   static UpdatePlan create(
       Repository repository,
-      Directory root,
+      LockedWorkspace workspace,
       Directory staging,
       List<TreeDiff.Difference> differences) {
-    try (DirectoryCursor cursor = new DirectoryCursor(root);
+    try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot());
         DirectoryCursor stagingCursor = new DirectoryCursor(staging)) {
-      UpdatePlan plan = new UpdatePlan(repository, cursor, stagingCursor);
+      UpdatePlan plan =
+          new UpdatePlan(repository, workspace.getExecutableBit(), cursor, stagingCursor);
       differences.forEach(plan::planPath);
       // Whether a path is free depends on every outgoing file above and below it.
       plan.incoming.removeIf(
@@ -66,6 +75,10 @@ final class UpdatePlan {
     FileVersion oldVersion = FileVersion.ofNullable(difference.oldValue());
     FileVersion newVersion = FileVersion.ofNullable(difference.newValue());
     FileVersion local = findLocalVersion(path, FileVersion.SUBMODULE.equals(oldVersion));
+    FileVersion expected = oldVersion != null ? oldVersion : newVersion;
+    if (local != null && expected != null) {
+      local = local.withMode(executableBit.resolveMode(local.mode(), expected.mode()));
+    }
     if (Objects.equals(local, newVersion) || Objects.equals(oldVersion, newVersion)) {
       return;
     }

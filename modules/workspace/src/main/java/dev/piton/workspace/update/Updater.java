@@ -62,7 +62,7 @@ public final class Updater {
       UpdatePlan plan =
           UpdatePlan.create(
               repository,
-              workspace.getRoot(),
+              workspace,
               transaction.getStaging(),
               differences.stream()
                   .filter(difference -> !request.isCommitted().test(difference.path()))

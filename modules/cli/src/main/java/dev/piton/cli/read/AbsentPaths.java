@@ -1,0 +1,83 @@
+package dev.piton.cli.read;
+
+import dev.piton.api.PrefetchedTrees;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.query.PageRequest;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeId;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Warns of the paths of a query that do not exist, since an empty answer for a mistyped path reads
+ * as "nothing affected". A path that the answer shows to exist costs no request. Not thread-safe.
+ */
+public final class AbsentPaths {
+  private final Invocation invocation;
+  private final Set<RepositoryPath> paths;
+
+  public AbsentPaths(Invocation invocation, List<RepositoryPath> paths) {
+    this.invocation = invocation;
+    this.paths = new LinkedHashSet<>(paths);
+    this.paths.remove(RepositoryPath.ROOT);
+  }
+
+  /** Records that {@code file} and its ancestors exist. */
+  public void removeFile(RepositoryPath file) {
+    for (RepositoryPath path = file; !paths.isEmpty() && !path.isRoot(); path = path.getParent()) {
+      paths.remove(path);
+    }
+  }
+
+  public AbsentPaths removeIf(Predicate<RepositoryPath> exists) {
+    paths.removeIf(exists);
+    return this;
+  }
+
+  public AbsentPaths removePresentAt(Revision revision) {
+    if (paths.isEmpty()) {
+      return this;
+    }
+    Repository repository = invocation.getRepository();
+    ChangesetId changeset = revision.resolveId(repository);
+    PrefetchedTrees trees = PrefetchedTrees.fetchPaths(repository, changeset, List.copyOf(paths));
+    TreeId root = trees.readChangeset(changeset).root();
+    return removeIf(path -> trees.findValue(root, path) != null);
+  }
+
+  /** Also removes the paths that an ancestor of {@code revision} had. */
+  AbsentPaths removePresentUpTo(Revision revision) {
+    removePresentAt(revision);
+    // One query settles the usual case, in which none of the paths ever existed.
+    boolean isSingle = paths.size() == 1;
+    return paths.isEmpty() || !hasHistory(revision, List.copyOf(paths))
+        ? this
+        : removeIf(path -> isSingle || hasHistory(revision, List.of(path)));
+  }
+
+  private boolean hasHistory(Revision revision, List<RepositoryPath> selected) {
+    return !invocation
+        .getQueries()
+        .readLog(revision, selected, new PageRequest(1, null))
+        .changesets()
+        .isEmpty();
+  }
+
+  /** {@code scope} completes "does not exist". */
+  public void printWarnings(String scope) {
+    for (RepositoryPath path : paths) {
+      invocation.printWarning(
+          "path="
+              + PitonException.quoteValue(path.toString())
+              + " does not exist "
+              + scope
+              + "; a path starts at the repository root and is not a pattern");
+    }
+  }
+}
