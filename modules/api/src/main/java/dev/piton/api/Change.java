@@ -1,12 +1,15 @@
 package dev.piton.api;
 
 import dev.piton.model.ChangesetId;
+import dev.piton.model.FileChange;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Utf8;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Proposed file modifications against a base. Construction checks the limits and sorts the paths.
@@ -42,6 +45,25 @@ public record Change(
             "path=" + PitonException.quoteValue(path.toString()) + " is listed twice in files");
       }
     }
+  }
+
+  /**
+   * Returns the paths that the conflict rule checks besides those of {@code modifiedFiles}: the
+   * required ones, and each listed file that equals the base's.
+   */
+  public List<RepositoryPath> listRequiredPaths(List<FileChange> modifiedFiles) {
+    if (modifiedFiles.size() == files.size()) {
+      return requireUnchanged;
+    }
+    Set<RepositoryPath> paths = new TreeSet<>();
+    files.forEach(edit -> paths.add(edit.path()));
+    modifiedFiles.forEach(file -> paths.remove(file.path()));
+    paths.addAll(requireUnchanged);
+    Limits.checkLimit(
+        "require_unchanged count, with unmodified files",
+        paths.size(),
+        Limits.MAX_CHANGE_FILE_COUNT);
+    return List.copyOf(paths);
   }
 
   public static Change of(ChangesetId base, String author, String message, List<FileEdit> files) {

@@ -16,7 +16,7 @@ public sealed interface FileEdit {
   /**
    * Creates or replaces a file.
    *
-   * @param mode null keeps the file's mode, or is FILE for a new one
+   * @param mode null keeps the file's mode, or for a new one is that of {@code copyFrom}, else FILE
    * @param copyFrom a file in the base from which the content derives
    */
   record Write(

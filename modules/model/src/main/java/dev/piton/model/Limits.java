@@ -10,6 +10,10 @@ public final class Limits {
   public static final int MAX_AUTHOR_BYTES = 4096;
   public static final int MAX_IDEMPOTENCY_KEY_BYTES = 1024;
   public static final int MAX_CHANGE_FILE_COUNT = 500_000;
+
+  /** The directories above the paths of one change or stack. Each costs about as much as a file. */
+  public static final int MAX_CHANGE_DIRECTORY_COUNT = 200_000;
+
   public static final int MAX_FETCH_PATH_COUNT = MAX_CHANGE_FILE_COUNT;
   public static final int MAX_BLAME_BYTES = 16 << 20;
 

@@ -328,11 +328,19 @@ public class InMemoryRepository implements Repository {
       TreeValue oldValue = trees.findValue(baseRoot, edit.path());
       if (!(edit instanceof FileEdit.Write write)) {
         files.add(new FileChange(edit.path(), null, null));
-      } else if (!createValue(write, oldValue).equals(oldValue)) {
+        continue;
+      }
+      TreeValue value =
+          createValue(
+              write,
+              oldValue instanceof TreeValue.File || write.copyFrom() == null
+                  ? oldValue
+                  : trees.findValue(baseRoot, write.copyFrom()));
+      if (!value.equals(oldValue)) {
         files.add(
             new FileChange(
                 edit.path(),
-                createValue(write, oldValue),
+                value,
                 write.copyFrom() == null
                     ? null
                     : new FileChange.CopySource(write.copyFrom(), change.base())));
@@ -349,7 +357,7 @@ public class InMemoryRepository implements Repository {
             Text.create(change.message(), this::storeObject),
             null,
             null,
-            Text.fromPaths(change.requireUnchanged(), this::storeObject),
+            Text.fromPaths(change.listRequiredPaths(files), this::storeObject),
             Map.of());
     return new Changeset(
         change.base(),

@@ -1,5 +1,7 @@
 package dev.piton.server.archive;
 
+import dev.piton.model.SymlinkTargets;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.GitCommitter;
@@ -146,7 +148,10 @@ public final class ArchiveWriter implements Walker.Visitor {
   public void visitContent(StoredObject content) {
     try {
       if (pendingSymlink != null) {
-        getTar().writeSymlink(pendingSymlink, content.decode());
+        byte[] target = content.decode();
+// Stored history may hold a NUL, at which tar would end the target.
+SymlinkTargets.checkNoNul(pendingSymlink, target);
+getTar().writeSymlink(pendingSymlink, target);
         pendingSymlink = null;
       } else {
         getTar().writeContent(content.decode());

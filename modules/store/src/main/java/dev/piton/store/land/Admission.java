@@ -24,6 +24,10 @@ public final class Admission {
     this.counters = counters;
   }
 
+  static boolean isLarge(long fileCount) {
+    return fileCount > MAX_SMALL_FILE_COUNT;
+  }
+
   /** Returns the time after which the outcome of a write of {@code fileCount} files is unknown. */
   public static Duration computeTimeout(long fileCount) {
     return fileCount <= MAX_SMALL_FILE_COUNT
@@ -42,7 +46,7 @@ public final class Admission {
 
   /** Returns the action that ends the write; throws OVERLOADED if there is no capacity for it. */
   Runnable admitWrite(long fileCount) {
-    if (fileCount > MAX_SMALL_FILE_COUNT) {
+    if (isLarge(fileCount)) {
       if (!Deadline.after(LARGE_WRITE_WAIT).acquirePermits(largeWrites, 1)) {
         throw counters.shedRequest(
             "another write of more than " + MAX_SMALL_FILE_COUNT + " files is in progress");

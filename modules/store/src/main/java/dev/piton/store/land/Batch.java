@@ -51,7 +51,7 @@ final class Batch {
   /** A large land starts a batch of its own, so that those ahead of it do not wait for it. */
   boolean hasRoomFor(PreparedLand land) {
     return isEmpty()
-        || (sizeBytes < TARGET_BYTES && fileCount + land.countFiles() <= MAX_FILE_COUNT);
+        || (sizeBytes < TARGET_BYTES && fileCount + land.computeWeight() <= MAX_FILE_COUNT);
   }
 
   void addLand(
@@ -62,7 +62,7 @@ final class Batch {
     lands.add(queued);
     landedTips.add(tip);
     collectionCount = Math.min(collectionCount, queued.collectionCount());
-    fileCount += queued.land().countFiles();
+    fileCount += queued.land().computeWeight();
     changesets.forEach(changeset -> sizeBytes += changeset.encoded().length);
     objects.forEach(object -> sizeBytes += object.encoded().length);
   }

@@ -1,7 +1,10 @@
 package dev.piton.store.land;
 
+import java.io.File;
+
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
+import dev.piton.api.Tip;
 import dev.piton.model.BlobWriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
@@ -13,6 +16,7 @@ import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.store.storage.ObjectTable;
+import dev.piton.store.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,8 +28,22 @@ import org.jspecify.annotations.Nullable;
 final class ChangeResolver {
   private final ObjectTable objects;
 
-  ChangeResolver(ObjectTable objects) {
-    this.objects = objects;
+  private final WriteRules rules;
+
+  ChangeResolver(Storage storage) {
+    this.objects = storage.getObjects();
+    this.rules = new WriteRules(storage);
+  }
+
+  /** Implements {@link WriteRules#checkRequiredPaths} for a change on {@code baseRoot}. */
+  void checkRequiredPaths(Change change, TreeId baseRoot, Tip tip) {
+    if (!change.requireUnchanged().isEmpty()) {
+      rules.checkRequiredPaths(
+          change.requireUnchanged(),
+          baseRoot,
+          change.files().stream().map(FileEdit::path).toList(),
+          tip);
+    }
   }
 
   /**
@@ -43,10 +61,20 @@ final class ChangeResolver {
       }
       TreeValue oldValue = objects.findValue(root, write.path());
       List<StoredObject> content = new ArrayList<>(1);
-      TreeValue value = resolveValue(write, oldValue, content::add);
-      FileChange.CopySource source = resolveCopySource(write, change.base(), baseRoot);
+      TreeValue.File source = findCopySource(write, change.base(), baseRoot);
+      TreeValue value =
+          resolveValue(
+              write, oldValue instanceof TreeValue.File file ? file : source, content::add);
       if (!value.equals(oldValue)) {
-        files.add(new FileChange(write.path(), value, source));
+        FileChange file =
+            new FileChange(
+                write.path(),
+                value,
+                write.copyFrom() == null
+                    ? null
+                    : new FileChange.CopySource(write.copyFrom(), change.base()));
+        rules.checkFile(file, content);
+        files.add(file);
         content.forEach(sink);
       }
     }
@@ -67,12 +95,13 @@ final class ChangeResolver {
     }
   }
 
+  /** {@code predecessor} supplies an omitted mode. */
   private TreeValue resolveValue(
-      FileEdit.Write write, @Nullable TreeValue oldValue, Consumer<StoredObject> sink) {
+      FileEdit.Write write, TreeValue.@Nullable File predecessor, Consumer<StoredObject> sink) {
     FileMode mode =
         write.mode() != null
             ? write.mode()
-            : oldValue instanceof TreeValue.File file ? file.mode() : FileMode.FILE;
+            : predecessor != null ? predecessor.mode() : FileMode.FILE;
     return switch (write.content()) {
       case FileEdit.Inline inline ->
           new TreeValue.File(mode, BlobWriter.writeBlob(inline.bytes(), sink));
@@ -81,19 +110,19 @@ final class ChangeResolver {
     };
   }
 
-  private FileChange.@Nullable CopySource resolveCopySource(
+  private TreeValue.@Nullable File findCopySource(
       FileEdit.Write write, ChangesetId base, TreeId baseRoot) {
     RepositoryPath source = write.copyFrom();
     if (source == null) {
       return null;
     }
-    if (!(objects.findValue(baseRoot, source) instanceof TreeValue.File)) {
+    if (!(objects.findValue(baseRoot, source) instanceof TreeValue.File file)) {
       throw PitonException.invalidRequest(
           "copy_from="
               + PitonException.quoteValue(source.toString())
               + " is not a file in base="
               + base);
     }
-    return new FileChange.CopySource(source, base);
+    return file;
   }
 }

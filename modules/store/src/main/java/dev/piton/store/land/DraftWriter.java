@@ -39,15 +39,16 @@ public final class DraftWriter {
 
   public ChangesetId createDraft(Caller caller, Change change) {
     change.files().forEach(edit -> caller.checkCanLand(edit.path()));
-    Runnable release = admission.admitWrite(change.files().size());
+    long weight = ChangeSize.measureChange(change).getWeight();
+    Runnable release = admission.admitWrite(weight);
     try {
-      return quorum.readConfirmingAbsence(() -> writeDraft(caller, change));
+      return quorum.readConfirmingAbsence(() -> writeDraft(caller, change, weight));
     } finally {
       release.run();
     }
   }
 
-  private ChangesetId writeDraft(Caller caller, Change change) {
+  private ChangesetId writeDraft(Caller caller, Change change, long weight) {
     long collectionCount = quorum.getCollectionCount();
     DraftStack stack = DraftStack.readStack(storage.getObjects()::readChangeset, change.base());
     Limits.checkLimit("stack draft count", stack.drafts().size() + 1L, MAX_DRAFT_COUNT);
@@ -57,9 +58,10 @@ public final class DraftWriter {
         Limits.MAX_CHANGE_FILE_COUNT);
     TreeId baseRoot = stack.getTop().root();
     Uploader.Staging staging = uploader.startStaging();
-    List<FileChange> files =
-        new ChangeResolver(storage.getObjects()).resolveFiles(change, baseRoot, baseRoot, staging);
-    boolean hasStagedTrees = files.size() > PreparedLand.MAX_SMALL_FILE_COUNT;
+    ChangeResolver resolver = new ChangeResolver(storage);
+    resolver.checkRequiredPaths(change, baseRoot, quorum.getTip());
+    List<FileChange> files = resolver.resolveFiles(change, baseRoot, baseRoot, staging);
+    boolean hasStagedTrees = weight > PreparedLand.MAX_SMALL_FILE_COUNT;
     DerivedTrees trees = new DerivedTrees(storage);
     TreeId root =
         hasStagedTrees
@@ -75,7 +77,7 @@ public final class DraftWriter {
             Text.create(change.message(), staging),
             null,
             null,
-            Text.fromPaths(change.requireUnchanged(), staging),
+            Text.fromPaths(change.listRequiredPaths(files), staging),
             Map.of());
     StoredObject draft =
         new Changeset(
@@ -87,7 +89,7 @@ public final class DraftWriter {
             draft,
             staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES),
             hasStagedTrees);
-    Quorum.awaitApplied(quorum.proposeEntry(entry, trees), Admission.computeTimeout(files.size()));
+    Quorum.awaitApplied(quorum.proposeEntry(entry, trees), Admission.computeTimeout(weight));
     return (ChangesetId) draft.id();
   }
 }

@@ -2,7 +2,6 @@ package dev.piton.store.land;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.api.FileEdit;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -33,7 +32,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Does all the work of a land that needs no order, on the request's thread and against an applied
@@ -55,23 +53,30 @@ final class LandPreparer {
   private final Quorum quorum;
   private final Uploader uploader;
   private final ChangeResolver resolver;
+  private final WriteRules rules;
 
   LandPreparer(Storage storage, Quorum quorum, Uploader uploader) {
     this.quorum = quorum;
     this.objects = storage.getObjects();
     this.history = storage.getHistory();
     this.uploader = uploader;
-    this.resolver = new ChangeResolver(objects);
+    this.resolver = new ChangeResolver(storage);
+    this.rules = new WriteRules(storage);
   }
 
-  /** Returns the number of files in {@code request}, or 0 for a draft that this replica lacks. */
-  long countFiles(LandRequest request) {
+  /**
+   * Returns the {@link ChangeSize#getWeight weight} of {@code request}, or 0 if it is past a limit
+   * or names a draft that this replica lacks.
+   */
+  long computeWeight(LandRequest request) {
     try {
       return switch (request) {
-        case LandRequest.OfChange land ->
-            land.change().files().size() + (long) land.change().requireUnchanged().size();
+        case LandRequest.OfChange land -> ChangeSize.measureChange(land.change()).getWeight();
         case LandRequest.OfDraft land ->
-            DraftStack.readStack(objects::readChangeset, land.draft()).countFiles();
+            StackPaths.collectPaths(
+                    DraftStack.readStack(objects::readChangeset, land.draft()), objects, _ -> {})
+                .size()
+                .getWeight();
         case LandRequest.OfImport land ->
             land.commits().stream().mapToLong(commit -> commit.files().getFileCount()).sum();
       };
@@ -96,21 +101,18 @@ final class LandPreparer {
           "base=" + change.base() + " is a draft; create a draft on it and land that");
     }
     long baseSequence = base.getLandedSequence();
-    List<RepositoryPath> paths = mergePaths(change.files().stream().map(FileEdit::path), change);
+    List<RepositoryPath> paths = ChangeSize.listPaths(change);
+    ChangeSize size = new ChangeSize().addPaths(paths);
+    resolver.checkRequiredPaths(change, base.root(), tip);
     List<RepositoryPath> conflicts = history.findConflicts(paths, baseSequence, tip);
     if (!conflicts.isEmpty()) {
-      // An invalid change is invalid first, and a write that changes nothing cannot conflict.
-      List<FileChange> files = resolver.resolveFiles(change, base.root(), base.root(), _ -> {});
-      resolver.checkApplicable(files, base.root());
-      Set<RepositoryPath> ownPaths =
-          new HashSet<>(mergePaths(files.stream().map(FileChange::path), change));
-      List<RepositoryPath> ownConflicts = conflicts.stream().filter(ownPaths::contains).toList();
-      if (!ownConflicts.isEmpty()) {
-        return new Settled(new LandResult.Conflict(ownConflicts));
-      }
+      // An invalid change is invalid first.
+      resolver.checkApplicable(
+          resolver.resolveFiles(change, base.root(), base.root(), _ -> {}), base.root());
+      return new Settled(new LandResult.Conflict(conflicts));
     }
     // Without conflicts the tip agrees with the base at these paths, and its trees are in memory.
-    TreeId root = conflicts.isEmpty() && baseSequence <= tip.sequence() ? tip.root() : base.root();
+    TreeId root = baseSequence <= tip.sequence() ? tip.root() : base.root();
     Uploader.Staging staging = uploader.startStaging();
     List<FileChange> files = resolver.resolveFiles(change, base.root(), root, staging);
     resolver.checkApplicable(files, root);
@@ -122,16 +124,7 @@ final class LandPreparer {
                 quorum.readTime(),
                 Text.create(change.message(), staging)),
             FileListWriter.writeFiles(files, staging));
-    if (files.size() < change.files().size()) {
-      paths = mergePaths(files.stream().map(FileChange::path), change);
-    }
-    return acceptLand(paths, tip, List.of(commit), staging);
-  }
-
-  private static List<RepositoryPath> mergePaths(Stream<RepositoryPath> filePaths, Change change) {
-    return change.requireUnchanged().isEmpty()
-        ? filePaths.toList()
-        : Stream.concat(filePaths, change.requireUnchanged().stream()).sorted().distinct().toList();
+    return acceptLand(paths, size, tip, List.of(commit), staging);
   }
 
   private Verdict prepareStack(Caller caller, ChangesetId topId, Tip tip) {
@@ -139,7 +132,18 @@ final class LandPreparer {
     if (stack.drafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + topId + " is not a draft: it is on main");
     }
-    List<RepositoryPath> paths = StackPaths.collectPaths(stack, objects, caller);
+    // A draft that an earlier release stored has not passed the rules.
+    StackPaths stackPaths =
+        StackPaths.collectPaths(
+            stack,
+            objects,
+            file -> {
+              caller.checkCanLand(file.path());
+              rules.checkFile(file, List.of());
+            });
+    rules.checkRequiredPaths(
+        stackPaths.requiredPaths(), stack.getTop().root(), stackPaths.filePaths(), tip);
+    List<RepositoryPath> paths = stackPaths.listAllPaths();
     List<RepositoryPath> conflicts = history.findConflicts(paths, stack.getBaseSequence(), tip);
     if (!conflicts.isEmpty()) {
       return new Settled(new LandResult.Conflict(conflicts));
@@ -170,7 +174,7 @@ final class LandPreparer {
               .iterateFiles(objects::readObject)
               .forEachRemaining(file -> lowerPaths.add(file.path()));
         });
-    return acceptLand(paths, tip, commits, staging);
+    return acceptLand(paths, stackPaths.size(), tip, commits, staging);
   }
 
   /**
@@ -200,10 +204,15 @@ final class LandPreparer {
   }
 
   private static Verdict acceptLand(
-      List<RepositoryPath> paths, Tip tip, List<ImportedCommit> commits, Uploader.Staging staging) {
+      List<RepositoryPath> paths,
+      ChangeSize size,
+      Tip tip,
+      List<ImportedCommit> commits,
+      Uploader.Staging staging) {
     return new Accepted(
         new PreparedLand(
             paths,
+            size.getDirectoryCount(),
             tip,
             commits,
             staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES),
@@ -245,7 +254,7 @@ final class LandPreparer {
               commit.files()));
     }
     return new Accepted(
-        new PreparedLand(List.of(), tip, commits, staging.commitBulk(0), true, List.of()));
+        new PreparedLand(List.of(), 0, tip, commits, staging.commitBulk(0), true, List.of()));
   }
 
   private void checkReferences(ImportedCommit commit) {

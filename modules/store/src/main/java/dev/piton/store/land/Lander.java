@@ -34,15 +34,15 @@ public final class Lander implements AutoCloseable {
   }
 
   public LandResult land(Caller caller, LandRequest request) {
-    long fileCount = preparer.countFiles(request);
-    Deadline deadline = Deadline.after(Admission.computeTimeout(fileCount));
+    long weight = preparer.computeWeight(request);
+    Deadline deadline = Deadline.after(Admission.computeTimeout(weight));
     // An attempt counts from before its start, since the router may abandon it while it runs.
     AtomicInteger unsettledCount = new AtomicInteger();
     try {
       return router.routeRepeatable(
           () ->
               runAttempt(
-                  () -> leaderLander.land(caller, request, fileCount, deadline), unsettledCount),
+                  () -> leaderLander.land(caller, request, weight, deadline), unsettledCount),
           leader -> runAttempt(() -> leader.land(caller, request), unsettledCount),
           deadline);
     } catch (PitonException e) {

@@ -58,7 +58,7 @@ final class LeaderLander implements AutoCloseable {
     this.sequencer = new Sequencer(storage, quorum, this::findOldestCheckedSequence);
   }
 
-  LandResult land(Caller caller, LandRequest request, long fileCount, Deadline deadline) {
+  LandResult land(Caller caller, LandRequest request, long weight, Deadline deadline) {
     Digest key = RequestDigests.computeKey(caller, request);
     Attempt attempt = new Attempt();
     for (Attempt earlier = attempts.putIfAbsent(key, attempt);
@@ -69,9 +69,9 @@ final class LeaderLander implements AutoCloseable {
       }
     }
     try {
-      Runnable release = admission.admitWrite(fileCount);
+      Runnable release = admission.admitWrite(weight);
       var _ = attempt.completion.thenRun(release);
-      return runAttempt(caller, request, key, attempt, deadline);
+      return runAttempt(caller, request, key, attempt, Admission.isLarge(weight), deadline);
     } finally {
       var _ =
           attempt.lastSubmission.thenRun(() -> {
@@ -82,9 +82,18 @@ final class LeaderLander implements AutoCloseable {
   }
 
   private LandResult runAttempt(
-      Caller caller, LandRequest request, Digest key, Attempt attempt, Deadline deadline) {
+      Caller caller,
+      LandRequest request,
+      Digest key,
+      Attempt attempt,
+      boolean isLarge,
+      Deadline deadline) {
     Digest fingerprint = RequestDigests.computeFingerprint(request);
-    boolean isStateCurrent = false;
+    // A rejection of stale state is evaluated twice, which would cost more than this read index.
+    if (isLarge) {
+      quorum.awaitReadIndex();
+    }
+    boolean isStateCurrent = isLarge;
     do {
       long collectionCount = quorum.getCollectionCount();
       LandPreparer.Verdict verdict = null;

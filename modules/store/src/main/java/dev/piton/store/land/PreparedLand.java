@@ -11,6 +11,7 @@ import java.util.List;
  * A valid land that lacks only its position on main.
  *
  * @param paths the paths of the conflict rule
+ * @param directoryCount the directories above those paths, counted once for each changeset
  * @param checkedTip through this tip, nothing conflicts and the idempotency key is unused
  * @param commits the description and the files of each changeset, oldest first
  * @param objects the objects that the land's own entry must carry
@@ -19,6 +20,7 @@ import java.util.List;
  */
 record PreparedLand(
     List<RepositoryPath> paths,
+    long directoryCount,
     Tip checkedTip,
     List<ImportedCommit> commits,
     List<StoredObject> objects,
@@ -30,13 +32,22 @@ record PreparedLand(
   /** So many files take the sequencer about as long as a full batch does. */
   static final int MAX_SMALL_FILE_COUNT = 256;
 
+  /** So many directories per file count as part of the file. */
+  private static final int TYPICAL_DEPTH = 16;
+
+  /** Returns the number of files at a typical depth that take as long to apply. */
+  long computeWeight() {
+    return Math.max(countFiles(), directoryCount / TYPICAL_DEPTH);
+  }
+
   /** An import is never large: nothing lands beside it. */
   boolean isLarge() {
-    return !requiresCheckedTip && countFiles() > (long) MAX_SMALL_FILE_COUNT * commits.size();
+    return !requiresCheckedTip && computeWeight() > (long) MAX_SMALL_FILE_COUNT * commits.size();
   }
 
   PreparedLand withStagedEdits(Tip tip, List<StagedEdit> edits) {
-    return new PreparedLand(paths, tip, commits, objects, requiresCheckedTip, edits);
+    return new PreparedLand(
+        paths, directoryCount, tip, commits, objects, requiresCheckedTip, edits);
   }
 
   long countFiles() {

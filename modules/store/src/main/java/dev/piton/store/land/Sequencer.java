@@ -171,7 +171,7 @@ final class Sequencer implements AutoCloseable {
     List<StagedEdit> edits =
         land.isLarge()
                 && touches.countPathsAfter(land.checkedTip().sequence()) * land.commits().size()
-                    < land.countFiles()
+                    < land.computeWeight()
             ? land.stagedEdits()
             : List.of();
     Tip top = tip;

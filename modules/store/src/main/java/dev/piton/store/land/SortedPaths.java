@@ -3,12 +3,20 @@ package dev.piton.store.land;
 import dev.piton.model.RepositoryPath;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Searches sorted lists for paths that overlap: that are equal, or of which one contains the other.
  */
 final class SortedPaths {
   private SortedPaths() {}
+
+  /** Returns the union. */
+  static List<RepositoryPath> mergePaths(List<RepositoryPath> left, List<RepositoryPath> right) {
+    return right.isEmpty()
+        ? left
+        : Stream.concat(left.stream(), right.stream()).sorted().distinct().toList();
+  }
 
   /** Takes time in proportion to the shorter list. */
   static boolean hasOverlap(List<RepositoryPath> left, List<RepositoryPath> right) {

@@ -1,9 +1,9 @@
 package dev.piton.store.land;
 
-import dev.piton.api.Caller;
 import dev.piton.history.read.DraftStack;
 import dev.piton.history.read.LogEntries.Header;
 import dev.piton.model.Changeset;
+import dev.piton.model.FileChange;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
@@ -12,33 +12,54 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
-/** The paths that landing a stack must find unchanged. */
-final class StackPaths {
-  private StackPaths() {}
-
-  /**
-   * Returns the sorted paths of the conflict rule, which together may be as long as one request.
-   * Throws FORBIDDEN unless {@code caller} may land every file.
-   */
-  static List<RepositoryPath> collectPaths(DraftStack stack, ObjectTable objects, Caller caller) {
-    Set<RepositoryPath> paths = new TreeSet<>();
+/**
+ * The paths that landing a stack must find unchanged. Both lists are sorted, and together they may
+ * be as long as one request.
+ */
+record StackPaths(
+    List<RepositoryPath> filePaths, List<RepositoryPath> requiredPaths, ChangeSize size) {
+  /** Passes each file of each draft to {@code fileCheck}. */
+  static StackPaths collectPaths(
+      DraftStack stack, ObjectTable objects, Consumer<FileChange> fileCheck) {
+    Set<RepositoryPath> filePaths = new TreeSet<>();
+    Set<RepositoryPath> requiredPaths = new TreeSet<>();
+    ChangeSize size = new ChangeSize();
     long sizeBytes = 0;
     for (Header header : stack.drafts()) {
       Changeset draft = header.changeset();
-      List<RepositoryPath> draftPaths = new ArrayList<>();
+      List<RepositoryPath> draftFiles = new ArrayList<>();
       draft
           .files()
           .iterateFiles(objects::readObject)
-          .forEachRemaining(file -> draftPaths.add(file.path()));
-      draftPaths.forEach(caller::checkCanLand);
-      draftPaths.addAll(Text.parsePaths(objects.readText(draft.description().requireUnchanged())));
-      for (RepositoryPath path : draftPaths) {
-        sizeBytes += paths.add(path) ? path.toBytes().length : 0;
-      }
+          .forEachRemaining(file -> {
+            fileCheck.accept(file);
+            draftFiles.add(file.path());
+          });
+      List<RepositoryPath> draftGuards =
+          Text.parsePaths(objects.readText(draft.description().requireUnchanged()));
+      size.addPaths(SortedPaths.mergePaths(draftFiles, draftGuards));
+      sizeBytes += addPaths(filePaths, draftFiles) + addPaths(requiredPaths, draftGuards);
       Limits.checkLimit("stack paths size_bytes", sizeBytes, Limits.MAX_REQUEST_BYTES);
-      Limits.checkLimit("stack paths count", paths.size(), 2L * Limits.MAX_CHANGE_FILE_COUNT);
+      Limits.checkLimit(
+          "stack paths count",
+          filePaths.size() + (long) requiredPaths.size(),
+          2L * Limits.MAX_CHANGE_FILE_COUNT);
     }
-    return List.copyOf(paths);
+    return new StackPaths(List.copyOf(filePaths), List.copyOf(requiredPaths), size);
+  }
+
+  List<RepositoryPath> listAllPaths() {
+    return SortedPaths.mergePaths(filePaths, requiredPaths);
+  }
+
+  /** Returns the size in bytes of those that were new. */
+  private static long addPaths(Set<RepositoryPath> target, List<RepositoryPath> paths) {
+    long sizeBytes = 0;
+    for (RepositoryPath path : paths) {
+      sizeBytes += target.add(path) ? path.toBytes().length : 0;
+    }
+    return sizeBytes;
   }
 }

@@ -59,7 +59,8 @@ final class TreeStager {
       if (gapFileCount <= MAX_FINAL_GAP_FILE_COUNT) {
         return staged;
       }
-      staged = gapFileCount < land.countFiles() ? applyGap(staged, tip) : applyOwnFiles(land, tip);
+      staged =
+          gapFileCount < land.computeWeight() ? applyGap(staged, tip) : applyOwnFiles(land, tip);
     }
     return staged;
   }
