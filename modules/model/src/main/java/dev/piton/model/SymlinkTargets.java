@@ -16,10 +16,12 @@ public final class SymlinkTargets {
 
   /** Throws INVALID_REQUEST unless a symlink can be created with {@code target}. */
   public static void checkTarget(RepositoryPath path, byte[] target) {
-    checkSize(path, target.length); checkNoNul(path, target); }
+    checkSize(path, target.length);
+    checkNoNul(path, target);
+  }
 
-/** Throws INVALID_REQUEST unless {@code target} can be written as a C string. */
-public static void checkNoNul(RepositoryPath path, byte[] target) {
+  /** Throws INVALID_REQUEST unless {@code target} can be written as a C string. */
+  public static void checkNoNul(RepositoryPath path, byte[] target) {
     for (byte value : target) {
       if (value == 0) {
         throw createError(path, "contains NUL");

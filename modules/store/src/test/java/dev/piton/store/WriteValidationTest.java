@@ -3,6 +3,7 @@ package dev.piton.store;
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.assertFailsWith;
 import static dev.piton.store.Lands.createChange;
 import static dev.piton.store.Lands.createConflict;
 import static dev.piton.store.Lands.createRequest;
@@ -191,6 +192,23 @@ class WriteValidationTest extends ClusterTestBase {
 
     assertThat(landOnBase(store, GENESIS, createFiles(5, 2000).toArray(FileEdit[]::new)))
         .isInstanceOf(LandResult.Landed.class);
+  }
+
+  @Test
+  void repeatsLargeConflictOnlyForSameRequest() {
+    ChangesetId tip = landOnTip(store, writeText("0/d", "2"));
+    List<FileEdit> files = createFiles(20_001, 1);
+    LandRequest request =
+        new LandRequest.OfChange("key", Change.of(GENESIS, "author", "message", files));
+
+    assertThat(store.land(ADMIN, request))
+        .isEqualTo(createConflict("0/d"))
+        .isSameAs(store.land(ADMIN, request));
+    assertThat(
+            store.land(
+                ADMIN, new LandRequest.OfChange("key", createChange(tip, writeText("f", "1")))))
+        .isInstanceOf(LandResult.Landed.class);
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> store.land(ADMIN, request));
   }
 
   private static List<FileEdit> createFiles(int fileCount, int depth) {

@@ -1,7 +1,5 @@
 package dev.piton.server.archive;
 
-import dev.piton.model.SymlinkTargets;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.GitCommitter;
@@ -17,6 +15,7 @@ import dev.piton.model.Limits;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.model.SymlinkTargets;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeValue;
 import java.io.IOException;
@@ -149,9 +148,9 @@ public final class ArchiveWriter implements Walker.Visitor {
     try {
       if (pendingSymlink != null) {
         byte[] target = content.decode();
-// Stored history may hold a NUL, at which tar would end the target.
-SymlinkTargets.checkNoNul(pendingSymlink, target);
-getTar().writeSymlink(pendingSymlink, target);
+        // Stored history may hold a NUL, at which tar would end the target.
+        SymlinkTargets.checkNoNul(pendingSymlink, target);
+        getTar().writeSymlink(pendingSymlink, target);
         pendingSymlink = null;
       } else {
         getTar().writeContent(content.decode());

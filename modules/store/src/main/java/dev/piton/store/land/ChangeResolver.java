@@ -1,7 +1,5 @@
 package dev.piton.store.land;
 
-import java.io.File;
-
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Tip;

@@ -11,6 +11,7 @@ import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.storage.MainTable;
 import dev.piton.store.storage.Storage;
+import java.lang.ref.SoftReference;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +32,8 @@ final class LeaderLander implements AutoCloseable {
     private CompletableFuture<?> lastSubmission = CompletableFuture.completedFuture(null);
   }
 
+  private record LargeConflict(Digest key, Digest fingerprint, LandResult result) {}
+
   private final MainTable main;
   private final Quorum quorum;
   private final Admission admission;
@@ -40,6 +43,12 @@ final class LeaderLander implements AutoCloseable {
   private final TreeStager stager;
   private final Map<Digest, Attempt> attempts = new ConcurrentHashMap<>();
   private final Sequencer sequencer;
+
+  /**
+   * Finding it may outlast the caller's timeout each time, so the retry gets it from here. A
+   * conflict is permanent, and only one large land runs at a time.
+   */
+  private volatile SoftReference<LargeConflict> lastLargeConflict = new SoftReference<>(null);
 
   LeaderLander(
       Storage storage,
@@ -119,7 +128,12 @@ final class LeaderLander implements AutoCloseable {
         }
       } else if (verdict instanceof LandPreparer.Settled(LandResult result)
           && (isStateCurrent || result instanceof LandResult.Landed)) {
-        counters.conflicts.add(result instanceof LandResult.Conflict ? 1 : 0);
+        if (result instanceof LandResult.Conflict) {
+          counters.conflicts.increment();
+          if (isLarge && !(request instanceof LandRequest.OfImport)) {
+            lastLargeConflict = new SoftReference<>(new LargeConflict(key, fingerprint, result));
+          }
+        }
         return result;
       }
       if (!isStateCurrent) {
@@ -137,7 +151,12 @@ final class LeaderLander implements AutoCloseable {
     attempt.checkedSequence = tip.sequence();
     MainTable.KeyRecord landed = main.findKeyRecord(key);
     if (landed == null) {
-      return preparer.prepareLand(caller, request, tip);
+      LargeConflict conflict = lastLargeConflict.get();
+      return conflict != null
+              && conflict.key().equals(key)
+              && conflict.fingerprint().equals(fingerprint)
+          ? new LandPreparer.Settled(conflict.result())
+          : preparer.prepareLand(caller, request, tip);
     }
     if (!landed.fingerprint().equals(fingerprint)) {
       throw PitonException.invalidRequest(

@@ -9,6 +9,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.store.storage.ObjectTable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,7 +24,7 @@ record StackPaths(
   /** Passes each file of each draft to {@code fileCheck}. */
   static StackPaths collectPaths(
       DraftStack stack, ObjectTable objects, Consumer<FileChange> fileCheck) {
-    Set<RepositoryPath> filePaths = new TreeSet<>();
+    List<RepositoryPath> filePaths = new ArrayList<>();
     Set<RepositoryPath> requiredPaths = new TreeSet<>();
     ChangeSize size = new ChangeSize();
     long sizeBytes = 0;
@@ -47,7 +48,8 @@ record StackPaths(
           filePaths.size() + (long) requiredPaths.size(),
           2L * Limits.MAX_CHANGE_FILE_COUNT);
     }
-    return new StackPaths(List.copyOf(filePaths), List.copyOf(requiredPaths), size);
+    return new StackPaths(
+        filePaths.stream().sorted().distinct().toList(), List.copyOf(requiredPaths), size);
   }
 
   List<RepositoryPath> listAllPaths() {
@@ -55,7 +57,7 @@ record StackPaths(
   }
 
   /** Returns the size in bytes of those that were new. */
-  private static long addPaths(Set<RepositoryPath> target, List<RepositoryPath> paths) {
+  private static long addPaths(Collection<RepositoryPath> target, List<RepositoryPath> paths) {
     long sizeBytes = 0;
     for (RepositoryPath path : paths) {
       sizeBytes += target.add(path) ? path.toBytes().length : 0;

@@ -120,17 +120,22 @@ public final class PathHistory {
 
   private List<RepositoryPath> findIndexedConflicts(
       List<RepositoryPath> paths, long afterSequence, Tip tip) {
-    List<RepositoryPath> suspects =
-        paths.stream().filter(path -> !isUntouchedFile(path, afterSequence, tip)).toList();
-    return suspects.isEmpty()
-        ? List.of()
-        : searchConflicts(suspects, afterSequence, tip.sequence());
-  }
-
-  /** A path that was a file throughout the range had nothing above or under it to touch. */
-  private boolean isUntouchedFile(RepositoryPath path, long afterSequence, Tip tip) {
-    return objects.findValue(tip.root(), path) instanceof TreeValue.File
-        && readLastFileTouch(path) <= afterSequence;
+    List<RepositoryPath> conflicts = new ArrayList<>();
+    List<RepositoryPath> suspects = new ArrayList<>();
+    for (RepositoryPath path : paths) {
+      long lastTouch = readLastFileTouch(path);
+      if (lastTouch > afterSequence) {
+        (lastTouch <= tip.sequence() ? conflicts : suspects).add(path);
+      } else if (!(objects.findValue(tip.root(), path) instanceof TreeValue.File)) {
+        // A path that was a file throughout the range had nothing above or under it to touch.
+        suspects.add(path);
+      }
+    }
+    if (!suspects.isEmpty()) {
+      conflicts.addAll(searchConflicts(suspects, afterSequence, tip.sequence()));
+      Collections.sort(conflicts);
+    }
+    return conflicts;
   }
 
   private long readLastFileTouch(RepositoryPath path) {
