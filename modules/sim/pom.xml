@@ -51,5 +51,10 @@
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

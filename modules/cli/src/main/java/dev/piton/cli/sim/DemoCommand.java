@@ -14,6 +14,7 @@ import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import dev.piton.sim.report.ReportText;
+import dev.piton.sim.run.JobMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,7 +67,7 @@ public final class DemoCommand implements Subcommand {
               1,
               ROUND_TRIP,
               WARM_UP,
-              false,
+              JobMode.SDK,
               null,
               null),
           steps);

@@ -5,6 +5,7 @@ import dev.piton.cli.framework.Subcommand;
 import dev.piton.config.HostPort;
 import dev.piton.sim.machine.MachineOptions;
 import dev.piton.sim.machine.MachineReplay;
+import dev.piton.sim.run.JobMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,7 +64,7 @@ final class ReplayCommand implements Subcommand {
       names = "--jobs",
       paramLabel = "MODE",
       description =
-          "process: reads are piton processes, and checkouts write files (default). sdk: they run in this process.")
+          "process: reads are piton processes, and checkouts write files (default). container: each also has new mount and PID namespaces. sdk: they run in this process.")
   JobMode jobMode = JobMode.PROCESS;
 
   @Option(
@@ -120,7 +121,7 @@ final class ReplayCommand implements Subcommand {
                   history,
                   work.path(),
                   Duration.ofSeconds(Math.max(0, warmUpSeconds)),
-                  jobMode == JobMode.PROCESS,
+                  jobMode,
                   clockListener,
                   clockReferences));
       ReportOptions.createStepPrinter(invocation)

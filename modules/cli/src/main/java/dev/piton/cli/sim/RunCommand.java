@@ -8,6 +8,7 @@ import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import dev.piton.sim.report.ReportText;
+import dev.piton.sim.run.JobMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,7 +52,7 @@ final class RunCommand implements Subcommand {
       names = "--jobs",
       paramLabel = "MODE",
       description =
-          "sdk: hosts and jobs share one process (default). process: each is a process, and checkouts write files.")
+          "sdk: hosts and jobs share one process (default). process: each is a process, and checkouts write files. container: as process, and each read has new mount and PID namespaces.")
   JobMode jobMode = JobMode.SDK;
 
   @Option(names = "--round-trip", paramLabel = "MS", description = "Between regions (default: 80).")
@@ -121,7 +122,7 @@ final class RunCommand implements Subcommand {
               cachesPerRegion,
               Duration.ofMillis(roundTripMillis),
               Duration.ofSeconds(warmUpSeconds),
-              jobMode == JobMode.PROCESS,
+              jobMode,
               hostCacheMebibytes == null ? null : (long) hostCacheMebibytes << 20,
               maxRateP99Millis == null ? null : Duration.ofMillis(maxRateP99Millis)),
           steps);

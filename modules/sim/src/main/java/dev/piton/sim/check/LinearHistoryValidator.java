@@ -41,17 +41,25 @@ final class LinearHistoryValidator implements Validator {
                 .formatted(entry.sequence(), entry.parent(), previous.changeset()));
       }
     }
-    long tip = model.getLandedMerges().isEmpty() ? 0 : model.getLandedMerges().lastKey();
-    tip = index.getLastAudit() == null ? tip : Math.max(tip, index.getLastAudit().tipSequence());
+    long tip = index.getLastAudit() == null ? 0 : index.getLastAudit().tipSequence();
+    // Past the audit, a gap may be a merge with an unknown outcome.
+    if (index.findFirstUndecidedMicros().isEmpty() && !model.getLandedMerges().isEmpty()) {
+      tip = Math.max(tip, model.getLandedMerges().lastKey());
+    }
     Set<String> landedKeys = new HashSet<>();
     for (long sequence = model.getImportedCount() + 1;
-        sequence <= tip && model.isKnown(sequence);
+        sequence <= tip
+            || (model.isKnown(sequence) && model.getLandedMerges().containsKey(sequence));
         sequence++) {
       Merge merge = model.getLandedMerges().get(sequence);
       if (merge == null) {
         violations.add(
-            Promise.LINEAR_HISTORY, "sequence=" + sequence + " is no merge of these histories");
-      } else if (!landedKeys.add(merge.key())) {
+            Promise.LINEAR_HISTORY,
+            "sequence=%d is no merge of these histories, so content is not checked from there on; a history may be missing"
+                .formatted(sequence));
+        return;
+      }
+      if (!landedKeys.add(merge.key())) {
         addViolation(merge, "landed a second time, at sequence=" + sequence);
       } else {
         checkLanded(merge, sequence);

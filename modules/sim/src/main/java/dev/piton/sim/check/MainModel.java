@@ -62,20 +62,23 @@ final class MainModel {
   }
 
   private long findLastKnownSequence(HistoryIndex index) {
-    if (index.findFirstUndecidedMicros().isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    Audit audit = index.getLastAudit();
-    long sequence = Math.max(git.getCommitCount(), audit == null ? 0 : audit.tipSequence());
+    long sequence = git.getCommitCount();
     while (landedMerges.containsKey(sequence + 1)) {
       sequence++;
     }
-    return sequence;
+    Audit audit = index.getLastAudit();
+    boolean isComplete =
+        audit != null
+            && audit.tipSequence() <= sequence
+            && landedMerges.higherKey(sequence) == null
+            && index.findFirstUndecidedMicros().isEmpty();
+    return isComplete ? Long.MAX_VALUE : sequence;
   }
 
   /**
-   * Returns false if main at {@code sequence} may include a merge whose outcome is undecided
-   * because main was not read back. A difference from the model then proves nothing.
+   * Returns false if main at {@code sequence} may include a merge that the model lacks: its history
+   * is missing, or its outcome is undecided because main was not read back. A difference from the
+   * model then proves nothing.
    */
   boolean isKnown(long sequence) {
     return sequence <= lastKnownSequence;

@@ -13,8 +13,12 @@ import java.util.TreeMap;
  * they are further apart than the clock error.
  */
 final class TipWindows {
-  /** What the windows of all histories share: when and where each changeset was sent. */
-  record Sends(List<Send> landed, OptionalLong firstUndecidedMicros) {
+  /**
+   * What the windows of all histories share: when and where each changeset was sent.
+   *
+   * @param mayLackLastSends whether a missing history may have landed after all of {@code landed}
+   */
+  record Sends(List<Send> landed, OptionalLong firstUndecidedMicros, boolean mayLackLastSends) {
     static Sends of(HistoryIndex index, MainModel model) {
       return new Sends(
           model.getLandedMerges().entrySet().stream()
@@ -24,7 +28,8 @@ final class TipWindows {
                       index.getHistoryIndex(entry.getValue()),
                       entry.getValue().call().startMicros()))
               .toList(),
-          index.findFirstUndecidedMicros());
+          index.findFirstUndecidedMicros(),
+          !model.isKnown(Long.MAX_VALUE) && index.findFirstUndecidedMicros().isEmpty());
     }
   }
 
@@ -54,12 +59,13 @@ final class TipWindows {
       long sendMicros =
           send.startMicros() - (send.historyIndex() == historyIndex ? 0 : clockErrorMicros);
       if (sendMicros > earliestMicros) {
-        maxSequenceByMicros.put(earliestMicros, sequence);
+        // The changesets of a missing history may have been sent at any time.
+        maxSequenceByMicros.put(earliestMicros, send.sequence() - 1);
         earliestMicros = sendMicros;
       }
       sequence = send.sequence();
     }
-    maxSequenceByMicros.put(earliestMicros, sequence);
+    maxSequenceByMicros.put(earliestMicros, sends.mayLackLastSends() ? Long.MAX_VALUE : sequence);
     sends
         .firstUndecidedMicros()
         .ifPresent(startMicros -> {

@@ -1,11 +1,8 @@
 package dev.piton.sim.generate;
 
-import dev.piton.sim.trace.FaultTarget;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.ScriptedEdit;
 import dev.piton.sim.trace.TraceEvent;
-import dev.piton.sim.trace.TraceEvent.Direction;
-import dev.piton.sim.trace.TraceEvent.FaultAction;
 import dev.piton.sim.trace.TraceWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +25,6 @@ public final class TraceGenerator {
   /** A stampede follows its merge by about the time that the merge takes to land. */
   private static final int STAMPEDE_DELAY_MILLIS = 150;
 
-  private static final int FAULT_PERIOD_SECONDS = 12;
   private static final double STACKS_PER_MERGE = 0.5;
   private static final double WATCHES_PER_SECOND = 2;
   private static final int CHECKOUT_KIND_COUNT = 2000;
@@ -43,6 +39,7 @@ public final class TraceGenerator {
   private final SplittableRandom random;
   private final List<List<String>> checkoutKinds;
   private final Deque<String> addedFiles = new ArrayDeque<>();
+  private final FaultSchedule faults;
   private TraceSegment segment;
 
   private TraceGenerator(PathCatalog catalog, TraceSegment firstSegment, TraceShape shape) {
@@ -50,6 +47,7 @@ public final class TraceGenerator {
     this.segment = firstSegment;
     this.shape = shape;
     random = new SplittableRandom(shape.seed() * 31 + segment.workload().name().hashCode());
+    faults = new FaultSchedule(random, shape.hostCount());
     checkoutKinds = Stream.generate(this::drawCheckoutPaths).limit(CHECKOUT_KIND_COUNT).toList();
   }
 
@@ -96,11 +94,7 @@ public final class TraceGenerator {
       drawArrivals(second, STACKS_PER_MERGE * mergeRate)
           .forEach(atMicros -> events.add(drawStack(atMicros)));
       drawArrivals(second, WATCHES_PER_SECOND).forEach(atMicros -> events.add(drawWatch(atMicros)));
-    }
-    if (segment.workload() == Workload.FAULTS
-        && second % FAULT_PERIOD_SECONDS == 3
-        && second + FAULT_PERIOD_SECONDS / 2 < endSecond) {
-      events.add(drawFault(second * 1_000_000L));
+      faults.drawFault(second, endSecond).ifPresent(events::add);
     }
     events.sort(Comparator.comparingLong(TraceEvent::atMicros));
     return events;
@@ -225,23 +219,6 @@ public final class TraceGenerator {
       events.add(
           createRead(atMicros, paths, pickUniform(files), null, segment.formatLabel("stampede")));
     }
-  }
-
-  private TraceEvent drawFault(long atMicros) {
-    FaultAction action = pickUniform(List.of(FaultAction.values()));
-    FaultTarget.Kind kind = pickUniform(List.of(FaultTarget.Kind.values()));
-    // Region 0 holds every store, and no system survives the loss of all its disks.
-    int index =
-        switch (kind) {
-          case HOST -> drawHost();
-          case REGION -> random.nextInt(1, TraceEvent.REGION_COUNT);
-          case REGION_CACHE -> random.nextInt(TraceEvent.REGION_COUNT);
-          case STORE_LEADER, STORE_FOLLOWER, CENTRAL_CACHE -> 0;
-        };
-    Direction direction =
-        action == FaultAction.PARTITION ? pickUniform(List.of(Direction.values())) : Direction.BOTH;
-    return new TraceEvent.Fault(
-        atMicros, action, new FaultTarget(kind, index), random.nextInt(1000, 5000), direction);
   }
 
   private int drawHost() {

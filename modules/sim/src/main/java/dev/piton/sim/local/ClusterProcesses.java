@@ -48,7 +48,8 @@ public final class ClusterProcesses {
    */
   public static boolean waitUntilIdle(LocalCluster cluster, Duration timeout)
       throws IOException, InterruptedException {
-    List<LocalNode> nodes = cluster.getNodes();
+    // A spare store has never been started.
+    List<LocalNode> nodes = cluster.getNodes().stream().filter(node -> node.pid() != null).toList();
     Deadline deadline = Deadline.after(timeout);
     while (!deadline.isExpired()) {
       double startSeconds = readCpuSeconds(nodes);

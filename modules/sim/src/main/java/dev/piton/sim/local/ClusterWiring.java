@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * Routes a link through the simulated network if it crosses regions or if one of the trace's
- * partitions can cut it. Every other link stays direct, and costs nothing.
+ * Routes a link through the simulated network if it crosses regions or if one of the trace's faults
+ * can cut or delay it. Every other link stays direct, and costs nothing.
  */
 record ClusterWiring(
     LocalCluster cluster, SimulatedNetwork network, List<TraceEvent.Fault> faults) {
@@ -57,8 +57,7 @@ record ClusterWiring(
   List<String> routeHost(int host, List<LocalNode> regionCaches) {
     int region = Math.floorMod(host, TraceEvent.REGION_COUNT);
     // Hosts that no fault names share their links' listeners, though not their connections.
-    Endpoint from =
-        new Endpoint(isPartitioned(FaultTarget.Kind.HOST, host) ? "host-" + host : "hosts", region);
+    Endpoint from = new Endpoint(isFaultTarget(host) ? "host-" + host : "hosts", region);
     return regionCaches.stream()
         .filter(cache -> cache.region() == region)
         .map(cache -> routeUrl(from, toEndpoint(cache), cache.tlsUrl()).toString())
@@ -86,7 +85,7 @@ record ClusterWiring(
 
   private int routePort(Endpoint from, Endpoint to, int port) {
     try {
-      return from.region() != to.region() || mayBeCutOff(from) || mayBeCutOff(to)
+      return from.region() != to.region() || mayBeFaulty(from) || mayBeFaulty(to)
           ? network.openLink(from, to, port)
           : port;
     } catch (IOException e) {
@@ -94,25 +93,33 @@ record ClusterWiring(
     }
   }
 
-  private boolean mayBeCutOff(Endpoint endpoint) {
+  private boolean mayBeFaulty(Endpoint endpoint) {
     return faults.stream()
-        .filter(fault -> fault.action() == TraceEvent.FaultAction.PARTITION)
-        .map(TraceEvent.Fault::target)
-        .anyMatch(target ->
-            switch (target.kind()) {
+        .filter(ClusterWiring::affectsNetwork)
+        .anyMatch(fault ->
+            switch (fault.target().kind()) {
               case STORE_LEADER, STORE_FOLLOWER -> endpoint.name().startsWith("store-");
               case CENTRAL_CACHE -> endpoint.name().startsWith("central-");
               case REGION_CACHE ->
-                  endpoint.name().startsWith("region-") && endpoint.region() == target.index();
-              case HOST -> endpoint.name().equals(getHostName(target.index()));
-              case REGION -> false;
+                  endpoint.name().startsWith("region-")
+                      && endpoint.region() == fault.target().index();
+              case HOST -> endpoint.name().equals(getHostName(fault.target().index()));
+              // A region's partition cuts only links that cross regions.
+              case REGION ->
+                  fault.action() == TraceEvent.FaultAction.SLOW
+                      && endpoint.region() == fault.target().index();
             });
   }
 
-  private boolean isPartitioned(FaultTarget.Kind kind, int index) {
+  private static boolean affectsNetwork(TraceEvent.Fault fault) {
+    return fault.includesAction(TraceEvent.FaultAction.PARTITION)
+        || fault.action() == TraceEvent.FaultAction.SLOW;
+  }
+
+  private boolean isFaultTarget(int host) {
     return faults.stream()
         .anyMatch(fault ->
-            fault.action() == TraceEvent.FaultAction.PARTITION
-                && fault.target().equals(new FaultTarget(kind, index)));
+            affectsNetwork(fault)
+                && fault.target().equals(new FaultTarget(FaultTarget.Kind.HOST, host)));
   }
 }

@@ -5,11 +5,13 @@ import dev.piton.config.Role;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.history.HistoryWriter;
+import dev.piton.sim.network.SimulatedNetwork;
 import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.trace.FaultTarget;
 import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceEvent.FaultAction;
+import dev.piton.sim.trace.VoterChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,19 +22,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Injects the faults of a trace, each on a thread of its own. A node is under one fault at a time:
  * a target that leaves a choice picks another node, and a fault that finds none is reported.
  */
 final class FaultInjector implements AutoCloseable {
-  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(50);
+  /** After a failed writeback, later entries are synced for this long before the power loss. */
+  private static final Duration POWER_LOSS_DELAY = Duration.ofSeconds(2);
 
   private final ClusterWiring wiring;
   private final List<NodeProcess> nodes;
+  private final StoreMembership membership;
   private final HostFleet fleet;
   private final HistoryWriter history;
   private final Set<String> busyNames = ConcurrentHashMap.newKeySet();
@@ -40,9 +43,14 @@ final class FaultInjector implements AutoCloseable {
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("fault").factory());
 
   FaultInjector(
-      ClusterWiring wiring, List<NodeProcess> nodes, HostFleet fleet, HistoryWriter history) {
+      ClusterWiring wiring,
+      List<NodeProcess> nodes,
+      StoreMembership membership,
+      HostFleet fleet,
+      HistoryWriter history) {
     this.wiring = wiring;
     this.nodes = nodes;
+    this.membership = membership;
     this.fleet = fleet;
     this.history = history;
   }
@@ -51,7 +59,7 @@ final class FaultInjector implements AutoCloseable {
   void prepareRollbacks() throws InterruptedException {
     Set<NodeProcess> candidates =
         wiring.faults().stream()
-            .filter(fault -> fault.action() == FaultAction.ROLLBACK)
+            .filter(fault -> fault.includesAction(FaultAction.ROLLBACK))
             .flatMap(fault -> listNodes(fault.target()).stream())
             .collect(Collectors.toSet());
     Tasks.runAll(candidates, NodeProcess::copyDisk);
@@ -86,21 +94,28 @@ final class FaultInjector implements AutoCloseable {
     String error = null;
     try {
       RunClock.sleepUntil(dueMicros);
-      boolean cutsRegion =
-          fault.action() == FaultAction.PARTITION
-              && fault.target().kind() == FaultTarget.Kind.REGION;
-      if (!cutsRegion) {
+      // The network's faults of a region need no node, so they may overlap other faults.
+      boolean needsNode =
+          fault.target().kind() != FaultTarget.Kind.REGION
+              || (fault.action() != FaultAction.PARTITION && fault.action() != FaultAction.SLOW);
+      if (needsNode) {
         subjects.addAll(claimSubjects(fault.target()));
-      }
-      if (subjects.isEmpty() && !cutsRegion) {
-        throw new IOException("skipped, since no such node was running and free of other faults");
+        if (subjects.isEmpty()) {
+          throw new IOException("skipped, since no such node was running and free of other faults");
+        }
       }
       // Undoing the fault would restart a node that had died by itself.
       recordNodeExits(subjects);
-      Undo undo = applyFault(fault, subjects);
-      startMicros = RunClock.readMicros();
-      Thread.sleep(fault.durationMillis());
-      undo.undoFault();
+      VoterChange voterChange = fault.voterChange();
+      if (voterChange != null) {
+        startMicros = RunClock.readMicros();
+        changeVoters((NodeProcess) subjects.getFirst(), voterChange, fault.durationMillis());
+      } else {
+        Undo undo = applyFault(fault, subjects);
+        startMicros = RunClock.readMicros();
+        Thread.sleep(fault.durationMillis());
+        undo.undoFault();
+      }
     } catch (IOException | InterruptedException | RuntimeException e) {
       error = Objects.requireNonNullElse(e.getMessage(), e.toString());
     }
@@ -116,26 +131,55 @@ final class FaultInjector implements AutoCloseable {
             error));
   }
 
+  private void changeVoters(NodeProcess absentVoter, VoterChange change, long durationMillis)
+      throws IOException, InterruptedException {
+    List<NodeProcess> otherVoters =
+        membership.getInitialVoters().stream().filter(voter -> !voter.equals(absentVoter)).toList();
+    List<String> claimedNames =
+        otherVoters.stream().map(NodeProcess::getName).filter(busyNames::add).toList();
+    try {
+      if (claimedNames.size() < otherVoters.size()) {
+        throw new IOException("skipped, since another fault held a store");
+      }
+      recordNodeExits(otherVoters);
+      // A voter that is still recovering counts as one that has lost its data.
+      Tasks.runAll(membership.getVoters(), NodeProcess::waitUntilReady);
+      new MissedVoterChange(
+              membership, wiring.network(), absentVoter, change, Duration.ofMillis(durationMillis))
+          .runFault();
+    } finally {
+      claimedNames.forEach(busyNames::remove);
+    }
+  }
+
   private interface Undo {
     void undoFault() throws InterruptedException;
   }
 
   private Undo applyFault(TraceEvent.Fault fault, List<FaultSubject> subjects)
       throws InterruptedException {
+    Set<String> names = subjects.stream().map(FaultSubject::getName).collect(Collectors.toSet());
+    Predicate<SimulatedNetwork.Endpoint> isTarget =
+        endpoint ->
+            names.isEmpty()
+                ? endpoint.region() == fault.target().index()
+                : names.contains(endpoint.name());
+    // A packed host has no disk.
+    List<NodeProcess> processes = nodes.stream().filter(subjects::contains).toList();
     return switch (fault.action()) {
-      case PARTITION -> {
-        Set<String> names =
-            subjects.stream().map(FaultSubject::getName).collect(Collectors.toSet());
-        yield wiring
-                .network()
-                .startPartition(
-                    endpoint ->
-                        names.isEmpty()
-                            ? endpoint.region() == fault.target().index()
-                            : names.contains(endpoint.name()),
-                    fault.direction())
-            ::heal;
+      case PARTITION -> wiring.network().startPartition(isTarget, fault.direction())::heal;
+      case SLOW ->
+          wiring.network().startDelay(isTarget, Duration.ofMillis(fault.delayMillis()))::heal;
+      case HANG_DISK -> {
+        setDiskMode(processes, FaultyDisk.Mode.HUNG);
+        yield () -> setDiskMode(processes, FaultyDisk.Mode.HEALTHY);
       }
+      case FAIL_WRITEBACK -> {
+        setDiskMode(processes, FaultyDisk.Mode.FAILING_SYNCS);
+        yield () -> restartAndCutPower(processes);
+      }
+      case CHANGE_VOTERS ->
+          throw new IllegalArgumentException("fault=" + fault + " has no voterChange");
       case PAUSE -> {
         Tasks.runAll(subjects, FaultSubject::pause);
         yield () -> Tasks.runAll(subjects, FaultSubject::resume);
@@ -157,11 +201,31 @@ final class FaultInjector implements AutoCloseable {
     };
   }
 
+  private static void setDiskMode(List<NodeProcess> processes, FaultyDisk.Mode mode)
+      throws InterruptedException {
+    Tasks.runAll(processes, process -> process.getDisk().setMode(mode));
+  }
+
+  /** Restarts the nodes with their page cache intact, lets them work, and then cuts their power. */
+  private static void restartAndCutPower(List<NodeProcess> processes) throws InterruptedException {
+    Tasks.runAll(processes, NodeProcess::kill);
+    setDiskMode(processes, FaultyDisk.Mode.RECORDING);
+    Tasks.runAll(processes, NodeProcess::startIfStopped);
+    Tasks.runAll(processes, NodeProcess::waitUntilReady);
+    Thread.sleep(POWER_LOSS_DELAY);
+    Tasks.runAll(processes, NodeProcess::kill);
+    Tasks.runAll(processes, process -> process.getDisk().dropPageCache());
+    Tasks.runAll(processes, NodeProcess::startIfStopped);
+    Tasks.runAll(processes, NodeProcess::waitUntilReady);
+  }
+
   private List<FaultSubject> claimSubjects(FaultTarget target) throws InterruptedException {
     List<FaultSubject> candidates = new ArrayList<>(listNodes(target));
     FaultTarget.Kind kind = target.kind();
-    if (kind == FaultTarget.Kind.STORE_LEADER || kind == FaultTarget.Kind.STORE_FOLLOWER) {
-      FaultSubject leader = findLeader(listNodes(target));
+    if (kind.isStore()) {
+      candidates.removeIf(store -> busyNames.contains(store.getName()));
+      FaultSubject leader =
+          StoreMembership.findLeader(nodes.stream().filter(candidates::contains).toList());
       candidates.removeIf(store -> store.equals(leader) != (kind == FaultTarget.Kind.STORE_LEADER));
     }
     for (PackedHost host : fleet.getPackedHosts()) {
@@ -180,19 +244,6 @@ final class FaultInjector implements AutoCloseable {
       }
     }
     return claimed;
-  }
-
-  private @Nullable NodeProcess findLeader(List<NodeProcess> stores) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
-    while (System.nanoTime() - deadlineNanos < 0) {
-      for (NodeProcess store : stores) {
-        if (!busyNames.contains(store.getName()) && store.getMonitor().isLeader()) {
-          return store;
-        }
-      }
-      Thread.sleep(LEADER_POLL_INTERVAL);
-    }
-    return null;
   }
 
   private List<NodeProcess> listNodes(FaultTarget target) {

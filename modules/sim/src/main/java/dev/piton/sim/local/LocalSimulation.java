@@ -4,6 +4,7 @@ import dev.piton.api.Repository;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.LocalNode;
 import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.Role;
 import dev.piton.git.GitImporter;
@@ -13,6 +14,7 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.sim.GitRepositories;
+import dev.piton.sim.NativeTools;
 import dev.piton.sim.history.Counters;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryWriter;
@@ -26,8 +28,11 @@ import dev.piton.sim.run.SimulatedHost;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.TraceEvent;
+import dev.piton.sim.trace.TraceEvent.FaultAction;
 import dev.piton.sim.trace.TraceSummary;
+import dev.piton.sim.trace.VoterChange;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Starts a cluster on this machine, imports a repository, replays a trace and records a history.
@@ -64,8 +70,11 @@ public final class LocalSimulation {
   private final Consumer<String> progress;
   private final Map<String, String> setup = new LinkedHashMap<>();
   private final LocalCluster cluster;
-  private final NodeLauncher launcher;
-  private final List<NodeProcess> nodes;
+
+  /** Every node but the spare stores. */
+  private final List<NodeProcess> nodes = new ArrayList<>();
+
+  private final List<NodeProcess> spareStores = new ArrayList<>();
 
   private LocalSimulation(
       SimulationOptions options, TraceSummary summary, Consumer<String> progress)
@@ -74,9 +83,19 @@ public final class LocalSimulation {
     this.summary = summary;
     this.progress = progress;
     cluster = LocalCluster.create(options.workDirectory().resolve("cluster"), createShape());
-    launcher = ClusterProcesses.createLauncher(options.executable());
-    nodes =
-        cluster.getNodes().stream().map(node -> new NodeProcess(cluster, launcher, node)).toList();
+    NodeLauncher launcher = ClusterProcesses.createLauncher(options.executable());
+    boolean hasDiskFault =
+        summary.getFaults().stream()
+            .map(TraceEvent.Fault::action)
+            .anyMatch(
+                action -> action == FaultAction.HANG_DISK || action == FaultAction.FAIL_WRITEBACK);
+    Path diskFaultLibrary =
+        hasDiskFault ? NativeTools.findTool(options.executable(), "piton-disk-faults.so") : null;
+    List<LocalNode> stores = cluster.getNodes(Role.STORE);
+    for (LocalNode node : cluster.getNodes()) {
+      (stores.indexOf(node) < options.storeCount() ? nodes : spareStores)
+          .add(NodeProcess.create(cluster, launcher, node, diskFaultLibrary));
+    }
   }
 
   /** Writes the history. No node is running when this returns or throws. */
@@ -103,7 +122,7 @@ public final class LocalSimulation {
   }
 
   private ClusterShape createShape() {
-    int hostCount = options.useProcesses() ? summary.getHosts().last() + 1 : 0;
+    int hostCount = options.jobMode().usesProcesses() ? summary.getHosts().last() + 1 : 0;
     if (hostCount > MAX_PROCESS_HOST_COUNT) {
       throw PitonException.invalidRequest(
           "host_count=%d exceeds the %d that can run as processes on one machine"
@@ -116,8 +135,14 @@ public final class LocalSimulation {
     long heapBytes =
         Math.clamp(
             MachineResources.getMemoryBytes() / 3 / Math.max(1, serverCount), 512L << 20, 4L << 30);
+    int spareCount =
+        summary.getFaults().stream()
+            .flatMap(fault -> Stream.ofNullable(fault.voterChange()))
+            .mapToInt(VoterChange::addedCount)
+            .max()
+            .orElse(0);
     return new ClusterShape(
-        options.storeCount(),
+        options.storeCount() + spareCount,
         options.centralCount(),
         TraceEvent.REGION_COUNT,
         options.cachesPerRegion(),
@@ -129,7 +154,12 @@ public final class LocalSimulation {
   private void runCluster(ClusterWiring wiring, HistoryWriter history, String branch)
       throws IOException, InterruptedException {
     progress.accept("Starting " + nodes.size() + " nodes");
-    cluster.start(launcher);
+    StoreMembership membership =
+        new StoreMembership(cluster, nodes.subList(0, options.storeCount()), spareStores);
+    for (NodeProcess node : nodes) {
+      node.startIfStopped();
+    }
+    Tasks.runAll(nodes, NodeProcess::waitUntilReady);
     setup.put("machine", MachineResources.describeMachine());
     setup.put(
         "cluster",
@@ -142,10 +172,11 @@ public final class LocalSimulation {
     try (PitonClient stores =
             PitonClient.connect(ClusterProcesses.listStoreUrls(cluster), cluster.getToken());
         HostFleet fleet = new HostFleet(wiring);
-        FaultInjector faults = new FaultInjector(wiring, nodes, fleet, history);
+        FaultInjector faults = new FaultInjector(wiring, nodes, membership, fleet, history);
         ProcessReadExecutor processes =
             new ProcessReadExecutor(
                 options.executable(),
+                options.jobMode(),
                 cluster.getToken(),
                 options.workDirectory().resolve("jobs"))) {
       long importedCount = importRepository(stores, branch);
@@ -160,7 +191,7 @@ public final class LocalSimulation {
       JobRunner runner =
           new JobRunner(
               history,
-              options.useProcesses() ? processes : new SdkReadExecutor(),
+              options.jobMode().usesProcesses() ? processes : new SdkReadExecutor(),
               cluster.getToken());
       // Connecting first keeps the handshakes, and the compilation that they cause, from the start.
       runner.prepareHosts(fleet.getHosts(), 0);
@@ -212,10 +243,10 @@ public final class LocalSimulation {
 
   private void addHosts(HostFleet fleet, Repository stores) {
     int hostCount = summary.getHosts().size();
-    if (options.useProcesses()) {
+    if (options.jobMode().usesProcesses()) {
       summary.getHosts().forEach(fleet::addProcessHost);
       setup.put("hosts", hostCount + " host processes");
-      setup.put("jobs", "piton processes that write real files");
+      setup.put("jobs", options.jobMode().describeProcesses());
       return;
     }
     long cacheBytes =
@@ -246,11 +277,11 @@ public final class LocalSimulation {
         options.warmUp().toSeconds()
             + " s of reads and merges unrelated to the trace, checked but not timed");
     List<PackedHost> packedHosts =
-        IntStream.range(0, options.useProcesses() ? 0 : WARM_UP_HOST_COUNT)
+        IntStream.range(0, options.jobMode().usesProcesses() ? 0 : WARM_UP_HOST_COUNT)
             .mapToObj(fleet::createWarmUpHost)
             .toList();
     List<SimulatedHost> hosts =
-        options.useProcesses()
+        options.jobMode().usesProcesses()
             ? fleet.getHosts()
             : packedHosts.stream().map(PackedHost::getHost).toList();
     try {
@@ -274,7 +305,7 @@ public final class LocalSimulation {
           new CounterSampler.Source(
               node.getName(), node.node().role().getWireName(), node.getMonitor()::readCounters));
     }
-    if (!options.useProcesses()) {
+    if (!options.jobMode().usesProcesses()) {
       sources.add(
           new CounterSampler.Source(
               "packed-hosts", Role.HOST.getWireName(), fleet::readPackedCounters));

@@ -1,5 +1,6 @@
 package dev.piton.sim.local;
 
+import dev.piton.api.Deadline;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
 import dev.piton.cluster.NodeLauncher;
@@ -10,12 +11,60 @@ import dev.piton.sim.run.NodeMonitor;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
-/** A node of the local cluster. The cluster tracks its process by id and start time. */
-record NodeProcess(LocalCluster cluster, NodeLauncher launcher, LocalNode node)
+/**
+ * A node of the local cluster. The cluster tracks its process by id and start time.
+ *
+ * @param disk null unless the trace has a disk fault
+ */
+record NodeProcess(
+    LocalCluster cluster, NodeLauncher launcher, LocalNode node, @Nullable FaultyDisk disk)
     implements FaultSubject {
   private static final int CORRUPTED_FILE_COUNT = 3;
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Preloads {@code diskFaultLibrary} into the node, unless it is null. */
+  static NodeProcess create(
+      LocalCluster cluster, NodeLauncher launcher, LocalNode node, @Nullable Path diskFaultLibrary)
+      throws IOException {
+    if (diskFaultLibrary == null) {
+      return new NodeProcess(cluster, launcher, node, null);
+    }
+    FaultyDisk disk = FaultyDisk.create(diskFaultLibrary, node.dataDirectory());
+    Map<String, String> environment = new HashMap<>(launcher.environment());
+    environment.putAll(disk.getVariables());
+    return new NodeProcess(
+        cluster, new NodeLauncher(launcher.executable(), environment), node, disk);
+  }
+
+  FaultyDisk getDisk() {
+    return Objects.requireNonNull(disk);
+  }
+
+  void startIfStopped() throws IOException {
+    if (!isRunning()) {
+      cluster.startNode(node.name(), launcher);
+    }
+  }
+
+  void waitUntilReady() throws IOException, InterruptedException {
+    cluster.waitUntilReady(node.name(), START_TIMEOUT);
+  }
+
+  /** Returns once the node answers or has exited, or after a timeout. */
+  void waitUntilListening() throws IOException, InterruptedException {
+    Deadline deadline = Deadline.after(START_TIMEOUT);
+    while (isRunning() && !getMonitor().isListening() && !deadline.isExpired()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
 
   @Override
   public String getName() {

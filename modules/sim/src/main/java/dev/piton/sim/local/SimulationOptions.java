@@ -1,6 +1,7 @@
 package dev.piton.sim.local;
 
 import dev.piton.model.PitonException;
+import dev.piton.sim.run.JobMode;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * How a simulation on one machine is set up.
  *
  * @param executable the distribution's {@code bin/piton}
- * @param useProcesses runs each host and each read as a process; otherwise they share this JVM
+ * @param jobMode if reads are processes, so are hosts; otherwise both share this JVM
  * @param hostCacheBytes null for a tenth of the compressed tip, as far as the heap allows
  * @param workDirectory an empty directory for the cluster and the jobs' files
  * @param maxRateP99 null replays the trace once; otherwise the checkout p99 within which to search
@@ -26,7 +27,7 @@ public record SimulationOptions(
     int cachesPerRegion,
     Duration roundTrip,
     Duration warmUp,
-    boolean useProcesses,
+    JobMode jobMode,
     @Nullable Long hostCacheBytes,
     @Nullable Duration maxRateP99) {
   public SimulationOptions {

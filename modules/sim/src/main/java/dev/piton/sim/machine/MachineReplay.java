@@ -64,6 +64,9 @@ public final class MachineReplay {
   private final TraceShares.Totals totals;
   private final long startMicros;
 
+  /** Used only by the thread that samples the machine. */
+  private double cpuSeconds;
+
   private MachineReplay(MachineOptions options) throws IOException {
     this.options = options;
     config = DeployedHosts.readNode(options.deployment(), options.node());
@@ -89,16 +92,23 @@ public final class MachineReplay {
     HostPort clockListener = options.clockListener();
     try (ClockReference _ = clockListener == null ? null : new ClockReference(clockListener);
         HistoryWriter history = new HistoryWriter(options.history(), options.node());
+        ProcessReadExecutor processes =
+            new ProcessReadExecutor(
+                options.executable(),
+                options.jobMode(),
+                options.token(),
+                options.workDirectory().resolve("jobs"));
         CounterSampler _ =
-            new CounterSampler(machine.listCounterSources(), history, machine.startMicros)) {
+            new CounterSampler(
+                machine.listCounterSources(processes), history, machine.startMicros)) {
       Map<String, String> setup = new LinkedHashMap<>();
       setup.put("cluster", "deployed nodes: " + machine.totals.cluster());
       if (!machine.jobs.isEmpty()) {
-        machine.runJobs(history);
+        machine.runJobs(history, processes);
         setup.put(
             "jobs",
-            options.useProcesses()
-                ? "piton processes that write real files"
+            options.jobMode().usesProcesses()
+                ? options.jobMode().describeProcesses()
                 : "through the SDK and the host's node: they verify and hash every file, and write none");
         setup.put(
             "warm_up",
@@ -121,18 +131,18 @@ public final class MachineReplay {
     return startMicros + totals.durationMicros();
   }
 
-  private void runJobs(HistoryWriter history) throws IOException, InterruptedException {
+  private void runJobs(HistoryWriter history, ProcessReadExecutor processes)
+      throws IOException, InterruptedException {
     Path socket = config.listeners().socket();
     String url = socket == null ? getLoopbackUrl().toString() : "unix://" + socket;
     try (ClockProber _ =
             new ClockProber(options.clockReferences(), CLOCK_PROBE_PERIOD, history::writeRecord);
-        PitonClient client = PitonClient.connect(url, options.token());
-        ProcessReadExecutor processes =
-            new ProcessReadExecutor(
-                options.executable(), options.token(), options.workDirectory().resolve("jobs"))) {
+        PitonClient client = PitonClient.connect(url, options.token())) {
       JobRunner runner =
           new JobRunner(
-              history, options.useProcesses() ? processes : new SdkReadExecutor(), options.token());
+              history,
+              options.jobMode().usesProcesses() ? processes : new SdkReadExecutor(),
+              options.token());
       Map<Integer, SimulatedHost> hosts = new TreeMap<>();
       jobs.forEach(job ->
           hosts.computeIfAbsent(job.host(), number -> new SimulatedHost(number, client, url)));
@@ -189,12 +199,12 @@ public final class MachineReplay {
     return http.toUrl("http");
   }
 
-  private List<CounterSampler.Source> listCounterSources() {
+  private List<CounterSampler.Source> listCounterSources(ProcessReadExecutor processes) {
     List<CounterSampler.Source> sources = new ArrayList<>();
     String tier = config.role().getWireName();
     sources.add(
         new CounterSampler.Source(
-            config.name() + "/machine", tier + "_machine", MachineReplay::readMachineCounters));
+            config.name() + "/machine", tier + "_machine", () -> readMachineCounters(processes)));
     if (config.listeners().http() != null) {
       sources.add(
           new CounterSampler.Source(
@@ -207,12 +217,17 @@ public final class MachineReplay {
   }
 
   /**
-   * Counts the whole machine, jobs included, but not niced work such as the inspection of files.
+   * Counts the whole machine, jobs included, but not the creation and removal of containers, or
+   * niced work such as the inspection of files.
    */
-  private static Map<String, Double> readMachineCounters() throws IOException {
+  private Map<String, Double> readMachineCounters(ProcessReadExecutor processes)
+      throws IOException {
     // The first line is: cpu user nice system idle iowait irq softirq. See proc_stat(5).
     String[] fields = Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1);
     long ticks = IntStream.of(1, 3, 6, 7).mapToLong(index -> Long.parseLong(fields[index])).sum();
-    return Map.of(Counters.CPU_SECONDS, ticks / CLOCK_TICKS_PER_SECOND);
+    // Ticks are coarser than the containers' time, and a counter that decreases means a restart.
+    cpuSeconds =
+        Math.max(cpuSeconds, ticks / CLOCK_TICKS_PER_SECOND - processes.getContainerCpuSeconds());
+    return Map.of(Counters.CPU_SECONDS, cpuSeconds);
   }
 }

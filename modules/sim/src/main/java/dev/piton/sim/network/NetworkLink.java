@@ -31,7 +31,8 @@ final class NetworkLink implements AutoCloseable {
 
   /** The conditions of the link, which may change at any time. */
   interface Conditions {
-    long getDelayNanos();
+    /** Returns the delay toward the server if {@code isForward}, else back. */
+    long getDelayNanos(boolean isForward);
 
     /** Tells about the bytes toward the server if {@code isForward}, else those back. */
     boolean isBlocked(boolean isForward);
@@ -76,7 +77,8 @@ final class NetworkLink implements AutoCloseable {
     try (client;
         Socket server = new Socket()) {
       // TCP's handshake takes one round trip, and needs both directions.
-      Thread.sleep(Duration.ofNanos(2 * conditions.getDelayNanos()));
+      Thread.sleep(
+          Duration.ofNanos(conditions.getDelayNanos(true) + conditions.getDelayNanos(false)));
       waitUntilUnblocked(true);
       waitUntilUnblocked(false);
       server.connect(target);
@@ -84,8 +86,8 @@ final class NetworkLink implements AutoCloseable {
       server.setTcpNoDelay(true);
       BlockingQueue<Chunk> forward = new LinkedBlockingQueue<>(MAX_QUEUED_CHUNK_COUNT);
       BlockingQueue<Chunk> backward = new LinkedBlockingQueue<>(MAX_QUEUED_CHUNK_COUNT);
-      tasks.add(executor.submit(() -> readChunks(client, forward)));
-      tasks.add(executor.submit(() -> readChunks(server, backward)));
+      tasks.add(executor.submit(() -> readChunks(client, forward, true)));
+      tasks.add(executor.submit(() -> readChunks(server, backward, false)));
       tasks.add(executor.submit(() -> writeChunks(forward, server, true)));
       writeChunks(backward, client, false);
     } catch (IOException | InterruptedException | RejectedExecutionException ended) {
@@ -95,7 +97,7 @@ final class NetworkLink implements AutoCloseable {
     }
   }
 
-  private boolean readChunks(Socket source, BlockingQueue<Chunk> queue)
+  private boolean readChunks(Socket source, BlockingQueue<Chunk> queue, boolean isForward)
       throws InterruptedException {
     byte[] buffer = new byte[BUFFER_SIZE_BYTES];
     int byteCount;
@@ -108,7 +110,8 @@ final class NetworkLink implements AutoCloseable {
       conditions.countBytes(byteCount);
       queue.put(
           new Chunk(
-              System.nanoTime() + conditions.getDelayNanos(), Arrays.copyOf(buffer, byteCount)));
+              System.nanoTime() + conditions.getDelayNanos(isForward),
+              Arrays.copyOf(buffer, byteCount)));
     } while (byteCount > 0);
     return true;
   }

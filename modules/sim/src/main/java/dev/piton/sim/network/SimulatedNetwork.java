@@ -15,20 +15,23 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
- * The proxied links of a local cluster: the round trip between regions, and partitions.
- * Thread-safe.
+ * The proxied links of a local cluster: the round trip between regions, slow senders and
+ * partitions. Thread-safe.
  */
 public final class SimulatedNetwork implements AutoCloseable {
   /** A node, or a set of hosts that share their fate. */
   public record Endpoint(String name, int region) {}
 
-  /** A partition in force. */
-  public interface Partition {
+  /** A partition or a delay in force. */
+  public interface NetworkFault {
     void heal();
   }
 
   private record Route(Endpoint from, Endpoint to, int port) {}
 
+  private record Delay(Predicate<Endpoint> isSender, long nanos) {}
+
+  private final List<Delay> delays = new CopyOnWriteArrayList<>();
   private final Map<Route, NetworkLink> links = new HashMap<>();
   private final List<BiPredicate<Endpoint, Endpoint>> blockedPaths = new CopyOnWriteArrayList<>();
   private final LongAdder crossRegionBytes = new LongAdder();
@@ -64,7 +67,7 @@ public final class SimulatedNetwork implements AutoCloseable {
   }
 
   /** Blocks traffic between the endpoints that {@code isInside} accepts and all others. */
-  public Partition startPartition(Predicate<Endpoint> isInside, TraceEvent.Direction direction) {
+  public NetworkFault startPartition(Predicate<Endpoint> isInside, TraceEvent.Direction direction) {
     BiPredicate<Endpoint, Endpoint> isBlocked =
         (sender, receiver) ->
             isInside.test(sender) != isInside.test(receiver)
@@ -75,6 +78,13 @@ public final class SimulatedNetwork implements AutoCloseable {
                 };
     blockedPaths.add(isBlocked);
     return () -> blockedPaths.remove(isBlocked);
+  }
+
+  /** Adds {@code duration} to everything that the endpoints that {@code isSender} accepts send. */
+  public NetworkFault startDelay(Predicate<Endpoint> isSender, Duration duration) {
+    Delay delay = new Delay(isSender, duration.toNanos());
+    delays.add(delay);
+    return () -> delays.remove(delay);
   }
 
   @Override
@@ -94,8 +104,12 @@ public final class SimulatedNetwork implements AutoCloseable {
     }
 
     @Override
-    public long getDelayNanos() {
-      return from.region() == to.region() ? 0 : crossRegionDelayNanos;
+    public long getDelayNanos(boolean isForward) {
+      long nanos = from.region() == to.region() ? 0 : crossRegionDelayNanos;
+      for (Delay delay : delays) {
+        nanos += delay.isSender().test(isForward ? from : to) ? delay.nanos() : 0;
+      }
+      return nanos;
     }
 
     @Override

@@ -13,7 +13,9 @@ import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
+import dev.piton.model.Limits;
 import dev.piton.model.ObjectId;
+import dev.piton.model.ObjectKind;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -36,6 +38,7 @@ final class MergeAttempt {
   private static final String AUTHOR = "Simulator <simulator@example.com>";
   private static final int MAX_INLINE_FILE_BYTES = 1 << 20;
   private static final int MAX_INLINE_TOTAL_BYTES = 16 << 20;
+  private static final int UPLOAD_BATCH_BYTES = 8 << 20;
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -43,6 +46,8 @@ final class MergeAttempt {
   private final Caller caller;
   private final String key;
   private final List<Draft> drafts = new ArrayList<>();
+  private final List<StoredObject> uploads = new ArrayList<>();
+  private long uploadBytes;
   private long contentDigest;
   private long inlineBytes;
   private int attemptCount;
@@ -161,6 +166,7 @@ final class MergeAttempt {
                   before == null ? FileMode.FILE : null,
                   null));
     }
+    uploadBatch();
     return files;
   }
 
@@ -171,7 +177,23 @@ final class MergeAttempt {
       return new FileEdit.Inline(content);
     }
     BlobId id = new BlobId(Digest.compute(content));
+    if (content.length <= Limits.MAX_OBJECT_BYTES) {
+      uploads.add(StoredObject.create(ObjectKind.BLOB, content));
+      uploadBytes += ObjectId.KEY_BYTES + uploads.getLast().encoded().length;
+      if (uploadBytes >= UPLOAD_BATCH_BYTES) {
+        uploadBatch();
+      }
+      return new FileEdit.Uploaded(id);
+    }
     return new FileEdit.Uploaded(
         repository.putBlob(caller, id, new ByteArrayInputStream(content)).id());
+  }
+
+  private void uploadBatch() {
+    if (!uploads.isEmpty()) {
+      repository.putObjects(caller, List.copyOf(uploads));
+      uploads.clear();
+      uploadBytes = 0;
+    }
   }
 }

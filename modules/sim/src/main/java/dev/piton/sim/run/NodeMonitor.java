@@ -45,6 +45,15 @@ public record NodeMonitor(URI url, String token) {
     }
   }
 
+  /** Whether the node answers, ready or not. */
+  public boolean isListening() {
+    try {
+      return !get("/v1/status").isEmpty();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   public Map<String, Double> readCounters() throws IOException {
     Map<String, Double> counters = new HashMap<>();
     for (String line : get("/metrics").lines().toList()) {

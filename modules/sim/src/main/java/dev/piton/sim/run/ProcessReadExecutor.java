@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -53,6 +54,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
   }
 
   private final Path executable;
+  private final @Nullable JobContainer container;
   private final List<String> sharedEnvironment;
   private final ProcessSpawner spawner = new ProcessSpawner();
   private final Path workDirectory;
@@ -71,18 +73,48 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
                   }));
 
   /** Creates {@code workDirectory}, which {@link #close} deletes. */
-  public ProcessReadExecutor(Path executable, String token, Path workDirectory) throws IOException {
-    this.executable = executable.toAbsolutePath();
+  public ProcessReadExecutor(Path executable, JobMode jobMode, String token, Path workDirectory)
+      throws IOException, InterruptedException {
+    this.executable = executable.toRealPath();
+    container = jobMode == JobMode.CONTAINER ? JobContainer.of(executable) : null;
     Map<String, String> variables = new HashMap<>(System.getenv());
     variables.put("PITON_TOKEN", token);
     variables.remove("PITON_URL");
     // The simulator's own JVM options are not the job's.
     variables.remove("PITON_JAVA_OPTIONS");
+    if (container != null) {
+      JobContainer.isolateVariables(variables);
+    }
     sharedEnvironment =
         variables.entrySet().stream()
             .map(entry -> entry.getKey() + "=" + entry.getValue())
             .toList();
-    this.workDirectory = Files.createDirectories(workDirectory);
+    this.workDirectory = Files.createDirectories(workDirectory).toRealPath();
+    if (container != null
+        && runCommand(List.of("/bin/sh", "-c", ":"), "", this.workDirectory) != 0) {
+      throw PitonException.invalidRequest(
+          "jobs=container needs root or user namespaces: " + readError(this.workDirectory));
+    }
+  }
+
+  /** Returns the CPU time that went into creating and removing containers. */
+  public double getContainerCpuSeconds() {
+    return container == null ? 0 : spawner.getOwnCpuSeconds();
+  }
+
+  private int runCommand(List<String> command, String url, Path directory)
+      throws IOException, InterruptedException {
+    List<String> environment = new ArrayList<>(sharedEnvironment);
+    environment.add("PITON_URL=" + url);
+    return spawner.runProcess(
+        container == null ? command : container.wrapCommand(command, directory, url),
+        environment,
+        directory);
+  }
+
+  private static String readError(Path directory) throws IOException {
+    return new String(Files.readAllBytes(directory.resolve(ProcessSpawner.ERROR_FILE)), UTF_8)
+        .strip();
   }
 
   @Override
@@ -104,21 +136,17 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       command.add("files");
     }
     read.paths().forEach(path -> command.add(path.isEmpty() ? "." : path));
-    List<String> environment = new ArrayList<>(sharedEnvironment);
-    environment.add("PITON_URL=" + host.getUrl());
     int exitCode;
     runningJobCount.incrementAndGet();
     try {
-      exitCode = spawner.runProcess(command, environment, jobDirectory);
+      exitCode = runCommand(command, Objects.requireNonNull(host.getUrl()), jobDirectory);
     } finally {
       runningJobCount.decrementAndGet();
     }
     if (exitCode == 0) {
       return () -> inspectAtLowPriority(read.operation(), jobDirectory);
     }
-    String message =
-        new String(Files.readAllBytes(jobDirectory.resolve(ProcessSpawner.ERROR_FILE)), UTF_8)
-            .strip();
+    String message = readError(jobDirectory);
     FileOperations.deleteRecursively(jobDirectory);
     switch (exitCode) {
       case EXIT_UNAVAILABLE -> throw PitonException.unavailable(message);

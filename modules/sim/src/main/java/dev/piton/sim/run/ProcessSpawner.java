@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Runs processes with one {@code posix_spawn} each, as a shell or a CI agent does. {@link
@@ -44,6 +45,7 @@ final class ProcessSpawner implements AutoCloseable {
   private static final String CLOSE_FROM = "posix_spawn_file_actions_addclosefrom_np";
   private static final MethodHandle DOWNCALL = linkDowncall();
 
+  private final LongAdder ownCpuNanos = new LongAdder();
   private final SymbolLookup library = Linker.nativeLinker().defaultLookup();
   private final Map<String, Optional<MemorySegment>> functions = new ConcurrentHashMap<>();
 
@@ -149,7 +151,18 @@ final class ProcessSpawner implements AutoCloseable {
     try (Arena arena = Arena.ofConfined()) {
       long information = arena.allocate(STRUCT_BYTES, Long.BYTES).address();
       callFunction("waitid", P_PID, processId, information, WEXITED_WNOWAIT);
+      // The id that clock_getcpuclockid(3) returns. A zombie's clock includes its exit.
+      MemorySegment time = arena.allocate(JAVA_LONG, 2);
+      if (callFunction("clock_gettime", (~(long) processId << 3) | 2, time.address()) == 0) {
+        ownCpuNanos.add(
+            time.getAtIndex(JAVA_LONG, 0) * 1_000_000_000 + time.getAtIndex(JAVA_LONG, 1));
+      }
     }
+  }
+
+  /** Returns the CPU time of all processes that have exited, without that of their children. */
+  double getOwnCpuSeconds() {
+    return ownCpuNanos.sum() / 1e9;
   }
 
   private int reapProcess(int processId) {

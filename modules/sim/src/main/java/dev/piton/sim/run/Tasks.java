@@ -1,5 +1,6 @@
 package dev.piton.sim.run;
 
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 
 /** Runs blocking set-up work in parallel. */
 public final class Tasks {
@@ -32,12 +34,22 @@ public final class Tasks {
 
   /** Repeats {@code step} while Piton is unavailable or overloaded, for a bounded time. */
   public static <T> T retryTransient(Step<T> step) throws InterruptedException {
+    return retryStep(step, ErrorCode::isTransient);
+  }
+
+  /** As {@link #retryTransient}, but also while the request is refused as invalid. */
+  public static <T> T retryRefused(Step<T> step) throws InterruptedException {
+    return retryStep(step, code -> code.isTransient() || code == ErrorCode.INVALID_REQUEST);
+  }
+
+  private static <T> T retryStep(Step<T> step, Predicate<ErrorCode> isRetried)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     while (true) {
       try {
         return step.run();
       } catch (PitonException e) {
-        if (!e.getCode().isTransient() || System.nanoTime() - deadlineNanos > 0) {
+        if (!isRetried.test(e.getCode()) || System.nanoTime() - deadlineNanos > 0) {
           throw e;
         }
         Thread.sleep(RETRY_DELAY);

@@ -18,12 +18,16 @@ public record FaultTarget(Kind kind, int index) {
     REGION,
     HOST;
 
+    public boolean isStore() {
+      return this == STORE_LEADER || this == STORE_FOLLOWER;
+    }
+
     private boolean isIndexed() {
       return this == REGION_CACHE || this == REGION || this == HOST;
     }
 
     private String getWireName() {
-      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+      return TraceFields.formatKeyword(this);
     }
   }
 

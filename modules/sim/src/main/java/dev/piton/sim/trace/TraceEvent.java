@@ -119,18 +119,43 @@ public sealed interface TraceEvent {
     }
   }
 
-  /** A fault that is undone after {@code durationMillis}. */
+  /**
+   * A fault that is undone after {@code durationMillis}.
+   *
+   * @param delayMillis what {@link FaultAction#SLOW} adds
+   * @param voterChange present exactly for {@link FaultAction#CHANGE_VOTERS}
+   */
   record Fault(
       long atMicros,
       FaultAction action,
       FaultTarget target,
       long durationMillis,
-      Direction direction)
+      Direction direction,
+      long delayMillis,
+      @Nullable VoterChange voterChange)
       implements TraceEvent {
-    /** Returns the action, with the direction of a one-way partition. */
+    /** Returns the action with its parameters. */
     public String describeAction() {
-      return (action + (direction == Direction.BOTH ? "" : " " + direction))
-          .toLowerCase(Locale.ROOT);
+      String parameters = direction == Direction.BOTH ? "" : " " + direction;
+      if (action == FaultAction.SLOW) {
+        parameters = " " + delayMillis + " ms";
+      } else if (voterChange != null) {
+        parameters =
+            " %s +%d -%d %s"
+                .formatted(
+                    voterChange.absence(),
+                    voterChange.addedCount(),
+                    voterChange.removedCount(),
+                    voterChange.aftermath());
+      }
+      return action.getWireName() + parameters.toLowerCase(Locale.ROOT);
+    }
+
+    /** Whether this fault, or a step of it, is {@code step}. */
+    public boolean includesAction(FaultAction step) {
+      return action == step
+          || (voterChange != null
+              && (voterChange.absence() == step || voterChange.aftermath() == step));
     }
   }
 
@@ -139,9 +164,17 @@ public sealed interface TraceEvent {
     KILL,
     PAUSE,
     PARTITION,
+    SLOW,
     WIPE,
     ROLLBACK,
-    CORRUPT
+    CORRUPT,
+    HANG_DISK,
+    FAIL_WRITEBACK,
+    CHANGE_VOTERS;
+
+    String getWireName() {
+      return TraceFields.formatKeyword(this);
+    }
   }
 
   /** Which traffic a partition blocks, as seen from its target. */

@@ -2,7 +2,6 @@ package dev.piton.sim.trace;
 
 import dev.piton.model.PitonException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -77,14 +76,21 @@ final class TraceFields {
   }
 
   <E extends Enum<E>> E getEnum(String name, Class<E> type) {
+    return getChoice(name, List.of(type.getEnumConstants()));
+  }
+
+  <E extends Enum<E>> E getChoice(String name, List<E> choices) {
     String text = getString(name).strip();
-    for (E constant : type.getEnumConstants()) {
-      if (constant.name().equalsIgnoreCase(text)) {
-        return constant;
+    for (E choice : choices) {
+      if (formatKeyword(choice).equalsIgnoreCase(text)) {
+        return choice;
       }
     }
-    throw reject(
-        name, "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT));
+    throw reject(name, "one of " + choices.stream().map(TraceFields::formatKeyword).toList());
+  }
+
+  static String formatKeyword(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   List<String> getStrings(String name) {

@@ -22,6 +22,7 @@ public final class TraceReader implements AutoCloseable {
   private static final int MAX_FILE_SIZE_BYTES = 1 << 30;
   private static final long MAX_TIME_MILLIS = 7L * 24 * 3600 * 1000;
   private static final int MAX_DRAFT_COUNT = 100;
+  private static final long MAX_DELAY_MILLIS = 60_000;
 
   /** A watch that starts with the last job must end before the replay's drain timeout. */
   private static final long MAX_WATCH_MILLIS = 60_000;
@@ -129,12 +130,26 @@ public final class TraceReader implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw fields.reject("target", String.valueOf(e.getMessage()));
     }
+    FaultAction action = fields.getEnum("action", FaultAction.class);
+    if (action == FaultAction.CHANGE_VOTERS && !target.kind().isStore()) {
+      throw fields.reject("target", "store-leader or store-follower");
+    }
     return new TraceEvent.Fault(
         atMicros,
-        fields.getEnum("action", FaultAction.class),
+        action,
         target,
         fields.has("duration_ms") ? (long) fields.getNumber("duration_ms", MAX_TIME_MILLIS) : 0,
-        fields.has("direction") ? fields.getEnum("direction", Direction.class) : Direction.BOTH);
+        fields.has("direction") ? fields.getEnum("direction", Direction.class) : Direction.BOTH,
+        action == FaultAction.SLOW ? (long) fields.getNumber("delay_ms", MAX_DELAY_MILLIS) : 0,
+        action == FaultAction.CHANGE_VOTERS ? parseVoterChange(fields) : null);
+  }
+
+  private static VoterChange parseVoterChange(TraceFields fields) {
+    return new VoterChange(
+        fields.getChoice("absence", VoterChange.ABSENCES),
+        fields.getInt("add", VoterChange.MAX_CHANGE_COUNT),
+        fields.getInt("remove", VoterChange.MAX_CHANGE_COUNT),
+        fields.getChoice("aftermath", VoterChange.AFTERMATHS));
   }
 
   /** Removes the leading {@code ./} and trailing {@code /} that the API accepts. */

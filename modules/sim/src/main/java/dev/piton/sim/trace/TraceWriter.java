@@ -27,11 +27,21 @@ public final class TraceWriter implements AutoCloseable {
       case TraceEvent.Job job -> putJob(fields, job);
       case TraceEvent.Fault fault -> {
         fields.put("op", "fault");
-        fields.put("action", fault.action());
+        fields.put("action", fault.action().getWireName());
         fields.put("target", fault.target().toString());
         fields.put("duration_ms", fault.durationMillis());
         if (fault.direction() != TraceEvent.Direction.BOTH) {
           fields.put("direction", fault.direction());
+        }
+        if (fault.action() == TraceEvent.FaultAction.SLOW) {
+          fields.put("delay_ms", fault.delayMillis());
+        }
+        VoterChange change = fault.voterChange();
+        if (change != null) {
+          fields.put("absence", change.absence());
+          fields.put("add", change.addedCount());
+          fields.put("remove", change.removedCount());
+          fields.put("aftermath", change.aftermath());
         }
       }
     }

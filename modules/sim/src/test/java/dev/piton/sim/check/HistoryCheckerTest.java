@@ -113,6 +113,18 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void stopsComparingContentAtTheMergeOfAMissingHistory() throws IOException {
+    HistoryRecord[] records = {
+      createCat(40, "a/x", 3L, getAddedText(WRITE_X)),
+      createLanded(60, 3, 4, WRITE_Y),
+      createCat(80, "a/x", 4L, getAddedText(WRITE_X))
+    };
+    assertThat(findBroken(4, records)).containsExactly(LINEAR_HISTORY);
+    Path withoutAuditor = writeHistory(directory.resolve("no-auditor"), null, records[0]);
+    assertThat(findBroken(List.of(withoutAuditor), Duration.ZERO)).isEmpty();
+  }
+
+  @Test
   void rejectsAcknowledgedMergeThatIsLost() throws IOException {
     assertThat(findBroken(2, createLanded(20, 2, 3, WRITE_X))).containsExactly(DURABILITY);
   }

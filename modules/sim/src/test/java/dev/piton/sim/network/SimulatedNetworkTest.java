@@ -54,8 +54,24 @@ class SimulatedNetworkTest {
   }
 
   @Test
+  void slowSenderDelaysOnlyWhatItSends() throws IOException {
+    SimulatedNetwork.NetworkFault delay =
+        network.startDelay(endpoint -> endpoint.name().equals("central-0"), Duration.ofMillis(100));
+    long startNanos = System.nanoTime();
+    server.getOutputStream().write(1);
+    assertThat(client.getInputStream().read()).isEqualTo(1);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(100));
+    delay.heal();
+
+    network.startDelay(endpoint -> endpoint.name().equals("central-0"), Duration.ofHours(1));
+    client.getOutputStream().write(2);
+    assertThat(server.getInputStream().read()).isEqualTo(2);
+  }
+
+  @Test
   void oneWayPartitionHoldsOnlyThatDirectionUntilHealed() throws IOException {
-    SimulatedNetwork.Partition partition =
+    SimulatedNetwork.NetworkFault partition =
         network.startPartition(endpoint -> endpoint.region() == 1, TraceEvent.Direction.INBOUND);
     client.getOutputStream().write(1);
     server.getOutputStream().write(2);

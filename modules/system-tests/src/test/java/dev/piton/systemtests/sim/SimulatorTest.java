@@ -104,8 +104,12 @@ class SimulatorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sdk", "process"})
-  void answersAbsentPathsConflictsAndInvalidMerges(String jobMode) throws IOException {
+  @ValueSource(strings = {"sdk", "container"})
+  void answersAbsentPathsConflictsAndInvalidMerges(String preferredMode) throws IOException {
+    String jobMode =
+        preferredMode.equals("container") && !JobContainerTest.canCreateNamespaces()
+            ? "process"
+            : preferredMode;
     Path trace =
         Files.writeString(
             scratch.getPath().resolve("odd.jsonl"),
@@ -189,7 +193,9 @@ class SimulatorTest {
             "pause store-leader",
             "partition store-leader",
             "partition region:1",
+            "slow central-cache",
             "kill host:2",
+            "hang-disk store-leader",
             "wipe region-cache:1",
             "rollback store-follower",
             "kill central-cache",
@@ -204,7 +210,7 @@ class SimulatorTest {
       }
       String[] fault = faults.get(index).split(" ", -1);
       merged.add(
-          "{\"at_ms\":%d,\"op\":\"fault\",\"action\":\"%s\",\"target\":\"%s\",\"duration_ms\":1500}"
+          "{\"at_ms\":%d,\"op\":\"fault\",\"action\":\"%s\",\"target\":\"%s\",\"duration_ms\":1500,\"delay_ms\":50}"
               .formatted(atMillis, fault[0], fault[1]));
     }
     merged.addAll(lines);

@@ -1,7 +1,0 @@
-package dev.piton.cli.sim;
-
-/** How a simulation runs its reads. */
-enum JobMode {
-  SDK,
-  PROCESS
-}

@@ -1,0 +1,99 @@
+package dev.piton.sim.local;
+
+import dev.piton.sim.network.SimulatedNetwork;
+import dev.piton.sim.run.Tasks;
+import dev.piton.sim.trace.TraceEvent;
+import dev.piton.sim.trace.TraceEvent.FaultAction;
+import dev.piton.sim.trace.VoterChange;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The fault {@code change-voters}: the voters change while {@code absentVoter} is dead or cut off,
+ * and a second fault hits the others as it returns. It needs exclusive use of all stores.
+ */
+record MissedVoterChange(
+    StoreMembership membership,
+    SimulatedNetwork network,
+    NodeProcess absentVoter,
+    VoterChange change,
+    Duration duration) {
+  /** The stale voters get this long, once they run, to elect a leader that lacks entries. */
+  private static final Duration STALE_ELECTION_PERIOD = Duration.ofSeconds(4);
+
+  /** Returns once the initial voters are restored. */
+  void runFault() throws IOException, InterruptedException {
+    SimulatedNetwork.NetworkFault partition = () -> {};
+    if (change.absence() == FaultAction.PARTITION) {
+      partition =
+          network.startPartition(
+              endpoint -> endpoint.name().equals(absentVoter.getName()), TraceEvent.Direction.BOTH);
+    } else {
+      absentVoter.kill();
+    }
+    try {
+      changeVoters();
+      Thread.sleep(duration);
+      if (change.aftermath() == FaultAction.KILL) {
+        killLeader(partition);
+      } else {
+        loseDisks(partition);
+      }
+    } finally {
+      partition.heal();
+      if (!Thread.currentThread().isInterrupted()) {
+        Tasks.runAll(membership.getVoters(), NodeProcess::startIfStopped);
+        membership.restoreVoters();
+      }
+    }
+  }
+
+  private void changeVoters() throws IOException, InterruptedException {
+    for (NodeProcess spare : membership.getSpares().subList(0, change.addedCount())) {
+      membership.addVoter(spare, listOtherVoters());
+    }
+    for (int index = 0; index < change.removedCount(); index++) {
+      membership.removeVoter(listOtherVoters().getFirst(), listOtherVoters());
+    }
+  }
+
+  private void killLeader(SimulatedNetwork.NetworkFault partition)
+      throws IOException, InterruptedException {
+    NodeProcess leader = StoreMembership.requireLeader(listOtherVoters());
+    leader.kill();
+    partition.heal();
+    absentVoter.startIfStopped();
+    List<NodeProcess> survivors =
+        membership.getVoters().stream().filter(voter -> !voter.equals(leader)).toList();
+    // A voter that restarts may have to wait for the dead one, as the recovery gate documents.
+    if (change.absence() == FaultAction.PARTITION && survivors.size() > 1) {
+      StoreMembership.requireLeader(survivors);
+    }
+    Thread.sleep(duration);
+  }
+
+  /**
+   * Stops the other voters. The largest minority of the voters returns first, without its data, so
+   * for a while no running store knows of the change.
+   */
+  private void loseDisks(SimulatedNetwork.NetworkFault partition)
+      throws IOException, InterruptedException {
+    List<NodeProcess> damagedVoters =
+        listOtherVoters().stream()
+            .filter(membership.getInitialVoters()::contains)
+            .limit((membership.getVoters().size() - 1) / 2)
+            .toList();
+    Tasks.runAll(listOtherVoters(), NodeProcess::kill);
+    Tasks.runAll(damagedVoters, voter -> voter.restart(change.aftermath(), 0));
+    partition.heal();
+    absentVoter.startIfStopped();
+    Tasks.runAll(damagedVoters, NodeProcess::waitUntilListening);
+    absentVoter.waitUntilListening();
+    Thread.sleep(STALE_ELECTION_PERIOD);
+  }
+
+  private List<NodeProcess> listOtherVoters() {
+    return membership.getVoters().stream().filter(voter -> !voter.equals(absentVoter)).toList();
+  }
+}

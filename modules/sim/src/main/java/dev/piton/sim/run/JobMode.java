@@ -1,0 +1,19 @@
+package dev.piton.sim.run;
+
+/** How a simulation runs its reads. */
+public enum JobMode {
+  SDK,
+  PROCESS,
+  CONTAINER;
+
+  /** Whether each read is a {@code piton} process. */
+  public boolean usesProcesses() {
+    return this != SDK;
+  }
+
+  /** Describes the jobs of a mode that {@link #usesProcesses}, for the report. */
+  public String describeProcesses() {
+    return "piton processes that write real files"
+        + (this == CONTAINER ? ", each in new mount and PID namespaces" : "");
+  }
+}
