@@ -66,10 +66,17 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   CompletableFuture<Void> transferLeadership(@Nullable String nodeId);
 
-  /** Replaces the configured addresses. New connections use them; the voters do not change. */
+  /**
+   * Replaces the configured stores. New connections and the recovery gate use them; the voters do
+   * not change.
+   */
   void updateAddresses(List<Voter> addresses);
 
-  /** Replicates the log to {@code voter}, then commits it as a voter. Leader only; idempotent. */
+  /**
+   * Replicates the log to {@code voter}, then commits it as a voter. Leader only; idempotent. The
+   * caller first adds it to this replica's configuration, which a recovery relies on if the log is
+   * lost.
+   */
   CompletableFuture<Void> addVoter(Voter voter);
 
   /** Commits a configuration without {@code nodeId}. Leader only; idempotent. */

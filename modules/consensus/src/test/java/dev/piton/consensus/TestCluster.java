@@ -130,6 +130,22 @@ final class TestCluster implements AutoCloseable {
     return waitForLeader();
   }
 
+  /** Starts a new node, and adds it to the voters. Only the leader's configuration changes. */
+  TestNode addVoter(TestNode leader, String nodeId) throws IOException {
+    List<String> voterIds = Stream.concat(leader.voterIds.stream(), Stream.of(nodeId)).toList();
+    TestNode node = addNode(nodeId, voterIds);
+    configureStores(leader, voterIds);
+    startNode(node);
+    leader.log.addVoter(getAddress(leader, node)).join();
+    return node;
+  }
+
+  /** Changes the configuration of the running {@code node}. */
+  void configureStores(TestNode node, List<String> nodeIds) throws IOException {
+    node.voterIds = nodeIds;
+    node.log.updateAddresses(createOptions(node).voters());
+  }
+
   void stopNode(TestNode node) {
     node.port = 0;
     if (node.log != null) {

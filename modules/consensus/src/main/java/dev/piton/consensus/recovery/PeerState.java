@@ -4,14 +4,18 @@ import dev.piton.consensus.storage.Binary;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.Membership;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * A replica's answer to a probe.
  *
  * @param lastPosition the last synced entry; on a leader, the last entry that it may have sent
+ * @param membership the last synced configuration, read after {@code syncedPosition}
  * @param recovered whether the replica's gate is open
  * @param leader whether the replica leads {@code term}
  * @param timeMillis the replica's wall clock
+ * @param configuredIds see {@link KnownStores}
+ * @param pastVoterIds see {@link KnownStores}
  */
 public record PeerState(
     long term,
@@ -20,7 +24,10 @@ public record PeerState(
     Membership membership,
     boolean recovered,
     boolean leader,
-    long timeMillis) {
+    long timeMillis,
+    LogPosition syncedPosition,
+    List<String> configuredIds,
+    List<String> pastVoterIds) {
   public byte[] encode() {
     return Binary.encode(output -> {
       output.writeLong(term);
@@ -32,19 +39,36 @@ public record PeerState(
       output.writeBoolean(recovered);
       output.writeBoolean(leader);
       output.writeLong(timeMillis);
+      output.writeLong(syncedPosition.term());
+      output.writeLong(syncedPosition.index());
+      Binary.writeList(output, configuredIds, output::writeUTF);
+      Binary.writeList(output, pastVoterIds, output::writeUTF);
     });
   }
 
+  /** The fields after {@code timeMillis} are optional, so that stores can upgrade one at a time. */
   static PeerState decode(byte[] bytes) throws IOException {
     var input = Binary.openInput(bytes);
-    return new PeerState(
-        input.readLong(),
-        new LogPosition(input.readLong(), input.readLong()),
-        input.readLong(),
+    long term = input.readLong();
+    var lastPosition = new LogPosition(input.readLong(), input.readLong());
+    long appliedIndex = input.readLong();
+    var membership =
         new Membership(
-            Binary.readList(input, input::readUTF), Binary.readList(input, input::readUTF)),
-        input.readBoolean(),
-        input.readBoolean(),
-        input.readLong());
+            Binary.readList(input, input::readUTF), Binary.readList(input, input::readUTF));
+    boolean recovered = input.readBoolean();
+    boolean leader = input.readBoolean();
+    long timeMillis = input.readLong();
+    boolean extended = input.available() > 0;
+    return new PeerState(
+        term,
+        lastPosition,
+        appliedIndex,
+        membership,
+        recovered,
+        leader,
+        timeMillis,
+        extended ? new LogPosition(input.readLong(), input.readLong()) : lastPosition,
+        extended ? Binary.readList(input, input::readUTF) : List.of(),
+        extended ? Binary.readList(input, input::readUTF) : List.of());
   }
 }

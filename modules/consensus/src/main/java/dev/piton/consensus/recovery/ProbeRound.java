@@ -5,51 +5,115 @@ import dev.piton.consensus.storage.Membership;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
  * The states that one round of probes returned, and the rule that says whether they cover
- * everything that this replica may have lost. Free of I/O.
+ * everything that this replica may have lost. {@code spec/membership.pml} models it. Free of I/O.
  *
  * @param states by node id, this replica's own state included
- * @param configuredVoterIds the membership if no log has one, as in a new cluster
+ * @param initialVoterIds this replica's membership if no log has one, as in a new cluster
  */
 record ProbeRound(
-    Map<String, PeerState> states, List<String> configuredVoterIds, Set<String> lostPeerIds) {
+    Map<String, PeerState> states, List<String> initialVoterIds, Set<String> lostPeerIds) {
 
   /** Returns the membership of the most recent log, because the local one may be stale. */
-  Membership getMembership() {
+  private Optional<Membership> findLoggedMembership() {
     return states.values().stream()
         .filter(state -> !state.membership().voterIds().isEmpty())
-        .max(Comparator.comparing(PeerState::lastPosition))
-        .map(PeerState::membership)
-        .orElse(new Membership(configuredVoterIds, List.of()));
+        .max(Comparator.comparing(PeerState::syncedPosition))
+        .map(PeerState::membership);
   }
 
+  private Membership getMembership() {
+    return findLoggedMembership().orElse(new Membership(initialVoterIds, List.of()));
+  }
+
+  /**
+   * Returns every store that may be a voter. Even the most recent log is stale if the voters that
+   * stored a later membership have lost it. The leader that left this log's membership was one of
+   * its voters, and its configuration names the store that it added.
+   */
+  Set<String> getPossibleVoterIds() {
+    Set<String> nodeIds = getMembership().getAllVoterIds();
+    states.values().forEach(state -> nodeIds.addAll(state.configuredIds()));
+    return nodeIds;
+  }
+
+  /** Returns the possible voters that have not answered, and are neither lost nor removed. */
   List<String> getMissingPeerIds() {
-    return getMembership().getAllVoterIds().stream()
-        .filter(nodeId -> !states.containsKey(nodeId) && !lostPeerIds.contains(nodeId))
-        .toList();
+    Set<String> nodeIds = getPossibleVoterIds();
+    nodeIds.removeAll(getRemovedIds(nodeIds.size()));
+    nodeIds.removeAll(states.keySet());
+    nodeIds.removeAll(lostPeerIds);
+    return List.copyOf(nodeIds);
+  }
+
+  /**
+   * Returns the past voters that the most recent log has removed, unless they may have been added
+   * again. That needs a majority of its voters to have lost the later membership, and so to be a
+   * minority of {@code possibleVoterCount}.
+   */
+  private Set<String> getRemovedIds(int possibleVoterCount) {
+    Membership membership = findLoggedMembership().orElse(Membership.EMPTY);
+    int voterCount = membership.voterIds().size();
+    if (!membership.oldVoterIds().isEmpty()) {
+      voterCount = Math.min(voterCount, membership.oldVoterIds().size());
+    }
+    Set<String> nodeIds = new TreeSet<>();
+    if (voterCount > 0 && 2 * (voterCount / 2 + 1) >= possibleVoterCount) {
+      states.values().forEach(state -> nodeIds.addAll(state.pastVoterIds()));
+      nodeIds.removeAll(membership.getAllVoterIds());
+    }
+    return nodeIds;
   }
 
   long getHighestTerm() {
     return states.values().stream().mapToLong(PeerState::term).max().orElse(0);
   }
 
+  /**
+   * Returns the highest position of a voter or a leader. Another store cannot be elected, so an
+   * uncommitted entry that only it holds would never arrive. It counts if it has applied an entry
+   * that every voter has lost, so that they do not continue without that entry.
+   */
   LogPosition getHighestPosition() {
-    return states.values().stream()
-        .map(PeerState::lastPosition)
+    Set<String> voterIds = getMembership().getAllVoterIds();
+    LogPosition voterPosition =
+        getHighestPosition((nodeId, state) -> voterIds.contains(nodeId) || state.leader());
+    return LogPosition.max(
+        voterPosition,
+        getHighestPosition((_, state) -> state.appliedIndex() > voterPosition.index()));
+  }
+
+  private LogPosition getHighestPosition(BiPredicate<String, PeerState> filter) {
+    return states.entrySet().stream()
+        .filter(entry -> filter.test(entry.getKey(), entry.getValue()))
+        .map(entry -> entry.getValue().lastPosition())
         .reduce(LogPosition.EMPTY, LogPosition::max);
   }
 
   /**
-   * Every voter answered, or a majority of recovered voters that includes the leader of the highest
-   * term did. Replicas that are themselves recovering cannot confirm each other's logs, and only
-   * the leader knows the entries for which it still counts a lost acknowledgement.
+   * Returns whether this replica would start a new cluster without a store that a peer is
+   * configured with. Two such clusters could have disjoint majorities.
+   */
+  boolean hasIncompleteInitialVoters() {
+    return findLoggedMembership().isEmpty() && !initialVoterIds.containsAll(getPossibleVoterIds());
+  }
+
+  /**
+   * Every possible voter answered, or a majority of recovered voters that includes the leader of
+   * the highest term did. Replicas that are themselves recovering cannot confirm each other's logs,
+   * and only the leader knows the entries for which it still counts a lost acknowledgement.
    */
   boolean isSufficient() {
-    if (getMissingPeerIds().isEmpty()) {
+    if (hasIncompleteInitialVoters()) {
+      return false;
+    } else if (getMissingPeerIds().isEmpty()) {
       return true;
     }
     Set<String> recoveredIds =

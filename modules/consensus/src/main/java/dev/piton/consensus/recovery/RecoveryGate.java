@@ -1,7 +1,6 @@
 package dev.piton.consensus.recovery;
 
 import dev.piton.consensus.ReplicatedLogOptions;
-import dev.piton.consensus.Voter;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.transport.TransportClient;
 import java.io.IOException;
@@ -22,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps Raft safe when a replica returns with an old or empty disk. A replica cannot detect its own
- * rollback, so every start passes three phases, which {@code spec/recovery_gate.pml} models:
+ * rollback, so every start passes three phases, which the models in {@code spec/} check:
  *
  * <ol>
  *   <li>Probing: the replica only answers probes, and learns a bound on what it may have promised.
@@ -44,26 +43,33 @@ public final class RecoveryGate {
   private static final int KEEPALIVE_INTERVAL_COUNT = 8;
 
   private final ReplicatedLogOptions options;
-  private final List<String> configuredVoterIds;
+  private final List<String> initialVoterIds;
+  private final KnownStores knownStores;
   private final GatedReplica replica;
   private final PeerClocks clocks;
   private final Prober prober;
   private final VoteFence fence = new VoteFence();
   private final Set<String> knownPeerIds = new TreeSet<>();
   private final Set<String> peerIdsInProbe = ConcurrentHashMap.newKeySet();
+  private final Set<String> fencedCandidateIds = ConcurrentHashMap.newKeySet();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
 
+  private boolean loggedIncompleteVoters;
   private volatile @Nullable LogPosition bound;
   private volatile boolean open;
   private volatile List<String> awaitedPeerIds = List.of();
 
-  public RecoveryGate(ReplicatedLogOptions options, GatedReplica replica, TransportClient client) {
+  public RecoveryGate(
+      ReplicatedLogOptions options,
+      KnownStores knownStores,
+      GatedReplica replica,
+      TransportClient client) {
     this.options = options;
-    this.configuredVoterIds = options.voters().stream().map(Voter::nodeId).toList();
+    this.initialVoterIds = KnownStores.listNodeIds(options.voters());
+    this.knownStores = knownStores;
     this.replica = replica;
     this.clocks = new PeerClocks(options.nodeId());
     this.prober = new Prober(client, clocks);
-    knownPeerIds.addAll(configuredVoterIds);
   }
 
   /** Returns whether the replica may process Raft messages: the probing phase is over. */
@@ -81,6 +87,9 @@ public final class RecoveryGate {
 
   /** Returns whether Raft may consider this vote or pre-vote request. */
   public boolean allowsVote(String candidateId, long term, LogPosition candidatePosition) {
+    if (fence.isFenced(candidateId)) {
+      fencedCandidateIds.add(candidateId); // It may be a voter that this replica's log lacks.
+    }
     LogPosition currentBound = bound;
     return currentBound != null
         && (open || candidatePosition.isAtLeast(currentBound))
@@ -113,6 +122,7 @@ public final class RecoveryGate {
     }
     long intervalCount = 0;
     do {
+      recordVoters();
       if (!open) {
         advanceRecovery();
       }
@@ -121,10 +131,15 @@ public final class RecoveryGate {
       }
     } while (!stopSignal.await(
         (open ? OPEN_INTERVAL : CLOSED_INTERVAL).toMillis(), TimeUnit.MILLISECONDS));
+    recordVoters();
   }
 
   public void stop() {
     stopSignal.countDown();
+  }
+
+  private void recordVoters() {
+    knownStores.recordVoters(replica.readState(open).membership().getAllVoterIds());
   }
 
   private void advanceRecovery() throws IOException {
@@ -153,14 +168,14 @@ public final class RecoveryGate {
    * holder after the commit.
    */
   private void renewBound() throws IOException {
-    knownPeerIds.addAll(replica.readState(false).membership().getAllVoterIds());
+    knownPeerIds.addAll(createRound(Map.of()).getPossibleVoterIds());
     knownPeerIds.remove(options.nodeId());
     ProbeRound first =
         createRound(
             awaitAnswers(
                 prober.probePeers(
                     knownPeerIds, Set.of(), states -> createRound(states).isSufficient())));
-    knownPeerIds.addAll(first.getMembership().getAllVoterIds());
+    knownPeerIds.addAll(first.getPossibleVoterIds());
     if (hasReachedBound() || !checkSufficient(first)) {
       return;
     }
@@ -206,22 +221,36 @@ public final class RecoveryGate {
   private ProbeRound createRound(Map<String, PeerState> peerStates) {
     Map<String, PeerState> states = new HashMap<>(peerStates);
     states.put(options.nodeId(), replica.readState(false));
-    return new ProbeRound(states, configuredVoterIds, options.lostPeerIds());
+    return new ProbeRound(states, initialVoterIds, options.lostPeerIds());
   }
 
   private boolean checkSufficient(ProbeRound round) {
-    List<String> missingPeerIds = round.isSufficient() ? List.of() : round.getMissingPeerIds();
+    boolean sufficient = round.isSufficient();
+    List<String> missingPeerIds = sufficient ? List.of() : round.getMissingPeerIds();
+    if (round.hasIncompleteInitialVoters() && !loggedIncompleteVoters) {
+      loggedIncompleteVoters = true;
+      LOG.warn(
+          "nodeId={} starts no cluster with voters={}, because stores={} are configured. If no"
+              + " store has a log, restart them all with the same stores",
+          options.nodeId(),
+          initialVoterIds,
+          round.getPossibleVoterIds());
+    }
     if (!missingPeerIds.isEmpty() && !missingPeerIds.equals(awaitedPeerIds)) {
       LOG.info("the recovery gate of nodeId={} awaits {}", options.nodeId(), missingPeerIds);
     }
     awaitedPeerIds = missingPeerIds;
-    return missingPeerIds.isEmpty();
+    return sufficient;
   }
 
   private void probeVoters(boolean includeUnfenced) {
     Set<String> peerIds = replica.readState(open).membership().getAllVoterIds();
     if (peerIds.isEmpty()) {
-      peerIds.addAll(configuredVoterIds);
+      peerIds.addAll(initialVoterIds);
+    }
+    for (String candidateId : Set.copyOf(fencedCandidateIds)) {
+      fencedCandidateIds.remove(candidateId);
+      peerIds.add(candidateId);
     }
     peerIds.remove(options.nodeId());
     for (String peerId : peerIds) {

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.piton.consensus.recovery.GatedReplica;
+import dev.piton.consensus.recovery.KnownStores;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.Membership;
@@ -27,10 +28,13 @@ final class RaftNode implements GatedReplica {
   final NodeImpl node;
   final Elections elections;
   private final ReplicaStorage storage;
+  private final KnownStores knownStores;
 
-  RaftNode(String nodeId, ReplicaStorage storage, Duration electionTimeout) {
+  RaftNode(
+      String nodeId, ReplicaStorage storage, KnownStores knownStores, Duration electionTimeout) {
     this.nodeId = nodeId;
     this.storage = storage;
+    this.knownStores = knownStores;
     elections = new Elections(nodeId, electionTimeout, System::nanoTime);
     node = new NodeImpl("piton-" + GROUP_COUNT.incrementAndGet(), Membership.toPeerId(nodeId));
   }
@@ -69,16 +73,19 @@ final class RaftNode implements GatedReplica {
       boolean leader = isLeader();
       // A leader sends entries before it syncs them.
       LogPosition sent = leader ? new LogPosition(term, node.getLastLogIndex()) : LogPosition.EMPTY;
-      LogPosition position = LogPosition.max(sent, storage.getLastPosition());
+      LogPosition synced = storage.getLastPosition();
       if (leader == isLeader() && term == storage.term.getTerm()) {
         return new PeerState(
             term,
-            position,
+            LogPosition.max(sent, synced),
             getAppliedIndex(),
             storage.getMembership(),
             recovered,
             leader,
-            System.currentTimeMillis());
+            System.currentTimeMillis(),
+            synced,
+            knownStores.getConfiguredIds(),
+            knownStores.getPastVoterIds());
       }
     }
   }

@@ -104,12 +104,24 @@ final class RaftRequestHandler implements RequestHandler {
             .setGranted(false)
             .build();
       }
-      return request.getPreVote() ? answerPreVote(candidateId, request) : castVote(request);
+      return request.getPreVote()
+          ? answerPreVote(candidateId, position, request)
+          : castVote(request);
     }
   }
 
-  private Message answerPreVote(String candidateId, RequestVoteRequest request) {
-    Message response = node.handlePreVoteRequest(request);
+  private Message answerPreVote(
+      String candidateId, LogPosition position, RequestVoteRequest request) {
+    // SOFAJRaft denies a candidate outside its configuration, which a more recent log may have
+    // changed. The id has no other effect on a follower's answer.
+    boolean moreRecent = !storage.getLastPosition().isAtLeast(position);
+    Message response =
+        node.handlePreVoteRequest(
+            moreRecent
+                ? request.toBuilder()
+                    .setServerId(node.getCurrentConf().getPeers().getFirst().toString())
+                    .build()
+                : request);
     if (isGranted(response)) {
       raftNode.elections.recordGrantedPreVote(candidateId);
     }

@@ -14,6 +14,7 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.recovery.KnownStores;
 import dev.piton.consensus.recovery.RecoveryGate;
 import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.consensus.transport.AddressBook;
@@ -43,6 +44,7 @@ public final class Replica implements ReplicatedLog {
   private final Lifecycle lifecycle;
   private final ReplicaStorage storage;
   private final AddressBook addressBook;
+  private final KnownStores knownStores;
   private final TransportClient client;
   private final TransportServer server;
   private final RaftNode raftNode;
@@ -136,10 +138,11 @@ public final class Replica implements ReplicatedLog {
     var tls = new MutualTls(options.tls());
     addressBook = new AddressBook(options.dataDirectory().resolve("addresses"), options.voters());
     client = new TransportClient(options.nodeId(), tls, addressBook);
-    raftNode = new RaftNode(options.nodeId(), storage, options.electionTimeout());
+    knownStores = new KnownStores(options.dataDirectory().resolve("past-voters"), options.voters());
+    raftNode = new RaftNode(options.nodeId(), storage, knownStores, options.electionTimeout());
     proposals = new Proposals(lifecycle);
     reads = new Reads(lifecycle);
-    gate = new RecoveryGate(options, raftNode, client);
+    gate = new RecoveryGate(options, knownStores, raftNode, client);
     administration = new Administration(raftNode, addressBook, lifecycle, gate::probePeer);
     gateThread = Thread.ofPlatform().daemon().name("raft-recovery-gate").unstarted(this::runGate);
     var commitNotifier = new CommitNotifier(client);
@@ -295,6 +298,7 @@ public final class Replica implements ReplicatedLog {
   @Override
   public void updateAddresses(List<Voter> addresses) {
     addressBook.setConfiguredAddresses(addresses);
+    knownStores.setConfiguredStores(addresses);
   }
 
   @Override

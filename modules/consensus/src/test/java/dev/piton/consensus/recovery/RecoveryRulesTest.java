@@ -14,10 +14,22 @@ class RecoveryRulesTest {
   private static final List<String> VOTER_IDS = List.of("a", "b", "c", "d", "e");
   private static final Membership MEMBERSHIP = new Membership(VOTER_IDS, List.of());
   private static final PeerState WIPED =
-      new PeerState(0, LogPosition.EMPTY, 0, Membership.EMPTY, false, false, 0);
+      new PeerState(
+          0,
+          LogPosition.EMPTY,
+          0,
+          Membership.EMPTY,
+          false,
+          false,
+          0,
+          LogPosition.EMPTY,
+          VOTER_IDS,
+          List.of());
 
   private static PeerState createRecoveredState(long term, boolean leader) {
-    return new PeerState(term, new LogPosition(2, 10), 0, MEMBERSHIP, true, leader, 0);
+    var position = new LogPosition(2, 10);
+    return new PeerState(
+        term, position, 0, MEMBERSHIP, true, leader, 0, position, List.of(), List.of());
   }
 
   private static ProbeRound createRound(PeerState... states) {
@@ -44,7 +56,9 @@ class RecoveryRulesTest {
   @Test
   void awaitsOldAndNewVotersOfMostRecentLog() {
     var joint = new Membership(List.of("a", "b", "f"), List.of("a", "b", "c"));
-    var recent = new PeerState(3, new LogPosition(3, 5), 0, joint, true, false, 0);
+    var position = new LogPosition(3, 5);
+    var recent =
+        new PeerState(3, position, 0, joint, true, false, 0, position, List.of(), List.of());
 
     assertThat(createRound(createRecoveredState(2, false), recent).getMissingPeerIds())
         .containsExactly("c", "f");

@@ -1,0 +1,128 @@
+package dev.piton.consensus;
+
+import static dev.piton.consensus.TestCluster.assertNoLeader;
+import static dev.piton.consensus.TestCluster.readValues;
+import static dev.piton.consensus.TestCluster.waitForLeader;
+import static dev.piton.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One of three voters misses changes. Only the leader's configuration file is ever updated. */
+class MissedMembershipChangeTest {
+  @AutoClose private TestCluster cluster;
+  private TestNode leader;
+  private TestNode follower;
+  private TestNode stale;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 3);
+    cluster.startAll();
+    cluster.commitValue("old");
+    cluster.nodes.forEach(TestCluster::readValues);
+    leader = cluster.waitForLeader();
+    follower = cluster.listOthers(leader).get(0);
+    stale = cluster.listOthers(leader).get(1);
+  }
+
+  @Test
+  void oldVotersWithEmptyAndOldDisksAwaitAddedVoters() throws Exception {
+    cluster.stopNode(stale);
+    Path oldDisk = follower.copyDisk();
+    cluster.addVoter(leader, "store-3");
+    cluster.addVoter(leader, "store-4");
+    commitAndStopAll();
+    leader.wipeDisk();
+    follower.restoreDisk(oldDisk);
+
+    assertOldVotersAwait("store-3", "store-4");
+    assertAllRecover(cluster.nodes);
+  }
+
+  @Test
+  void oldVotersAwaitVotersThatWereRemovedAndAddedAgain() throws Exception {
+    List<TestNode> added =
+        List.of(cluster.addVoter(leader, "store-3"), cluster.addVoter(leader, "store-4"));
+    added.forEach(node -> leader.log.removeVoter(node.id).join());
+    readValues(stale);
+    cluster.stopNode(stale);
+    added.forEach(node -> leader.log.addVoter(cluster.getAddress(leader, node)).join());
+    commitAndStopAll();
+    leader.wipeDisk();
+    follower.wipeDisk();
+
+    assertOldVotersAwait("store-3", "store-4");
+    assertAllRecover(cluster.nodes);
+  }
+
+  @Test
+  void removedVoterWithEmptyDiskDoesNotCompleteOldMembership() throws Exception {
+    cluster.stopNode(stale);
+    cluster.addVoter(leader, "store-3");
+    leader.log.removeVoter(follower.id).join();
+    commitAndStopAll();
+    leader.wipeDisk();
+    follower.wipeDisk();
+
+    assertOldVotersAwait("store-3");
+    assertAllRecover(cluster.listOthers(follower));
+  }
+
+  @Test
+  void staleVoterElectsVoterThatItsLogLacks() throws Exception {
+    cluster.stopNode(stale);
+    cluster.startAll(); // The restart also fences every node that it has not probed.
+    readValues(stale);
+    cluster.isolateNode(stale);
+    TestNode added = cluster.addNode("store-3", List.of(leader.id, follower.id, "store-3"));
+    cluster.isolateNode(stale);
+    cluster.startNode(added);
+    leader.log.addVoter(cluster.getAddress(leader, added)).join();
+    leader.log.removeVoter(follower.id).join();
+    cluster.commitValue("acknowledged");
+    readValues(added);
+    cluster.stopNode(leader);
+    cluster.stopNode(follower);
+    cluster.healPartitions();
+
+    assertThat(waitForLeader(List.of(stale, added))).isSameAs(added);
+    assertThat(readValues(stale)).containsExactly("old", "acknowledged");
+  }
+
+  private void commitAndStopAll() {
+    cluster.commitValue("acknowledged");
+    cluster.nodes.stream()
+        .filter(node -> node != stale && node != follower)
+        .forEach(TestCluster::readValues);
+    cluster.nodes.forEach(cluster::stopNode);
+  }
+
+  private void assertOldVotersAwait(String... expectedIds) throws Exception {
+    List<TestNode> oldVoters = List.of(leader, follower, stale);
+    for (TestNode node : oldVoters) {
+      cluster.startNode(node);
+    }
+    assertNoLeader(leader, follower, stale);
+    for (TestNode node : oldVoters) {
+      waitUntil(
+          node.id + " to await the added voters",
+          () -> node.log.getStatus().awaitedPeerIds().equals(List.of(expectedIds)));
+    }
+  }
+
+  private void assertAllRecover(List<TestNode> voters) throws IOException {
+    for (TestNode node : cluster.nodes) {
+      cluster.startNode(node);
+    }
+    for (TestNode node : voters) {
+      assertThat(readValues(node)).containsExactly("old", "acknowledged");
+    }
+  }
+}
