@@ -3,6 +3,7 @@ package dev.piton.api;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -67,6 +68,9 @@ public interface Repository extends ObjectSource {
 
   /** Returns the id of the changeset at {@code sequence} on main. */
   ChangesetId resolveSequence(long sequence);
+
+  /** Returns the id of the changeset that was imported from {@code commit}. */
+  ChangesetId resolveGitCommit(GitCommitId commit);
 
   /** Returns the size and the manifest of a blob of which only the id is known. */
   BlobRef findBlob(BlobId id);

@@ -2,9 +2,10 @@ package dev.piton.api;
 
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.PitonException;
 
-/** A name for a changeset: main, an id or a sequence number. */
+/** A name for a changeset: main, an id, a sequence number or an imported Git commit. */
 public sealed interface Revision {
   static Revision main() {
     return new Main();
@@ -31,10 +32,28 @@ public sealed interface Revision {
     }
   }
 
+  record GitCommit(GitCommitId commit) implements Revision {
+    private static final String PREFIX = "git:";
+
+    @Override
+    public String toString() {
+      return PREFIX + commit;
+    }
+  }
+
   /** Throws INVALID_REQUEST for any other text. */
   static Revision parse(String text) {
     if (text.equals("main")) {
       return main();
+    }
+    if (text.startsWith(GitCommit.PREFIX)) {
+      try {
+        return new GitCommit(new GitCommitId(text.substring(GitCommit.PREFIX.length())));
+      } catch (PitonException _) {
+        throw PitonException.invalidRequest(
+            "rev=%s is not git: and a full commit id in lowercase; `git rev-parse` expands a short one"
+                .formatted(PitonException.quoteValue(text)));
+      }
     }
     if (text.length() == 2 * Digest.SIZE_BYTES) {
       return new Id(ChangesetId.parse(text));
@@ -47,7 +66,7 @@ public sealed interface Revision {
     throw PitonException.invalidRequest(
         "rev="
             + PitonException.quoteValue(text)
-            + " is not main, a changeset id or a sequence number");
+            + " is not main, a changeset id, a sequence number or git:COMMIT");
   }
 
   /** As {@link #resolveId(Repository)}, letting a cache prefetch during a read of main. */
@@ -61,6 +80,7 @@ public sealed interface Revision {
       case Main _ -> repository.readMain().changeset();
       case Id id -> id.id();
       case Sequence sequence -> repository.resolveSequence(sequence.sequence());
+      case GitCommit commit -> repository.resolveGitCommit(commit.commit());
     };
   }
 }

@@ -17,6 +17,7 @@ import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
@@ -61,6 +62,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
   private final TipPoller poller;
   private final @Nullable FeedState feed;
   private final AnswerCache<Long, ChangesetId> changesetsBySequence;
+  private final AnswerCache<GitCommitId, ChangesetId> changesetsByGitCommit;
   private final AnswerCache<BlobId, BlobRef> blobRefs;
   private final AnswerCache<HistoryQuery, List<HistoryEntry>> histories;
   private final AnswerCache<BlameKey, Blame> blames;
@@ -80,6 +82,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
     mainReader = new MainReader(upstream, tips, objects);
     poller = new TipPoller(upstream, tips);
     changesetsBySequence = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
+    changesetsByGitCommit = new AnswerCache<>(memoryBytes / 1024, (_, _) -> SMALL_ANSWER_BYTES);
     blobRefs = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
     histories =
         new AnswerCache<>(
@@ -227,6 +230,12 @@ public final class CacheRepository implements Repository, AutoCloseable {
               ? recent.getFirst().changeset()
               : upstream.beginRequest().resolveSequence(sequence);
         });
+  }
+
+  @Override
+  public ChangesetId resolveGitCommit(GitCommitId commit) {
+    return changesetsByGitCommit.getAnswer(
+        commit, () -> upstream.beginRequest().resolveGitCommit(commit));
   }
 
   @Override

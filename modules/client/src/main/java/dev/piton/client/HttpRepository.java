@@ -26,6 +26,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.Manifest;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -106,6 +107,11 @@ public class HttpRepository implements Repository {
   @Override
   public ChangesetId resolveSequence(long sequence) {
     return callRpc(Rpc.RESOLVE_SEQUENCE, null, sequence);
+  }
+
+  @Override
+  public ChangesetId resolveGitCommit(GitCommitId commit) {
+    return callRpc(Rpc.RESOLVE_GIT_COMMIT, null, commit);
   }
 
   @Override

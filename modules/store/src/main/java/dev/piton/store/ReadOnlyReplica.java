@@ -23,6 +23,7 @@ import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -87,6 +88,12 @@ final class ReadOnlyReplica implements Repository {
   public ChangesetId resolveSequence(long sequence) {
     requireSequence(sequence);
     return storage.getMain().readChangesetId(sequence);
+  }
+
+  @Override
+  public ChangesetId resolveGitCommit(GitCommitId commit) {
+    return resolveSequence(
+        quorum.readConfirmingAbsence(() -> storage.getGitCommits().readSequence(commit)));
   }
 
   /** Returns once {@code sequence} has been applied; NOT_FOUND if main has not reached it. */

@@ -18,6 +18,7 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
@@ -153,6 +154,11 @@ final class ReplicatedStore implements Store {
   @Override
   public ChangesetId resolveSequence(long sequence) {
     return replica.resolveSequence(sequence);
+  }
+
+  @Override
+  public ChangesetId resolveGitCommit(GitCommitId commit) {
+    return replica.resolveGitCommit(commit);
   }
 
   @Override

@@ -29,6 +29,7 @@ import dev.piton.model.FileChange;
 import dev.piton.model.FileList;
 import dev.piton.model.FileListWriter;
 import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
@@ -126,6 +127,15 @@ public class InMemoryRepository implements Repository {
   @Override
   public ChangesetId resolveSequence(long sequence) {
     return getTip(sequence).changeset();
+  }
+
+  @Override
+  public synchronized ChangesetId resolveGitCommit(GitCommitId commit) {
+    return tips.reversed().stream()
+        .map(Tip::changeset)
+        .filter(id -> commit.equals(getChangeset(id).description().gitCommit()))
+        .findFirst()
+        .orElseThrow(() -> PitonException.notFound("rev=git:" + commit + " was not imported"));
   }
 
   @Override

@@ -8,7 +8,7 @@ public final class RevisionOption {
   @Option(
       names = "--rev",
       paramLabel = "REV",
-      description = "main (the default), a changeset id or a sequence number.")
+      description = "main (the default), a changeset id, a sequence number or git:COMMIT.")
   private Revision revision;
 
   RevisionOption() {

@@ -14,6 +14,7 @@ import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import java.time.Duration;
@@ -102,6 +103,14 @@ public record Rpc<Q, A>(
           CHANGESET_ID,
           (repository, _, sequence) -> repository.resolveSequence(sequence));
 
+  public static final Rpc<GitCommitId, ChangesetId> RESOLVE_GIT_COMMIT =
+      create(
+          "resolve-git-commit",
+          Kind.LOOKUP,
+          new Codec<>(GitCommitId::writeTo, GitCommitId::readFrom),
+          CHANGESET_ID,
+          (repository, _, commit) -> repository.resolveGitCommit(commit));
+
   public static final Rpc<BlobId, BlobRef> FIND_BLOB =
       create(
           "find-blob",
@@ -161,6 +170,7 @@ public record Rpc<Q, A>(
           READ_RECENT_TIP,
           AWAIT_TIP,
           RESOLVE_SEQUENCE,
+          RESOLVE_GIT_COMMIT,
           FIND_BLOB,
           READ_HISTORY,
           READ_BLAME,

@@ -93,6 +93,7 @@ final class BatchPipeline {
     Tip tip = steps.getLast().tip();
     WriteBuffer buffer = storage.createBuffer();
     addLands(buffer, oldTip.sequence(), advance.lands());
+    steps.forEach(step -> storage.getGitCommits().addChangeset(buffer, step.changeset()));
     deferredItems.forEach(item -> storage.getBacklog().addRecord(buffer, item));
     storage.getMain().setTip(buffer, tip);
     storage.getMain().setAppliedIndex(buffer, index);

@@ -2,10 +2,12 @@ package dev.piton.store.storage;
 
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /** The key of every record except objects, whose key is {@link ObjectId#toKey}. */
 final class Keys {
@@ -20,6 +22,7 @@ final class Keys {
   static final byte[] IDEMPOTENCY_PREFIX = {'k'};
   static final byte[] FILE_TOUCH_PREFIX = {'f'};
   static final byte[] CHUNK_LINK_PREFIX = {'m'};
+  static final byte[] GIT_COMMIT_PREFIX = {'c'};
   private static final byte[] LONG_PATH_PREFIX = {'/'};
 
   /** Shorter than every object key. */
@@ -59,6 +62,10 @@ final class Keys {
 
   static byte[] encodeIdempotencyKey(Digest key) {
     return addPrefix(IDEMPOTENCY_PREFIX, key.toBytes());
+  }
+
+  static byte[] encodeGitCommit(GitCommitId commit) {
+    return addPrefix(GIT_COMMIT_PREFIX, HexFormat.of().parseHex(commit.hex()));
   }
 
   static byte[] encodeUpload(ObjectId id) {

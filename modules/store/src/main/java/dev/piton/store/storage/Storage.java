@@ -6,7 +6,6 @@ import dev.piton.model.PitonException;
 import dev.piton.model.Tree;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,7 +16,6 @@ import org.slf4j.LoggerFactory;
 /** The persistent state of one replica. Thread-safe. */
 public final class Storage implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Storage.class);
-  private static final int FORMAT_VERSION = 1;
   private static final int WRITER_THREAD_COUNT = 3;
 
   private final Database database;
@@ -25,6 +23,7 @@ public final class Storage implements AutoCloseable {
   private final MainTable main;
   private final HistoryBacklog backlog;
   private final PathHistory history;
+  private final GitCommitIndex gitCommits;
   private final BlameTable blame;
   private final UploadTable uploads;
   private final ReferenceIndex references;
@@ -41,6 +40,7 @@ public final class Storage implements AutoCloseable {
     this.main = new MainTable(database);
     this.backlog = new HistoryBacklog(database);
     this.history = new PathHistory(database, main, objects, backlog);
+    this.gitCommits = new GitCommitIndex(database, main, objects);
     this.blame = new BlameTable(database);
     this.uploads = new UploadTable(database, objects);
     this.references = new ReferenceIndex(database, main, objects);
@@ -55,7 +55,7 @@ public final class Storage implements AutoCloseable {
       if (storage.database.readValue(Column.MAIN, Keys.VERSION) == null) {
         storage.writeGenesis();
       }
-      storage.checkVersion();
+      Migrations.migrateDatabase(storage);
       return storage;
     } catch (IOException | RuntimeException e) {
       database.close();
@@ -77,6 +77,10 @@ public final class Storage implements AutoCloseable {
 
   public HistoryBacklog getBacklog() {
     return backlog;
+  }
+
+  public GitCommitIndex getGitCommits() {
+    return gitCommits;
   }
 
   public BlameTable getBlames() {
@@ -134,31 +138,20 @@ public final class Storage implements AutoCloseable {
 
   public void loadSnapshot(Path directory) throws IOException {
     database.loadCheckpoint(directory);
-    checkVersion();
+    Migrations.migrateDatabase(this);
     backlog.reloadItems();
     startIndexing();
   }
 
   private void writeGenesis() {
     WriteBuffer buffer = createBuffer();
-    buffer.addRecord(Column.MAIN, Keys.VERSION, new byte[] {FORMAT_VERSION});
+    buffer.addRecord(Column.MAIN, Keys.VERSION, new byte[] {(byte) Migrations.CURRENT_VERSION});
     objects.addObject(buffer, Tree.EMPTY.toObject());
     objects.addObject(buffer, Changeset.GENESIS.toObject());
     main.addSequence(buffer, 0, Changeset.GENESIS_ID);
     main.setTip(buffer, Tip.GENESIS);
     main.setAppliedIndex(buffer, 0);
     buffer.writeRecords();
-  }
-
-  private void checkVersion() throws IOException {
-    byte[] version = database.readValue(Column.MAIN, Keys.VERSION);
-    if (!Arrays.equals(version, new byte[] {FORMAT_VERSION})) {
-      throw new IOException(
-          "database version="
-              + Arrays.toString(version)
-              + " is not the supported version "
-              + FORMAT_VERSION);
-    }
   }
 
   @Override

@@ -91,6 +91,7 @@ public final class StorageVerifier {
     compareIndex(Column.MAIN, Keys.SEQUENCE_PREFIX);
     compareIndex(Column.HISTORY, NO_BYTES);
     compareIndex(Column.LOOKUPS, Keys.FILE_TOUCH_PREFIX);
+    compareIndex(Column.LOOKUPS, Keys.GIT_COMMIT_PREFIX);
     compareIndex(Column.LOOKUPS, Keys.CHUNK_LINK_PREFIX);
     verifyRecords(Column.BLAME, NO_BYTES, _ -> {}); // Reading verifies RocksDB's checksums.
     return new Summary(tipSequence, draftCount, objectCount, findings.getProblemCount());
@@ -118,6 +119,7 @@ public final class StorageVerifier {
         expected
             .getHistory()
             .addChangeset(buffer, sequence, changeset.files().iterateFiles(objects::readObject)));
+    writeExpected(buffer -> expected.getGitCommits().addChangeset(buffer, changeset));
     requireEqual("parent", changeset.parent(), actual.getMain().readChangesetId(sequence - 1));
     verifyContent(id, changeset, isIndexed);
   }

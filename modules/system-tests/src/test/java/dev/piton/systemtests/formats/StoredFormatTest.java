@@ -131,6 +131,9 @@ class StoredFormatTest {
       cluster.start(NodeLauncher.of(Distribution.getExecutable()));
       HttpApi api = new HttpApi(cluster.getNode("store-0").url().toString(), cluster.getToken());
       responses.assertRepeatedBy(api);
+      JsonNode imported = api.getJson("/v1/show?rev=2");
+      assertThat(api.getJson("/v1/show?rev=git:" + imported.get("git_commit").asString()))
+          .isEqualTo(imported);
 
       JsonNode stores =
           createClientCommand(api, "verify", "--json").runSuccessfully().parseJson().get("stores");
