@@ -10,7 +10,9 @@ import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import java.util.HashMap;
@@ -19,31 +21,48 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a page of main's changesets in batches. */
 final class Changesets {
   private static final int MAX_PREFETCHED_MESSAGE_BYTES = 32 << 10;
 
+  record Header(ChangesetId id, Changeset changeset) {}
+
   private Changesets() {}
 
+  /** Returns the result of {@code lookup}, or null if that is NOT_FOUND. */
+  static <T> @Nullable T findIfPresent(Supplier<T> lookup) {
+    try {
+      return lookup.get();
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
   /** {@code query} must select at least one changeset. */
-  static List<Changeset> readHistory(Repository repository, HistoryQuery query) {
+  static List<Header> readHistory(Repository repository, HistoryQuery query) {
     List<ChangesetId> ids =
         repository.readHistory(query).stream().map(HistoryEntry::changeset).toList();
     if (ids.isEmpty()) {
       throw new IllegalStateException("main has no changeset for " + query);
     }
-    return repository.readObjects(ids).stream().map(Changeset::decode).toList();
+    return repository.readObjects(ids).stream()
+        .map(object -> new Header((ChangesetId) object.id(), Changeset.decode(object)))
+        .toList();
   }
 
   /**
    * Returns a reader of the changesets' messages, of which only a very long one costs a request.
    */
-  static Function<Text, String> prefetchMessages(
-      Repository repository, List<Changeset> changesets) {
+  static Function<Text, String> prefetchMessages(Repository repository, List<Header> headers) {
     Set<BlobId> ids = new HashSet<>();
-    for (Changeset changeset : changesets) {
-      if (changeset.description().message() instanceof Text.Stored(BlobRef blob)
+    for (Header header : headers) {
+      if (header.changeset().description().message() instanceof Text.Stored(BlobRef blob)
           && blob.sizeBytes() <= MAX_PREFETCHED_MESSAGE_BYTES) {
         ids.add(blob.id());
       }

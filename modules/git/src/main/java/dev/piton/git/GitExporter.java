@@ -2,13 +2,17 @@ package dev.piton.git;
 
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.Tip;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
@@ -19,9 +23,11 @@ import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.eclipse.jgit.lib.Constants;
+import org.jspecify.annotations.Nullable;
 
 /** Writes main as a {@code git fast-import} stream for {@code refs/heads/main}. */
 public final class GitExporter {
@@ -40,7 +46,17 @@ public final class GitExporter {
   private final Listener listener;
   private final Set<RepositoryPath> substitutedPaths = new HashSet<>();
 
-  private GitExporter(Repository repository, OutputStream output, Listener listener) {
+  private final boolean hasTrailers;
+
+  /** The parent of the next commit, until that is written. */
+  private @Nullable GitCommitId pendingParent;
+
+  /** The files in which {@code pendingParent} may differ from the parent changeset. */
+  private List<FileChange> pendingFiles = List.of();
+
+  private GitExporter(
+      Repository repository, OutputStream output, Listener listener, boolean hasTrailers) {
+    this.hasTrailers = hasTrailers;
     this.listener = listener;
     this.repository = repository;
     this.stream = new FastImportStream(repository, output);
@@ -49,22 +65,82 @@ public final class GitExporter {
   /** Exports through the tip at the start of the call. Git rejects a stream that is truncated. */
   public static void exportMain(Repository repository, OutputStream output, Listener listener)
       throws IOException {
-    new GitExporter(repository, output, listener).writeHistory(repository.readMain().sequence());
+    new GitExporter(repository, output, listener, false).writeHistory(0);
   }
 
-  private void writeHistory(long tipSequence) throws IOException {
+  /**
+   * As {@link #exportMain}, but only the changesets that follow {@code after}, on top of {@code
+   * parent} and each with a {@code Piton-Changeset} trailer. The same arguments give the same
+   * commits.
+   *
+   * @param parent the commit from which {@code after} was imported, or to which it was exported;
+   *     null only for sequence 0
+   */
+  public static void exportAfter(
+      Repository repository,
+      Revision after,
+      @Nullable GitCommitId parent,
+      OutputStream output,
+      Listener listener)
+      throws IOException {
+    ChangesetId baseId = after.resolveId(repository);
+    Changeset base = repository.readChangeset(baseId);
+    if (base.isDraft()) {
+      throw PitonException.invalidRequest("after=" + after + " is a draft");
+    }
+    if (parent == null && base.getLandedSequence() > 0) {
+      throw PitonException.invalidRequest("after=" + after + " needs a parent commit");
+    }
+    GitExporter exporter = new GitExporter(repository, output, listener, true);
+    if (parent != null) {
+      exporter.startFromParent(parent, Tip.of(baseId, base));
+    }
+    exporter.writeHistory(base.getLandedSequence());
+  }
+
+  private void startFromParent(GitCommitId parent, Tip base) throws IOException {
+    if (!isValidSha1(parent)) {
+      throw PitonException.invalidRequest("parent=" + parent + " is not a SHA-1 commit id");
+    }
+    pendingParent = parent;
+    ChangesetId imported = Changesets.findIfPresent(() -> repository.resolveGitCommit(parent));
+    if (imported == null) {
+      return;
+    }
+    if (!imported.equals(base.changeset())) {
+      throw PitonException.invalidRequest(
+          "parent=%s was imported as sequence %d, so it does not hold the files of after=%d"
+              .formatted(parent, repository.readChangeset(imported).sequence(), base.sequence()));
+    }
+    // An imported commit lacks whatever landed before it, so the first new commit adds that.
+    ResumePoint resumePoint = ResumePoint.read(repository, base);
+    List<RepositoryPath> landedPaths = List.copyOf(resumePoint.landedPaths());
+    Map<RepositoryPath, TreeValue> values = resumePoint.readValues(repository, landedPaths);
+    pendingFiles =
+        landedPaths.stream()
+            .filter(path -> !(values.get(path) instanceof TreeValue.Directory))
+            .map(path -> new FileChange(path, values.get(path), null))
+            .toList();
+  }
+
+  private void writeHistory(long afterSequence) throws IOException {
+    long tipSequence = repository.readMain().sequence();
     stream.writeText("feature done\n");
-    long sequence = 0;
+    long sequence = afterSequence;
     while (sequence < tipSequence) {
       HistoryQuery query =
           new HistoryQuery(List.of(RepositoryPath.ROOT), sequence, tipSequence, false, PAGE_SIZE);
-      List<Changeset> page = Retries.sendRequest(() -> Changesets.readHistory(repository, query));
+      List<Changesets.Header> page =
+          Retries.sendRequest(() -> Changesets.readHistory(repository, query));
       Function<Text, String> messages =
           Retries.sendRequest(() -> Changesets.prefetchMessages(repository, page));
-      for (Changeset changeset : page) {
+      for (Changesets.Header header : page) {
+        Changeset changeset = header.changeset();
+        String message =
+            Retries.sendRequest(() -> messages.apply(changeset.description().message()));
         writeCommit(
             changeset,
-            Retries.sendRequest(() -> messages.apply(changeset.description().message())));
+            hasTrailers ? ChangesetTrailer.appendTrailer(message, header.id()) : message);
         sequence = changeset.getLandedSequence();
         listener.onExported(sequence, tipSequence);
       }
@@ -83,6 +159,13 @@ public final class GitExporter {
             .formatted(author.formatHeader(), committer.formatHeader()));
     // Git's tools end a message at NUL, and its object check rejects one.
     stream.writeData(message.replace('\0', '\ufffd'));
+    if (pendingParent != null) {
+      stream.writeText("from " + pendingParent + "\n");
+      for (FileChange file : pendingFiles) {
+        writeFile(file);
+      }
+      pendingParent = null;
+    }
     RepositoryPath lastWritten = null;
     for (Iterator<FileChange> files = changeset.files().iterateFiles(this::readPage);
         files.hasNext(); ) {

@@ -92,8 +92,11 @@ public final class GitImporter {
     omissions.countRefs(branch.refName());
     int failedAttemptCount = 0;
     while (failedAttemptCount < MAX_ATTEMPTS_WITHOUT_PROGRESS) {
-      ResumePoint resumePoint = ResumePoint.read(repository);
+      ResumePoint resumePoint = ResumePoint.read(repository, repository.readMain());
       List<ObjectId> commits = listNewCommits(resumePoint.lastCommit(), branch.tip());
+      if (!commits.isEmpty()) {
+        checkNotMirrored(git.readCommit(commits.getFirst()));
+      }
       long previousCount = importedCount;
       commitCount = importedCount + commits.size();
       tip = resumePoint.tip().changeset();
@@ -115,6 +118,17 @@ public final class GitImporter {
             PitonException.invalidRequest(
                 "the last imported commit, %s, is not a first-parent ancestor of %s: the branch is older, rewritten or unrelated"
                     .formatted(lastCommit, branchTip.name())));
+  }
+
+  /** An import and an export that both kept running would feed each other without end. */
+  private void checkNotMirrored(GitCommit commit) {
+    ChangesetId source = ChangesetTrailer.findChangeset(commit.message());
+    if (source != null
+        && Changesets.findIfPresent(() -> repository.readChangeset(source)) != null) {
+      throw PitonException.invalidRequest(
+          "commit %s was exported from changeset %s: the branch now mirrors main, so stop importing it"
+              .formatted(commit.id().name(), source));
+    }
   }
 
   /** Returns false if another writer moved main. */

@@ -2,16 +2,13 @@ package dev.piton.git;
 
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
-import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
-import dev.piton.api.Tip;
 import dev.piton.git.GitTreeDiff.Difference;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: main differs from the previous commit only at landed paths that are not settled.
  */
 final class LandReconciler {
-  private static final int MAX_FETCHED_PATH_COUNT = 1000;
-
   private final Repository repository;
   private final BlobImporter blobs;
   private final ResumePoint resumePoint;
@@ -54,7 +49,9 @@ final class LandReconciler {
    */
   Set<RepositoryPath> reconcileCommit(GitCommit commit, List<Difference> overlaps)
       throws IOException {
-    Map<RepositoryPath, TreeValue> mainFiles = readMainFiles(listUnsettledPaths(overlaps));
+    Map<RepositoryPath, TreeValue> mainFiles =
+        resumePoint.readValues(repository, listUnsettledPaths(overlaps));
+    mainFiles.values().removeIf(TreeValue.Directory.class::isInstance);
     Set<RepositoryPath> appliedPaths = new HashSet<>();
     for (Difference difference : overlaps) {
       RepositoryPath path = difference.path();
@@ -91,26 +88,6 @@ final class LandReconciler {
   private boolean isSameFile(@Nullable TreeValue mainFile, @Nullable GitFile gitFile)
       throws IOException {
     return Objects.equals(mainFile, gitFile == null ? null : blobs.importFile(gitFile).value());
-  }
-
-  /** Returns those of {@code paths} that were files when this run started. */
-  private Map<RepositoryPath, TreeValue> readMainFiles(List<RepositoryPath> paths)
-      throws IOException {
-    Tip tip = resumePoint.tip();
-    Map<RepositoryPath, TreeValue> files = new HashMap<>();
-    for (int start = 0; start < paths.size(); start += MAX_FETCHED_PATH_COUNT) {
-      List<RepositoryPath> group =
-          paths.subList(start, Math.min(paths.size(), start + MAX_FETCHED_PATH_COUNT));
-      PrefetchedTrees trees =
-          Retries.sendRequest(() -> PrefetchedTrees.fetchPaths(repository, tip.changeset(), group));
-      for (RepositoryPath path : group) {
-        TreeValue value = trees.findValue(tip.root(), path);
-        if (value != null && !(value instanceof TreeValue.Directory)) {
-          files.put(path, value);
-        }
-      }
-    }
-    return files;
   }
 
   private PitonException createConflict(GitCommit commit, RepositoryPath path) throws IOException {

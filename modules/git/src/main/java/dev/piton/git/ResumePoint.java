@@ -1,13 +1,17 @@
 package dev.piton.git;
 
 import dev.piton.api.HistoryQuery;
+import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.model.Changeset;
 import dev.piton.model.Description;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -32,9 +36,9 @@ record ResumePoint(
   private static final String FIRST_LANDED_EXTENSION = "git.first_landed";
 
   private static final int MAX_PAGE_SIZE = 1000;
+  private static final int MAX_FETCHED_PATH_COUNT = 1000;
 
-  static ResumePoint read(Repository repository) {
-    Tip tip = repository.readMain();
+  static ResumePoint read(Repository repository, Tip tip) {
     GitCommitId lastCommit = null;
     Long firstLandedSequence = null;
     NavigableSet<RepositoryPath> landedPaths = new TreeSet<>();
@@ -44,7 +48,8 @@ record ResumePoint(
       HistoryQuery query =
           new HistoryQuery(
               List.of(RepositoryPath.ROOT), oldestSequence - 1, sequence, true, pageSize);
-      for (Changeset changeset : Changesets.readHistory(repository, query)) {
+      for (Changesets.Header header : Changesets.readHistory(repository, query)) {
+        Changeset changeset = header.changeset();
         sequence = changeset.getLandedSequence() - 1;
         Description description = changeset.description();
         if (description.gitCommit() == null) {
@@ -68,6 +73,22 @@ record ResumePoint(
     return firstLandedSequence == null
         ? Map.of()
         : Map.of(FIRST_LANDED_EXTENSION, firstLandedSequence.toString());
+  }
+
+  /** Returns the value at {@code tip} of each of {@code paths} that exists there. */
+  Map<RepositoryPath, TreeValue> readValues(Repository repository, List<RepositoryPath> paths)
+      throws IOException {
+    Map<RepositoryPath, TreeValue> values = new HashMap<>();
+    for (int start = 0; start < paths.size(); start += MAX_FETCHED_PATH_COUNT) {
+      List<RepositoryPath> group =
+          paths.subList(start, Math.min(paths.size(), start + MAX_FETCHED_PATH_COUNT));
+      PrefetchedTrees trees =
+          Retries.sendRequest(() -> PrefetchedTrees.fetchPaths(repository, tip.changeset(), group));
+      for (RepositoryPath path : group) {
+        values.compute(path, (_, _) -> trees.findValue(tip.root(), path));
+      }
+    }
+    return values;
   }
 
   /** Returns the landed paths that are at, above or under {@code path}. */
