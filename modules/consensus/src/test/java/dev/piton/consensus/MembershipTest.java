@@ -81,9 +81,23 @@ class MembershipTest {
 
       List<TestNode> voters = cluster.listOthers(dead);
       voters.forEach(cluster::stopNode);
+      for (TestNode node : voters) {
+        cluster.startNode(node);
+      }
+      voters.forEach(TestCluster::readValues);
+
+      // An empty disk may hide that the dead voter was added again.
+      voters.forEach(cluster::stopNode);
       follower.wipeDisk();
       for (TestNode node : voters) {
         cluster.startNode(node);
+      }
+      TestCluster.waitUntil(
+          "the dead voter to be awaited",
+          () -> follower.log.getStatus().awaitedPeerIds().equals(List.of(dead.id)));
+      for (TestNode node : voters) {
+        cluster.configureStores(
+            node, node.voterIds.stream().filter(nodeId -> !nodeId.equals(dead.id)).toList());
       }
       for (TestNode node : voters) {
         assertThat(readValues(node)).containsExactly("value");

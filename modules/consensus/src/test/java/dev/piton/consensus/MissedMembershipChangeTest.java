@@ -64,8 +64,11 @@ class MissedMembershipChangeTest {
 
   @Test
   void removedVoterWithEmptyDiskDoesNotCompleteOldMembership() throws Exception {
+    TestNode added = cluster.addVoter(leader, "store-3");
+    leader.log.removeVoter(added.id).join();
+    readValues(stale);
     cluster.stopNode(stale);
-    cluster.addVoter(leader, "store-3");
+    leader.log.addVoter(cluster.getAddress(leader, added)).join();
     leader.log.removeVoter(follower.id).join();
     commitAndStopAll();
     leader.wipeDisk();

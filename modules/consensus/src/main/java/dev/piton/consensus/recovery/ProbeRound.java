@@ -29,7 +29,7 @@ record ProbeRound(
         .map(PeerState::membership);
   }
 
-  private Membership getMembership() {
+  Membership getMembership() {
     return findLoggedMembership().orElse(new Membership(initialVoterIds, List.of()));
   }
 
@@ -55,8 +55,9 @@ record ProbeRound(
 
   /**
    * Returns the past voters that the most recent log has removed, unless they may have been added
-   * again. That needs a majority of its voters to have lost the later membership, and so to be a
-   * minority of {@code possibleVoterCount}.
+   * again. That needs a majority of its voters to have lost the later membership. They could be a
+   * minority of {@code possibleVoterCount}, or include a store that was removed since and whose
+   * data was deleted.
    */
   private Set<String> getRemovedIds(int possibleVoterCount) {
     Membership membership = findLoggedMembership().orElse(Membership.EMPTY);
@@ -65,7 +66,11 @@ record ProbeRound(
       voterCount = Math.min(voterCount, membership.oldVoterIds().size());
     }
     Set<String> nodeIds = new TreeSet<>();
-    if (voterCount > 0 && 2 * (voterCount / 2 + 1) >= possibleVoterCount) {
+    boolean everyVoterHasLog =
+        membership.getAllVoterIds().stream()
+            .map(states::get)
+            .allMatch(state -> state != null && !state.membership().voterIds().isEmpty());
+    if (voterCount > 0 && everyVoterHasLog && 2 * (voterCount / 2 + 1) >= possibleVoterCount) {
       states.values().forEach(state -> nodeIds.addAll(state.pastVoterIds()));
       nodeIds.removeAll(membership.getAllVoterIds());
     }

@@ -238,6 +238,15 @@ public final class RecoveryGate {
     }
     if (!missingPeerIds.isEmpty() && !missingPeerIds.equals(awaitedPeerIds)) {
       LOG.info("the recovery gate of nodeId={} awaits {}", options.nodeId(), missingPeerIds);
+      Set<String> nonVoterIds = new TreeSet<>(missingPeerIds);
+      nonVoterIds.removeAll(round.getMembership().getAllVoterIds());
+      if (!nonVoterIds.isEmpty()) {
+        LOG.warn(
+            "stores={} are configured, and a lost log may have made them voters. Start them; or, if"
+                + " they are removed or were never added, delete them from every store's"
+                + " configuration",
+            nonVoterIds);
+      }
     }
     awaitedPeerIds = missingPeerIds;
     return sufficient;

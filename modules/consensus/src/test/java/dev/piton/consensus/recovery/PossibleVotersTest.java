@@ -41,11 +41,11 @@ class PossibleVotersTest {
   }
 
   private static List<String> listMissingIds(String configured, String pastVoters) {
-    PeerState wiped = createState(0, 0, "", "abc", "");
+    PeerState stale = createState(4, 4, "abc", "abc", "");
     return createRound(
             Map.of(
-                "a", wiped,
-                "b", createState(0, 0, "", configured, ""),
+                "a", stale,
+                "b", createState(4, 4, "abc", configured, ""),
                 "c", createState(5, 5, "abc", "abc", pastVoters)))
         .getMissingPeerIds();
   }
@@ -56,6 +56,18 @@ class PossibleVotersTest {
     assertThat(listMissingIds("abcd", "abc")).containsExactly("d");
     assertThat(listMissingIds("abcd", "abcd")).isEmpty();
     assertThat(listMissingIds("abcde", "abcde")).containsExactly("d", "e");
+  }
+
+  @Test
+  void awaitsRemovedStoreIfAVoterIsEmptyOrLost() {
+    PeerState intact = createState(5, 5, "abc", "abcd", "abcd");
+    PeerState wiped = createState(0, 0, "", "abcd", "");
+    var withLostVoter =
+        new ProbeRound(Map.of("b", intact, "c", intact), splitIds("abcd"), Set.of("a"));
+
+    assertThat(createRound(Map.of("a", wiped, "b", intact, "c", intact)).getMissingPeerIds())
+        .containsExactly("d");
+    assertThat(withLostVoter.getMissingPeerIds()).containsExactly("d");
   }
 
   @Test
