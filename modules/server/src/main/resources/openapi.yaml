@@ -768,6 +768,10 @@ components:
       properties:
         draft: {$ref: '#/components/schemas/Id'}
         onto: {type: string, description: A revision., default: main}
+        resolutions:
+          type: array
+          description: One file for each conflicting path. Needs the id from the conflict as onto.
+          items: {$ref: '#/components/schemas/FileEdit'}
     Revert:
       type: object
       required: [changeset]
@@ -831,7 +835,7 @@ components:
               description: Details of a rebase or revert conflict.
               items:
                 type: object
-                required: [path, reason, base, ours, theirs]
+                required: [path, reason, base, ours, theirs, merged, mode]
                 properties:
                   path: {type: string}
                   reason: {type: string}
@@ -841,4 +845,13 @@ components:
                     type: [string, 'null']
                   theirs:
                     type: [string, 'null']
+                  merged:
+                    description: The version to resolve. For text, the merge with conflict markers.
+                    type: [string, 'null']
+                  mode:
+                    description: The mode of merged, which a resolution without a mode takes.
+                    type: [string, 'null']
+            onto:
+              description: The changeset onto which a rebase or a revert was tried.
+              $ref: '#/components/schemas/Id'
             last_known: {$ref: '#/components/schemas/Id'}

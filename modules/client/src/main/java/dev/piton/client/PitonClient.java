@@ -3,6 +3,7 @@ package dev.piton.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
+import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.query.BlameResult;
 import dev.piton.api.query.DiffPage;
@@ -14,6 +15,7 @@ import dev.piton.api.query.Queries;
 import dev.piton.api.query.ShowPage;
 import dev.piton.api.query.WatchListener;
 import dev.piton.client.wire.Bodies;
+import dev.piton.client.wire.ContentUploader;
 import dev.piton.client.wire.Headers;
 import dev.piton.client.wire.Json;
 import dev.piton.model.ChangesetId;
@@ -140,10 +142,15 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
   }
 
   @Override
-  public ChangesetId rebaseDraft(Caller caller, ChangesetId draft, Revision onto) {
-    return postJson(
-            caller, "/v1/rebase", new Bodies.Rebase(draft, onto.toString()), Bodies.Created.class)
-        .changeset();
+  public ChangesetId rebaseDraft(
+      Caller caller, ChangesetId draft, Revision onto, List<FileEdit> resolutions) {
+    ContentUploader uploader = new ContentUploader(this, caller);
+    List<Bodies.File> files =
+        resolutions.stream().map(edit -> Bodies.File.of(edit, uploader)).toList();
+    uploader.flushBatch();
+    Bodies.Rebase request =
+        new Bodies.Rebase(draft, onto.toString(), files.isEmpty() ? null : files);
+    return postJson(caller, "/v1/rebase", request, Bodies.Created.class).changeset();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.piton.history;
 
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
+import dev.piton.api.FileEdit;
 import dev.piton.api.ReadHint;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -107,9 +108,14 @@ public final class RepositoryQueries implements Queries {
   }
 
   @Override
-  public ChangesetId rebaseDraft(Caller caller, ChangesetId draft, Revision onto) {
+  public ChangesetId rebaseDraft(
+      Caller caller, ChangesetId draft, Revision onto, List<FileEdit> resolutions) {
     caller.checkCanWrite();
-    return drafts.rebaseDraft(caller, draft, Snapshot.resolveRevision(repository, onto));
+    if (!resolutions.isEmpty()) {
+      Queries.checkPinned(onto);
+    }
+    return drafts.rebaseDraft(
+        caller, draft, Snapshot.resolveRevision(repository, onto), resolutions);
   }
 
   @Override

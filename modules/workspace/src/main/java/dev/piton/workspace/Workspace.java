@@ -3,7 +3,9 @@ package dev.piton.workspace;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.SystemCalls;
@@ -17,6 +19,7 @@ import dev.piton.workspace.state.BootId;
 import dev.piton.workspace.state.ForcedPaths;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PendingRebase;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.UpdateRequest;
@@ -130,16 +133,22 @@ public final class Workspace implements AutoCloseable {
 
   public WorkspaceStatus getStatus() {
     ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository);
-    Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
+    Set<RepositoryPath> recordedPaths = Set.copyOf(state.unresolvedPaths());
+    Set<RepositoryPath> unresolvedPaths = new TreeSet<>();
+    scan.changes().stream()
+        .map(LocalChange::path)
+        .filter(recordedPaths::contains)
+        .forEach(unresolvedPaths::add);
+    PendingRebase rebase = findPendingRebase();
+    if (rebase != null) {
+      unresolvedPaths.addAll(rebase.conflictPaths());
+    }
     try (LocalFiles files = openLocalFiles()) {
       lastStatus =
           new WorkspaceStatus(
                   scan,
                   LocalRenames.detectRenames(scan.changes(), files, repository),
-                  scan.changes().stream()
-                      .map(LocalChange::path)
-                      .filter(unresolvedPaths::contains)
-                      .toList())
+                  List.copyOf(unresolvedPaths))
               .inheritModes(locked.getExecutableBit());
       return lastStatus;
     }
@@ -187,6 +196,28 @@ public final class Workspace implements AutoCloseable {
   public void checkNoPendingLand() {
     if (state.pendingLand() != null) {
       throw new WorkspaceException("an earlier land is not settled; run piton land again");
+    }
+  }
+
+  public @Nullable PendingRebase findPendingRebase() {
+    return PendingRebase.findRebase(locked, state.base());
+  }
+
+  /** Null removes the record. */
+  public void writePendingRebase(@Nullable PendingRebase rebase) {
+    PendingRebase.writeRebase(locked, rebase);
+  }
+
+  public void checkNoPendingRebase() {
+    PendingRebase rebase = findPendingRebase();
+    if (rebase != null) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "a rebase has conflicts at "
+              + WorkspaceException.describePaths(rebase.conflictPaths())
+              + "; resolve them and run piton commit --resolved, or return to the draft with"
+              + " piton update --rev "
+              + rebase.draft());
     }
   }
 

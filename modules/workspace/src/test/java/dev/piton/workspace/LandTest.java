@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandResult;
-import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -72,20 +71,6 @@ class LandTest extends WorkspaceFixture {
     land(createCommit("second"));
     assertThat(repository.readMain().sequence()).isEqualTo(3);
     assertThat(readMainFiles()).isEqualTo(Map.of("x", "file:2", "y", "file:3"));
-  }
-
-  @Test
-  void mergingAStackTurnsItIntoLocalChanges() throws IOException {
-    checkOut(Map.of("x", "file:1\n"));
-    writeFile("x", "draft\n");
-    writeFile("y", "draft\n");
-    runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
-    repository.replaceFiles(Map.of("x", "file:main\n"));
-    assertThat(
-            runCommand(workspace -> Drafts.mergeStack(workspace, Revision.main())).conflictPaths())
-        .containsExactly(RepositoryPath.of("x"));
-    assertThat(listChanges()).containsExactly("M x", "A y");
-    assertThat(getRoot().resolve("x")).content().contains("draft\n", "main\n");
   }
 
   @Test

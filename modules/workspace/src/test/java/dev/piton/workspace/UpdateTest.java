@@ -102,7 +102,7 @@ class UpdateTest extends WorkspaceFixture {
 
     assertThat(update(true).conflictPaths())
         .map(Object::toString)
-        .containsExactly("ancestor/x", "deleted", "directory", "text");
+        .containsExactly("ancestor", "ancestor/x", "deleted", "directory", "directory/new", "text");
     assertThat(readFiles())
         .isEqualTo(
             Map.of(
@@ -129,7 +129,8 @@ class UpdateTest extends WorkspaceFixture {
     checkOut(Map.of("x", "file:1"));
     Files.createSymbolicLink(getRoot().resolve("d"), outside);
     repository.replaceFiles(Map.of("x", "file:1", "d/new", "file:1"));
-    assertThat(update(true).conflictPaths()).containsExactly(RepositoryPath.of("d/new"));
+    assertThat(update(true).conflictPaths())
+        .containsExactly(RepositoryPath.of("d"), RepositoryPath.of("d/new"));
     assertThat(outside).isEmptyDirectory();
   }
 

@@ -1,6 +1,8 @@
 package dev.piton.api.query;
 
+import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.List;
@@ -17,19 +19,31 @@ public final class ConflictException extends PitonException {
    *
    * @param reason one of content, binary, add_add, modify_delete, mode, rename_rename,
    *     rename_delete, file_directory and directory_rename
+   * @param merged the version from which to resolve the conflict: for text, the merge with conflict
+   *     markers
+   * @param mode the mode of {@code merged}, which a resolution without a mode takes
    */
   public record Conflict(
       RepositoryPath path,
       String reason,
       @Nullable String base,
       @Nullable String ours,
-      @Nullable String theirs) {}
+      @Nullable String theirs,
+      @Nullable String merged,
+      @Nullable FileMode mode) {}
 
+  private final transient ChangesetId onto;
   private final transient List<Conflict> conflicts;
 
-  public ConflictException(String message, List<Conflict> conflicts) {
+  public ConflictException(String message, ChangesetId onto, List<Conflict> conflicts) {
     super(ErrorCode.CONFLICT, message);
+    this.onto = onto;
     this.conflicts = List.copyOf(conflicts);
+  }
+
+  /** Returns the changeset onto which the change was applied. */
+  public ChangesetId getOnto() {
+    return onto;
   }
 
   /** Returns one conflict per path, in path order. */

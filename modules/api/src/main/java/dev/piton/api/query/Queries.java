@@ -1,9 +1,11 @@
 package dev.piton.api.query;
 
 import dev.piton.api.Caller;
+import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,11 +51,27 @@ public interface Queries {
 
   /**
    * Reapplies {@code draft} and the drafts below it onto {@code onto}, and returns the new top
-   * draft.
+   * draft. Drafts that {@code onto} contains are dropped; if none remains, the request is invalid.
    *
-   * @throws ConflictException for the lowest draft that does not merge
+   * @param resolutions the top draft's file at each conflicting path, and any file to add. With
+   *     these, {@code onto} is the id in the {@link ConflictException}
+   * @throws ConflictException with every conflict of the stack that has no resolution
    */
-  ChangesetId rebaseDraft(Caller caller, ChangesetId draft, Revision onto);
+  ChangesetId rebaseDraft(
+      Caller caller, ChangesetId draft, Revision onto, List<FileEdit> resolutions);
+
+  /** Rebases with no resolutions. */
+  default ChangesetId rebaseDraft(Caller caller, ChangesetId draft, Revision onto) {
+    return rebaseDraft(caller, draft, onto, List.of());
+  }
+
+  /** Resolutions fit one changeset, so they are INVALID_REQUEST unless {@code onto} is an id. */
+  static void checkPinned(Revision onto) {
+    if (!(onto instanceof Revision.Id)) {
+      throw PitonException.invalidRequest(
+          "resolutions need the changeset id from the conflict's onto, not onto=" + onto);
+    }
+  }
 
   /**
    * Returns a new draft on {@code onto} that undoes {@code changeset}.

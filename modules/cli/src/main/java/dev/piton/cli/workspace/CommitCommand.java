@@ -6,8 +6,8 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
-import dev.piton.workspace.state.Base;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -20,14 +20,16 @@ public final class CommitCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) {
-    if (!options.hasMessage()) {
+    if (!options.hasMessage() && !options.isResolved()) {
       throw new CommandException(ExitCode.USAGE, "commit needs a message (-m)");
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      Workspaces.printChangeset(
-          invocation,
-          json,
-          new Base(Drafts.commitChanges(workspace, options.createRequest(invocation)), null));
+      CommitRequest request = options.createRequest(invocation);
+      if (!Workspaces.createRebases(invocation, workspace).finishRebase(request)
+          || !workspace.getStatus().scan().changes().isEmpty()) {
+        Drafts.commitChanges(workspace, request);
+      }
+      Workspaces.printChangeset(invocation, json, workspace.getState().base());
       Workspaces.reportNewFiles(invocation, workspace);
     }
   }

@@ -42,6 +42,10 @@ final class CommitOptions {
     return message != null;
   }
 
+  boolean isResolved() {
+    return isResolved;
+  }
+
   CommitRequest createRequest(Invocation invocation) {
     return new CommitRequest(
         invocation.getCaller(),

@@ -9,6 +9,7 @@ import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.LandOutcome;
 import dev.piton.workspace.commit.Lander;
 import dev.piton.workspace.state.Base;
@@ -44,14 +45,16 @@ public final class LandCommand implements Subcommand {
       }
       printResult(
           invocation,
-          invocation
-              .getRepository()
-              .land(invocation.getCaller(), Lander.createDraftRequest(draft)));
+          invocation.getRepository().land(invocation.getCaller(), Lander.createDraftRequest(draft)),
+          draft);
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      LandOutcome outcome = Lander.landChanges(workspace, options.createRequest(invocation));
-      printResult(invocation, outcome.result());
+      CommitRequest request = options.createRequest(invocation);
+      Workspaces.createRebases(invocation, workspace).finishRebase(request);
+      Base base = workspace.getState().base();
+      LandOutcome outcome = Lander.landChanges(workspace, request);
+      printResult(invocation, outcome.result(), base.isDraft() ? base.changeset() : null);
       if (outcome.warning() != null) {
         invocation.printWarning(outcome.warning());
       }
@@ -60,12 +63,28 @@ public final class LandCommand implements Subcommand {
     }
   }
 
-  private void printResult(Invocation invocation, LandResult result) {
+  private void printResult(
+      Invocation invocation, LandResult result, @Nullable ChangesetId landedDraft) {
+    record Report(ChangesetId changeset, long sequence, boolean replayed) {}
     record Conflicts(List<RepositoryPath> conflicts) {}
     switch (result) {
-      case LandResult.Landed landed ->
-          Workspaces.printChangeset(
-              invocation, json, new Base(landed.changeset(), landed.sequence()));
+      case LandResult.Landed(ChangesetId changeset, long sequence, boolean isReplayed) -> {
+        if (json.isEnabled()) {
+          invocation.getStdout().printJson(new Report(changeset, sequence, isReplayed));
+        } else {
+          invocation.getStdout().printLine(changeset.toString());
+        }
+        if (isReplayed) {
+          invocation.printWarning(
+              "replayed: this change already landed at sequence "
+                  + sequence
+                  + ", and was not applied again"
+                  + (landedDraft == null
+                      ? ""
+                      : "; if it was reverted since, land the result of piton rebase --draft "
+                          + landedDraft));
+        }
+      }
       case LandResult.Conflict conflict -> {
         if (json.isEnabled()) {
           invocation.getStdout().printJson(new Conflicts(conflict.paths()));

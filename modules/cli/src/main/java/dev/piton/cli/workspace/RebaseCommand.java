@@ -9,9 +9,7 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
 import dev.piton.workspace.Workspace;
-import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.state.Base;
-import dev.piton.workspace.state.WorkspaceException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,8 +33,7 @@ public final class RebaseCommand implements Subcommand {
 
   @Option(
       names = "--merge",
-      description =
-          "Turn the drafts back into local changes, and write conflict markers into text files.")
+      description = "Move despite conflicts, and write conflict markers into text files.")
   private boolean keepsConflicts;
 
   @Mixin private JsonOption json;
@@ -59,17 +56,9 @@ public final class RebaseCommand implements Subcommand {
           invocation,
           json,
           workspace,
-          keepsConflicts
-              ? Drafts.mergeStack(workspace, onto)
-              : Drafts.rebaseStack(
-                  workspace, invocation.getQueries(), invocation.getCaller(), onto));
+          Workspaces.createRebases(invocation, workspace).rebaseStack(onto, keepsConflicts));
     } catch (ConflictException e) {
-      throw new CommandException(
-          ExitCode.CONFLICT,
-          "the draft conflicts at "
-              + WorkspaceException.describePaths(e.getPaths())
-              + "; nothing was changed, and --merge writes conflict markers",
-          e);
+      throw Workspaces.describeConflict("the draft", e);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.piton.cli.workspace;
 
 import dev.piton.api.Revision;
+import dev.piton.api.query.ConflictException;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
@@ -8,6 +9,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.update.UpdateRequest;
+import dev.piton.workspace.update.UpdateResult;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,27 +33,44 @@ public final class RevertCommand implements Subcommand {
           "\"Name <address>\" (default: PITON_AUTHOR, GIT_AUTHOR_NAME, then the token's subject).")
   private @Nullable String author;
 
+  @Option(
+      names = "--merge",
+      description = "Move despite conflicts, and write conflict markers into text files.")
+  private boolean keepsConflicts;
+
   @Mixin private JsonOption json;
 
   @Override
   public void run(Invocation invocation) {
-    if (Workspace.findRoot(invocation.getWorkingDirectory()) == null) {
+    if (!keepsConflicts && Workspace.findRoot(invocation.getWorkingDirectory()) == null) {
       Workspaces.printChangeset(
           invocation, json, new Base(createRevert(invocation, Revision.main()), null));
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       workspace.checkNoPendingLand();
-      Base base = workspace.getState().base();
-      ChangesetId draft =
-          createRevert(
-              invocation, base.isDraft() ? new Revision.Id(base.changeset()) : Revision.main());
-      Workspaces.printUpdate(
-          invocation,
-          json,
-          workspace,
-          workspace.update(UpdateRequest.of(new Revision.Id(draft), false)));
+      workspace.checkNoPendingRebase();
+      Workspaces.printUpdate(invocation, json, workspace, moveToRevert(invocation, workspace));
+    } catch (ConflictException e) {
+      throw Workspaces.describeConflict("the revert", e);
     }
+  }
+
+  private UpdateResult moveToRevert(Invocation invocation, Workspace workspace) {
+    Base base = workspace.getState().base();
+    Revision onto = base.isDraft() ? new Revision.Id(base.changeset()) : Revision.main();
+    ChangesetId draft;
+    try {
+      draft = createRevert(invocation, onto);
+    } catch (ConflictException e) {
+      if (!keepsConflicts) {
+        throw e;
+      }
+      // A revert onto the changeset itself cannot conflict, and its rebase takes resolutions.
+      return Workspaces.createRebases(invocation, workspace)
+          .rebaseDraft(createRevert(invocation, reverted), new Revision.Id(e.getOnto()), true);
+    }
+    return workspace.update(UpdateRequest.of(new Revision.Id(draft), keepsConflicts));
   }
 
   private ChangesetId createRevert(Invocation invocation, Revision onto) {

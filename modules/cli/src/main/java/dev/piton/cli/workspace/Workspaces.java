@@ -1,5 +1,6 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.api.query.ConflictException;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
@@ -9,6 +10,7 @@ import dev.piton.cli.framework.TerminalText;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
@@ -27,6 +29,20 @@ final class Workspaces {
   static Workspace openWorkspace(Invocation invocation) {
     return Workspace.open(
         invocation.getWorkingDirectory(), invocation::getRepository, SystemCalls.getNative());
+  }
+
+  static Rebases createRebases(Invocation invocation, Workspace workspace) {
+    return new Rebases(workspace, invocation.getQueries(), invocation.getCaller());
+  }
+
+  static CommandException describeConflict(String subject, ConflictException conflict) {
+    return new CommandException(
+        ExitCode.CONFLICT,
+        subject
+            + " conflicts at "
+            + WorkspaceException.describePaths(conflict.getPaths())
+            + "; nothing was changed, and --merge writes conflict markers",
+        conflict);
   }
 
   static void printChangeset(Invocation invocation, JsonOption json, Base base) {

@@ -26,6 +26,7 @@ public record ErrorBody(Detail error) {
       @Nullable String landed,
       @Nullable List<RepositoryPath> paths,
       @Nullable List<ConflictException.Conflict> conflicts,
+      @Nullable ChangesetId onto,
       @Nullable ChangesetId lastKnown) {}
 
   public static ErrorBody of(PitonException error, @Nullable String landed) {
@@ -37,6 +38,7 @@ public record ErrorBody(Detail error) {
             landed,
             conflict == null ? null : conflict.getPaths(),
             conflict == null ? null : conflict.getConflicts(),
+            conflict == null ? null : conflict.getOnto(),
             error instanceof MainUnavailableException unavailable
                 ? unavailable.getLastKnown()
                 : null));
@@ -79,8 +81,10 @@ public record ErrorBody(Detail error) {
     if (detail.lastKnown() != null) {
       return new MainUnavailableException(detail.message(), detail.lastKnown(), null);
     }
-    if (detail.conflicts() != null && detail.conflicts().stream().allMatch(Objects::nonNull)) {
-      return new ConflictException(detail.message(), detail.conflicts());
+    if (detail.onto() != null
+        && detail.conflicts() != null
+        && detail.conflicts().stream().allMatch(Objects::nonNull)) {
+      return new ConflictException(detail.message(), detail.onto(), detail.conflicts());
     }
     return Stream.of(ErrorCode.values())
         .filter(code -> code.getWireName().equals(detail.code()))

@@ -20,6 +20,7 @@ import dev.piton.model.Decoder;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileList;
 import dev.piton.model.FileListWriter;
+import dev.piton.model.FileMode;
 import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
@@ -161,7 +162,10 @@ class DecoderFuzzTest {
     ConflictException error =
         new ConflictException(
             values.createName(),
-            List.of(new ConflictException.Conflict(values.createPath(), "mode", null, "1", "2")));
+            Changeset.GENESIS_ID,
+            List.of(
+                new ConflictException.Conflict(
+                    values.createPath(), "mode", null, "1", "2", "2", FileMode.SYMLINK)));
 
     fuzzParser(
         values,

@@ -3,7 +3,7 @@ package dev.piton.history.merge;
 import java.util.Locale;
 
 /** Why a path does not merge. */
-enum ConflictReason {
+public enum ConflictReason {
   CONTENT,
   BINARY,
   ADD_ADD,

@@ -52,21 +52,22 @@ final class DirectoryRenames {
   void checkTheirAdditions(Map<RepositoryPath, RepositoryPath> ourRenames, MergeResult result) {
     additions.forEach((directory, files) -> {
       if (requireNonNull(samples.get(directory)).stream().anyMatch(ourRenames::containsKey)) {
-        files.forEach(file ->
-            result.addConflict(
-                new FileMerge(file.path(), null, null, file.newValue(), null),
-                ConflictReason.DIRECTORY_RENAME));
+        files.forEach(
+            file -> result.addLocationConflict(file.path(), ConflictReason.DIRECTORY_RENAME));
       }
     });
   }
 
-  void checkOurAdditions(Set<RepositoryPath> theirSources, PathValues theirs, MergeResult result) {
+  void checkOurAdditions(Set<RepositoryPath> theirSources, Delta delta, MergeResult result) {
     Set<RepositoryPath> directories = new HashSet<>();
     theirSources.forEach(source -> directories.add(source.getParent()));
     directories.removeIf(
         directory -> Objects.equals(base.getDirectory(directory), ours.getDirectory(directory)));
-    theirs.loadPaths(directories);
-    directories.removeIf(directory -> theirs.getDirectory(directory) != null);
+    directories.removeIf(directory ->
+        directory.isRoot()
+            || requireNonNull(base.getDirectory(directory)).fileCount()
+                    + delta.countNetAdditions(directory)
+                > 0);
     if (directories.isEmpty()) {
       return;
     }
@@ -79,10 +80,7 @@ final class DirectoryRenames {
         .readDifferences(TreeMerge.MAX_FILE_COUNT)
         .stream()
         .filter(file -> file.oldValue() == null && !directories.contains(file.path()))
-        .forEach(file ->
-            result.addConflict(
-                new FileMerge(file.path(), null, file.newValue(), null, null),
-                ConflictReason.DIRECTORY_RENAME));
+        .forEach(file -> result.addLocationConflict(file.path(), ConflictReason.DIRECTORY_RENAME));
   }
 
   private RepositoryPath findBaseDirectory(RepositoryPath path) {

@@ -1,39 +1,30 @@
 package dev.piton.history.merge;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
-import dev.piton.api.HistoryEntry;
-import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Queries;
 import dev.piton.history.read.DraftStack;
-import dev.piton.history.read.FileLists;
-import dev.piton.history.read.LogEntries.Header;
 import dev.piton.history.read.Snapshot;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.Description;
-import dev.piton.model.FileChange;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.Text;
-import dev.piton.model.TreeId;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Creates the drafts of a rebase or a revert. Thread-safe. */
 public final class DraftRewriter {
   private static final int MAX_NAMED_PATH_COUNT = 5;
   private static final int MAX_TITLE_LENGTH = 200;
+  private static final String EMPTY_REBASE_TEXT = " changes nothing, because onto=";
 
   private final Repository repository;
 
@@ -41,36 +32,24 @@ public final class DraftRewriter {
     this.repository = repository;
   }
 
-  /**
-   * Implements {@link Queries#rebaseDraft}. Drafts that {@code onto} already contains are dropped;
-   * if that leaves none, the request is invalid.
-   */
-  public ChangesetId rebaseDraft(Caller caller, ChangesetId draft, Snapshot onto) {
+  /** Returns whether {@code error} refuses a rebase because no draft would remain. */
+  public static boolean isEmptyRebase(PitonException error) {
+    return error.getCode() == ErrorCode.INVALID_REQUEST
+        && String.valueOf(error.getMessage()).contains(EMPTY_REBASE_TEXT);
+  }
+
+  /** Implements {@link Queries#rebaseDraft}. */
+  public ChangesetId rebaseDraft(
+      Caller caller, ChangesetId draft, Snapshot onto, List<FileEdit> resolutions) {
     DraftStack stack = DraftStack.readStack(repository, draft);
     if (stack.drafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + draft + " is a landed changeset, not a draft");
     }
-    DraftStack ontoStack = DraftStack.readStack(repository, onto.changeset());
-    Set<ChangesetId> containedDrafts = findLandedDrafts(stack, ontoStack.getBaseSequence());
-    ontoStack.drafts().forEach(header -> containedDrafts.add(header.id()));
-    RenameFinder renameFinder =
-        new RenameFinder(repository, stack.getBaseSequence(), ontoStack.getBaseSequence());
-    ChangesetId top = onto.changeset();
-    for (Header header : stack.drafts()) {
-      if (!containedDrafts.contains(header.id())) {
-        top =
-            top.equals(header.changeset().parent())
-                ? header.id()
-                : reapplyDraft(caller, header, top, renameFinder);
-      }
-    }
+    ChangesetId top =
+        new StackRebase(repository, caller, stack, onto.changeset(), resolutions).rebaseStack();
     if (top.equals(onto.changeset())) {
       throw PitonException.invalidRequest(
-          "draft="
-              + draft
-              + " changes nothing, because onto="
-              + onto.changeset()
-              + " already contains it");
+          "draft=" + draft + EMPTY_REBASE_TEXT + onto.changeset() + " already contains it");
     }
     return top;
   }
@@ -82,22 +61,26 @@ public final class DraftRewriter {
       throw PitonException.invalidRequest(
           "changeset=" + id + " is the empty changeset at sequence 0");
     }
-    Map<RepositoryPath, RepositoryPath> renames = new HashMap<>();
-    RenameFinder.readRecordedRenames(repository, changeset)
-        .forEach((source, target) -> renames.put(target, source));
-    TreeMerge.Delta delta =
-        new TreeMerge.Delta(
-            changeset.root(),
-            repository.readChangeset(changeset.parent()).root(),
-            renames,
-            Map.of());
     RenameFinder renameFinder =
         new RenameFinder(
             repository,
             DraftStack.readStack(repository, id).getBaseSequence(),
             DraftStack.readStack(repository, onto.changeset()).getBaseSequence());
+    DraftContent content = new DraftContent(repository, caller);
+    TreeMerge merge =
+        new TreeMerge(
+            repository, content, Delta.readInverse(repository, List.of(changeset)), onto.root());
+    Map<RepositoryPath, MergedFile> files = merge.mergeTrees(renameFinder, true);
+    checkNoConflicts(
+        content,
+        "the revert of changeset=" + id,
+        onto.changeset(),
+        files.values().stream().filter(file -> file.conflict() != null).toList());
     List<FileEdit> edits =
-        mergeDelta(caller, delta, onto.root(), renameFinder, "the revert of changeset=" + id);
+        List.copyOf(
+            new MergedTree(repository, merge.getOurs(), files)
+                .listEdits(new MergedTree(repository, merge.getOurs(), Map.of()), Map.of())
+                .values());
     if (edits.isEmpty()) {
       throw PitonException.invalidRequest(
           "the revert of changeset=" + id + " changes nothing in " + onto.changeset());
@@ -114,90 +97,18 @@ public final class DraftRewriter {
             + "\"\n\nThis reverts changeset "
             + id
             + ".\n";
+    content.flushBatch();
     return repository.createDraft(caller, Change.of(onto.changeset(), author, message, edits));
   }
 
-  /**
-   * Returns the drafts at the bottom of the stack that have landed. By the conflict rule, each is
-   * the first changeset to touch its paths after the one below it.
-   */
-  private Set<ChangesetId> findLandedDrafts(DraftStack stack, long ontoSequence) {
-    Set<ChangesetId> landedDrafts = new HashSet<>();
-    long sequence = stack.getBaseSequence();
-    for (Header draft : stack.drafts()) {
-      RepositoryPath path =
-          draft.changeset().files().iterateFiles(repository::readObject).next().path();
-      List<HistoryEntry> firstChange =
-          sequence < ontoSequence
-              ? repository.readHistory(
-                  new HistoryQuery(List.of(path), sequence, ontoSequence, false, 1))
-              : List.of();
-      if (firstChange.isEmpty()
-          || !draft
-              .id()
-              .equals(
-                  repository
-                      .readChangeset(firstChange.getFirst().changeset())
-                      .description()
-                      .draft())) {
-        break;
-      }
-      landedDrafts.add(draft.id());
-      sequence = firstChange.getFirst().sequence();
+  /** Throws {@link ConflictException} unless {@code files} is empty. */
+  static void checkNoConflicts(
+      DraftContent content, String subject, ChangesetId onto, List<MergedFile> files) {
+    if (files.isEmpty()) {
+      return;
     }
-    return landedDrafts;
-  }
-
-  /** Returns the new draft, or {@code parent} if the draft changes nothing there. */
-  private ChangesetId reapplyDraft(
-      Caller caller, Header draft, ChangesetId parent, RenameFinder renameFinder) {
-    Changeset changeset = draft.changeset();
-    Map<RepositoryPath, RepositoryPath> copySources = new HashMap<>();
-    for (FileChange file :
-        FileLists.readFiles(
-            repository, changeset.files(), RepositoryPath.ROOT, TreeMerge.MAX_FILE_COUNT)) {
-      if (file.copySource() != null) {
-        copySources.put(file.path(), file.copySource().path());
-      }
-    }
-    TreeMerge.Delta delta =
-        new TreeMerge.Delta(
-            repository.readChangeset(requireNonNull(changeset.parent())).root(),
-            changeset.root(),
-            RenameFinder.readRecordedRenames(repository, changeset),
-            copySources);
-    List<FileEdit> edits =
-        mergeDelta(
-            caller,
-            delta,
-            repository.readChangeset(parent).root(),
-            renameFinder,
-            "draft=" + draft.id());
-    if (edits.isEmpty()) {
-      return parent;
-    }
-    Description description = changeset.description();
-    return repository.createDraft(
-        caller,
-        new Change(
-            parent,
-            description.author(),
-            Blobs.readText(repository, description.message()),
-            edits,
-            Text.parsePaths(Blobs.readText(repository, description.requireUnchanged()))));
-  }
-
-  private List<FileEdit> mergeDelta(
-      Caller caller,
-      TreeMerge.Delta delta,
-      TreeId ourRoot,
-      RenameFinder renameFinder,
-      String subject) {
-    MergeResult result = new TreeMerge(repository, caller, delta, ourRoot).mergeTrees(renameFinder);
-    List<ConflictException.Conflict> conflicts = result.getConflicts();
-    if (conflicts.isEmpty()) {
-      return result.getEdits();
-    }
+    content.flushBatch();
+    List<ConflictException.Conflict> conflicts = describeConflicts(files);
     String paths =
         conflicts.stream()
             .limit(MAX_NAMED_PATH_COUNT)
@@ -210,6 +121,26 @@ public final class DraftRewriter {
     int otherCount = conflicts.size() - MAX_NAMED_PATH_COUNT;
     throw new ConflictException(
         subject + " conflicts in " + paths + (otherCount > 0 ? " and " + otherCount + " more" : ""),
+        onto,
         conflicts);
+  }
+
+  /** The merged versions form one tree: a file that is blocked displaces those in its way. */
+  private static List<ConflictException.Conflict> describeConflicts(List<MergedFile> files) {
+    NavigableSet<RepositoryPath> blockedPaths = new TreeSet<>();
+    files.stream()
+        .filter(file -> file.conflict() == ConflictReason.FILE_DIRECTORY)
+        .forEach(file -> blockedPaths.add(file.inputs().path()));
+    return files.stream()
+        .map(file -> {
+          RepositoryPath path = file.inputs().path();
+          RepositoryPath lower = blockedPaths.lower(path);
+          RepositoryPath higher = blockedPaths.higher(path);
+          boolean isDisplaced =
+              (lower != null && path.isBelow(lower)) || (higher != null && higher.isBelow(path));
+          return isDisplaced ? new MergedFile(file.inputs(), null, file.conflict()) : file;
+        })
+        .map(MergedFile::toConflict)
+        .toList();
   }
 }

@@ -1,6 +1,5 @@
 package dev.piton.history.merge;
 
-import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.ListPage;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
@@ -12,37 +11,50 @@ import org.jspecify.annotations.Nullable;
  * The three versions of one file, each null where that side has none.
  *
  * @param path where the result goes
+ * @param theirPath where their side has the file
  * @param copyFrom the file in our tree from which the result derives, if that is not {@code path}
  */
-record FileMerge(
+public record FileMerge(
     RepositoryPath path,
     @Nullable TreeValue base,
     @Nullable TreeValue ours,
     @Nullable TreeValue theirs,
+    RepositoryPath theirPath,
     @Nullable RepositoryPath copyFrom) {
+  /** Describes a file that no side moved to {@code path}. */
+  static FileMerge of(
+      RepositoryPath path,
+      @Nullable TreeValue base,
+      @Nullable TreeValue ours,
+      @Nullable TreeValue theirs) {
+    return new FileMerge(path, base, ours, theirs, path, null);
+  }
+
+  /** Returns whether both sides have a file, and changed its content differently. */
+  boolean hasDivergentContent() {
+    String baseId = formatId(base);
+    String ourId = formatId(ours);
+    String theirId = formatId(theirs);
+    return ourId != null
+        && theirId != null
+        && !ourId.equals(theirId)
+        && !ourId.equals(baseId)
+        && !theirId.equals(baseId);
+  }
+
   /** Returns the values whose content the merge reads, in that order. */
   Stream<@Nullable TreeValue> getComparedValues() {
-    return base instanceof TreeValue.File baseFile
-            && ours instanceof TreeValue.File ourFile
-            && theirs instanceof TreeValue.File theirFile
-            && selectChanged(baseFile.blob(), ourFile.blob(), theirFile.blob()) == null
-        ? Stream.of(base, ours, theirs)
-        : Stream.empty();
+    return hasDivergentContent() ? Stream.of(base, ours, theirs) : Stream.empty();
   }
 
-  /** Returns the value that at most one side changed, or both alike; otherwise null. */
-  static <T> @Nullable T selectChanged(@Nullable T base, @Nullable T ours, T theirs) {
-    return Objects.equals(base, ours) || theirs.equals(ours)
-        ? theirs
-        : theirs.equals(base) ? ours : null;
+  /** Compares modes and ids only, because a file outside the repository has no manifest. */
+  static boolean isSame(@Nullable TreeValue left, @Nullable TreeValue right) {
+    return (left instanceof TreeValue.File leftFile && right instanceof TreeValue.File rightFile)
+        ? leftFile.mode() == rightFile.mode() && leftFile.blob().id().equals(rightFile.blob().id())
+        : Objects.equals(left, right);
   }
 
-  ConflictException.Conflict toConflict(ConflictReason reason) {
-    return new ConflictException.Conflict(
-        path, reason.getWireName(), formatId(base), formatId(ours), formatId(theirs));
-  }
-
-  private static @Nullable String formatId(@Nullable TreeValue value) {
+  static @Nullable String formatId(@Nullable TreeValue value) {
     return value == null ? null : ListPage.formatId(value);
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The values of some paths and of their ancestors in one tree, read in batches. Not thread-safe.
  */
-final class PathValues {
+public final class PathValues {
   private static final int BATCH_PATH_COUNT = 4096;
 
   private final Repository repository;
@@ -27,7 +27,7 @@ final class PathValues {
   private final Set<RepositoryPath> loadedPaths = new HashSet<>(Set.of(RepositoryPath.ROOT));
   private final Map<RepositoryPath, TreeValue> values = new HashMap<>();
 
-  PathValues(Repository repository, TreeId root) {
+  public PathValues(Repository repository, TreeId root) {
     this.repository = repository;
     this.root = root;
     values.put(RepositoryPath.ROOT, new TreeValue.Directory(root, 0, 0));
@@ -37,7 +37,7 @@ final class PathValues {
     return root;
   }
 
-  void loadPaths(Collection<RepositoryPath> paths) {
+  public void loadPaths(Collection<RepositoryPath> paths) {
     List<RepositoryPath> newPaths = new ArrayList<>();
     for (RepositoryPath path : paths) {
       for (RepositoryPath ancestor = path;
@@ -62,12 +62,12 @@ final class PathValues {
   }
 
   /** Returns null if the path is absent or a directory. */
-  @Nullable TreeValue getFile(RepositoryPath path) {
+  public @Nullable TreeValue getFile(RepositoryPath path) {
     TreeValue value = getValue(path);
     return value instanceof TreeValue.Directory ? null : value;
   }
 
-  TreeValue.@Nullable Directory getDirectory(RepositoryPath path) {
+  public TreeValue.@Nullable Directory getDirectory(RepositoryPath path) {
     return getValue(path) instanceof TreeValue.Directory directory ? directory : null;
   }
 

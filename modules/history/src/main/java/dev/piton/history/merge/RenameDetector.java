@@ -1,63 +1,80 @@
 package dev.piton.history.merge;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
-import dev.piton.api.Repository;
-import dev.piton.history.read.BlobPrefetcher;
 import dev.piton.history.read.Interruptions;
 import dev.piton.history.text.ContentFingerprint;
-import dev.piton.model.BlobId;
-import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.TreeDiff.Difference;
-import dev.piton.model.TreeValue;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pairs deleted files with added files: first those with equal content, then those that share at
- * least half of their bytes. A missed rename is a conflict, but a false one could merge an edit
- * into an unrelated file, so a tie, or a search past the budget, yields no pair. Not thread-safe.
+ * Pairs deleted files with added files, for merges, workspaces and imports. As in Git, it takes
+ * first those with equal content, then those with the same name and 75% of the same bytes, then
+ * those with 50%. A search past the budget yields no pair. Not thread-safe.
  */
-final class RenameDetector {
+public final class RenameDetector {
   private static final double MIN_SIMILARITY = 0.5;
-
-  /** From this similarity, a pair that keeps the file name outranks a more similar pair. */
   private static final double MIN_SAME_NAME_SIMILARITY = 0.75;
-
-  private static final long MAX_SOURCE_BYTES = 16 << 20;
-  private static final long MAX_TARGET_BYTES = 256 << 20;
+  private static final long MAX_INDEXED_BYTES = 16 << 20;
+  private static final long MAX_STREAMED_BYTES = 256 << 20;
   private static final long MAX_COMPARED_SEGMENT_COUNT = 1L << 29;
   private static final int MAX_CANDIDATE_COUNT = 200_000;
+  private static final int MAX_PAIR_COUNT_PER_FILE = 16;
 
-  private record Candidate(RepositoryPath source, RepositoryPath target, double similarity) {
+  /**
+   * A deleted or an added file.
+   *
+   * @param contentId equal only for files with equal content
+   */
+  public record File(RepositoryPath path, Object contentId, long sizeBytes, boolean isSymlink) {}
+
+  /** Supplies the content of files of up to {@link Limits#MAX_BLAME_BYTES}. */
+  @FunctionalInterface
+  public interface ContentSource {
+    /** The reader is called in {@code order}, possibly skipping some files. */
+    Function<File, byte[]> openReader(List<File> order);
+  }
+
+  private record Candidate(File source, File target, double similarity) {
+    static final Comparator<Candidate> BY_CONTENT =
+        Comparator.comparing(Candidate::isPreferred).thenComparingDouble(Candidate::similarity);
     static final Comparator<Candidate> BEST_FIRST =
-        Comparator.comparing(Candidate::isPreferred)
-            .thenComparingDouble(Candidate::similarity)
-            .thenComparingInt(Candidate::countCommonComponents)
-            .reversed();
+        BY_CONTENT.thenComparingInt(Candidate::countCommonComponents).reversed();
+    static final Comparator<Candidate> BLAME_ORDER =
+        BY_CONTENT
+            .thenComparing(Candidate::hasSameName)
+            .reversed()
+            .thenComparing(candidate -> candidate.source.path);
+
+    boolean hasSameName() {
+      return source.path.getName().equals(target.path.getName());
+    }
 
     boolean isPreferred() {
-      return similarity >= MIN_SAME_NAME_SIMILARITY && source.getName().equals(target.getName());
+      return similarity >= MIN_SAME_NAME_SIMILARITY && hasSameName();
     }
 
     /** Counts equal components at both ends, which tells apart the copies in a moved directory. */
     int countCommonComponents() {
-      List<String> sourceNames = source.getComponents();
-      List<String> targetNames = target.getComponents();
+      List<String> sourceNames = source.path.getComponents();
+      List<String> targetNames = target.path.getComponents();
       return countCommonPrefix(sourceNames, targetNames)
           + countCommonPrefix(sourceNames.reversed(), targetNames.reversed());
     }
@@ -72,151 +89,257 @@ final class RenameDetector {
     }
   }
 
-  private final Repository repository;
-  private final Map<RepositoryPath, TreeValue.File> sources = new LinkedHashMap<>();
-  private final Map<RepositoryPath, TreeValue.File> targets = new LinkedHashMap<>();
-  private final Map<RepositoryPath, RepositoryPath> renames = new HashMap<>();
-
-  private RenameDetector(Repository repository, List<Difference> differences) {
-    this.repository = repository;
-    for (Difference difference : differences) {
-      if (difference.newValue() == null
-          && difference.oldValue() instanceof TreeValue.File file
-          && file.sizeBytes() > 0) {
-        sources.put(difference.path(), file);
-      } else if (difference.oldValue() == null
-          && difference.newValue() instanceof TreeValue.File file) {
-        targets.put(difference.path(), file);
-      }
+  /** Files of which every source is compared with every target. */
+  private record Group(List<File> sources, List<File> targets) {
+    long countPairs() {
+      return (long) sources.size() * targets.size();
     }
+
+    Stream<Group> splitBy(Function<File, Object> key) {
+      Map<Object, List<File>> targetsByKey = targets.stream().collect(groupingBy(key));
+      return sources.stream()
+          .collect(groupingBy(key, LinkedHashMap::new, toList()))
+          .entrySet()
+          .stream()
+          .map(entry ->
+              new Group(entry.getValue(), targetsByKey.getOrDefault(entry.getKey(), List.of())))
+          .filter(group -> !group.targets.isEmpty());
+    }
+
+    /** Splits by ever more trailing path components, until the pairs are linear in the files. */
+    List<Group> splitUntilSmall() {
+      List<Group> small = new ArrayList<>();
+      List<Group> groups = List.of(this);
+      for (int depth = 0; !groups.isEmpty(); depth++) {
+        int index = depth;
+        groups.stream().filter(Group::isSmall).forEach(small::add);
+        groups =
+            groups.stream()
+                .filter(group -> !group.isSmall())
+                .flatMap(group -> group.splitBy(file -> getTrailingName(file, index)))
+                .toList();
+      }
+      return small;
+    }
+
+    private boolean isSmall() {
+      return countPairs() <= (long) MAX_PAIR_COUNT_PER_FILE * (sources.size() + targets.size());
+    }
+
+    private static String getTrailingName(File file, int index) {
+      List<String> names = file.path.getComponents().reversed();
+      return index < names.size() ? names.get(index) : "";
+    }
+
+    /** Returns the side whose fingerprints are kept in memory, and then the other. */
+    List<List<File>> orderSides() {
+      return sumSizes(sources) <= sumSizes(targets)
+          ? List.of(sources, targets)
+          : List.of(targets, sources);
+    }
+  }
+
+  private final Set<File> sources = new LinkedHashSet<>();
+  private final Set<File> targets = new LinkedHashSet<>();
+  private final Predicate<File> isRequired;
+  private final ContentSource content;
+  private final boolean isForBlame;
+  private final Map<RepositoryPath, RepositoryPath> sourcesByTarget = new HashMap<>();
+
+  private RenameDetector(
+      List<File> deleted,
+      List<File> added,
+      Predicate<RepositoryPath> isRequired,
+      ContentSource content,
+      boolean isForBlame) {
+    // Empty files are all alike, and say nothing about their origin.
+    deleted.stream().filter(file -> file.sizeBytes > 0).forEach(sources::add);
+    added.stream().filter(file -> file.sizeBytes > 0).forEach(targets::add);
+    this.isRequired = file -> isRequired.test(file.path);
+    this.content = content;
+    this.isForBlame = isForBlame;
   }
 
   /**
-   * Returns new paths by old path. Sources outside {@code requiredSources} compete for targets as
-   * far as the budget allows.
+   * Returns old paths by new path, each at most once. A missed rename is a conflict, but a false
+   * one could merge an edit into an unrelated file, so a tie yields no pair.
+   *
+   * @param isRequired selects the deleted paths that matter; the others compete for added files
    */
-  static Map<RepositoryPath, RepositoryPath> detectRenames(
-      Repository repository, List<Difference> differences, Set<RepositoryPath> requiredSources) {
-    RenameDetector detector = new RenameDetector(repository, differences);
-    detector.acceptCandidates(detector.findEqualFiles(requiredSources));
-    if (requiredSources.stream().anyMatch(detector.sources::containsKey)) {
-      List<Candidate> candidates = detector.findSimilarFiles(_ -> true);
-      if (candidates == null) {
-        candidates = detector.findSimilarFiles(requiredSources::contains);
-      }
-      detector.acceptCandidates(candidates == null ? List.of() : candidates);
-    }
-    return detector.renames;
+  public static Map<RepositoryPath, RepositoryPath> detectRenames(
+      List<File> deleted,
+      List<File> added,
+      Predicate<RepositoryPath> isRequired,
+      ContentSource content) {
+    return new RenameDetector(deleted, added, isRequired, content, false).pairFiles();
   }
 
-  private List<Candidate> findEqualFiles(Set<RepositoryPath> requiredSources) {
-    Map<BlobId, List<RepositoryPath>> targetsByBlob = new HashMap<>();
-    targets.forEach((path, file) ->
-        targetsByBlob.computeIfAbsent(file.blob().id(), _ -> new ArrayList<>()).add(path));
-    List<Candidate> candidates = new ArrayList<>();
-    sources.forEach((source, file) -> {
-      List<RepositoryPath> equalFiles = targetsByBlob.getOrDefault(file.blob().id(), List.of());
-      int maxCount =
-          requiredSources.contains(source) ? 2 * MAX_CANDIDATE_COUNT : MAX_CANDIDATE_COUNT;
-      if (candidates.size() + equalFiles.size() <= maxCount) {
-        equalFiles.stream()
-            .filter(target -> isSymlink(requireNonNull(targets.get(target))) == isSymlink(file))
-            .forEach(target -> candidates.add(new Candidate(source, target, 1)));
+  /**
+   * Returns old paths by new path as {@code git blame} selects them: each added file takes its best
+   * source, even if another does too, and a tie goes to the first path.
+   */
+  public static Map<RepositoryPath, RepositoryPath> detectBlameSources(
+      List<File> deleted, List<File> added, ContentSource content) {
+    return new RenameDetector(deleted, added, _ -> true, content, true).pairFiles();
+  }
+
+  private Map<RepositoryPath, RepositoryPath> pairFiles() {
+    pairEqualFiles();
+    for (Set<File> files : List.of(sources, targets)) {
+      files.removeIf(file -> file.isSymlink || file.sizeBytes > Limits.MAX_BLAME_BYTES);
+    }
+    pairSameNames();
+    if (sources.stream().anyMatch(isRequired)) {
+      pairSimilarFiles();
+    }
+    return sourcesByTarget;
+  }
+
+  private void pairEqualFiles() {
+    new Group(List.copyOf(sources), List.copyOf(targets))
+        .splitBy(file -> List.of(file.contentId, file.isSymlink))
+        .flatMap(group -> group.splitUntilSmall().stream())
+        .forEach(group ->
+            acceptCandidates(
+                group.sources.stream()
+                    .flatMap(source ->
+                        group.targets.stream().map(target -> new Candidate(source, target, 1)))));
+  }
+
+  /** Takes linear time, so it pairs the files of a moved and edited directory of any size. */
+  private void pairSameNames() {
+    List<Group> groups =
+        new Group(List.copyOf(sources), List.copyOf(targets))
+            .splitBy(file -> file.path.getName())
+            .flatMap(group -> group.splitUntilSmall().stream())
+            .filter(group -> group.sources.stream().anyMatch(isRequired))
+            .toList();
+    List<Candidate> candidates = compareGroups(groups);
+    if (candidates != null) {
+      acceptCandidates(candidates.stream().filter(Candidate::isPreferred));
+    }
+  }
+
+  private void pairSimilarFiles() {
+    List<Candidate> candidates = compareFiles(sources, targets);
+    if (candidates == null && !sources.stream().allMatch(isRequired)) {
+      // Every source still competes, but only for the targets that resemble a required one.
+      List<Candidate> required =
+          compareFiles(sources.stream().filter(isRequired).toList(), targets);
+      if (required != null) {
+        candidates =
+            compareFiles(sources, required.stream().map(Candidate::target).distinct().toList());
       }
-    });
-    return candidates;
+    }
+    if (candidates != null) {
+      acceptCandidates(candidates.stream());
+    }
+  }
+
+  private @Nullable List<Candidate> compareFiles(Collection<File> deleted, Collection<File> added) {
+    return compareGroups(
+        List.of(new Group(selectBySize(deleted, added), selectBySize(added, deleted))));
+  }
+
+  /** Returns the {@code files} whose size is within a factor of two of one of {@code others}. */
+  private static List<File> selectBySize(Collection<File> files, Collection<File> others) {
+    TreeSet<Long> sizes = new TreeSet<>();
+    others.forEach(file -> sizes.add(file.sizeBytes));
+    return files.stream()
+        .filter(file -> !sizes.subSet(file.sizeBytes / 2, true, 2 * file.sizeBytes, true).isEmpty())
+        .toList();
   }
 
   /** Returns null if the search exceeds the budget. */
-  private @Nullable List<Candidate> findSimilarFiles(Predicate<RepositoryPath> isSource) {
-    Map<RepositoryPath, TreeValue.File> comparedSources =
-        selectFiles(sources, (path, _) -> isSource.test(path));
-    TreeSet<Long> sourceSizes = new TreeSet<>();
-    comparedSources.values().forEach(file -> sourceSizes.add(file.sizeBytes()));
-    Map<RepositoryPath, TreeValue.File> comparedTargets =
-        selectFiles(
-            targets,
-            (_, file) ->
-                !sourceSizes
-                    .subSet(file.sizeBytes() / 2, true, 2 * file.sizeBytes(), true)
-                    .isEmpty());
-    if (sumSizes(comparedSources) > MAX_SOURCE_BYTES
-        || sumSizes(comparedTargets) > MAX_TARGET_BYTES
-        || (long) comparedSources.size() * comparedTargets.size()
-            > MAX_COMPARED_SEGMENT_COUNT / 64) {
+  private @Nullable List<Candidate> compareGroups(List<Group> groups) {
+    List<File> order =
+        groups.stream()
+            .flatMap(group -> group.orderSides().stream())
+            .flatMap(List::stream)
+            .toList();
+    if (order.isEmpty()) {
+      return List.of();
+    }
+    if (sumSizes(order) > MAX_STREAMED_BYTES
+        || groups.stream().mapToLong(Group::countPairs).sum() > MAX_COMPARED_SEGMENT_COUNT / 64
+        || groups.stream()
+            .anyMatch(group -> sumSizes(group.orderSides().getFirst()) > MAX_INDEXED_BYTES)) {
       return null;
     }
-    BlobPrefetcher blobs =
-        new BlobPrefetcher(
-            repository,
-            Stream.concat(comparedSources.values().stream(), comparedTargets.values().stream()));
-    Map<RepositoryPath, ContentFingerprint> fingerprints = new LinkedHashMap<>();
-    comparedSources.forEach((path, file) ->
-        fingerprints.put(path, new ContentFingerprint(blobs.readBytes(file.blob()))));
+    Function<File, byte[]> reader = content.openReader(order);
     List<Candidate> candidates = new ArrayList<>();
     long segmentCount = 0;
-    for (Map.Entry<RepositoryPath, TreeValue.File> target : comparedTargets.entrySet()) {
-      Interruptions.yieldOrCancel("rename detection");
-      ContentFingerprint fingerprint =
-          new ContentFingerprint(blobs.readBytes(target.getValue().blob()));
-      for (Map.Entry<RepositoryPath, ContentFingerprint> source : fingerprints.entrySet()) {
-        if (fingerprint.hasComparableSize(source.getValue())) {
-          segmentCount += fingerprint.getSegmentCount() + source.getValue().getSegmentCount();
-          double similarity = fingerprint.measureSimilarity(source.getValue());
-          if (similarity >= MIN_SIMILARITY) {
-            candidates.add(new Candidate(source.getKey(), target.getKey(), similarity));
+    for (Group group : groups) {
+      List<List<File>> sides = group.orderSides();
+      Map<File, ContentFingerprint> index = new LinkedHashMap<>();
+      sides.getFirst().forEach(file -> index.put(file, new ContentFingerprint(reader.apply(file))));
+      for (File file : sides.getLast()) {
+        Interruptions.yieldOrCancel("rename detection");
+        ContentFingerprint fingerprint = new ContentFingerprint(reader.apply(file));
+        for (Map.Entry<File, ContentFingerprint> other : index.entrySet()) {
+          if (fingerprint.hasComparableSize(other.getValue())) {
+            segmentCount += fingerprint.getSegmentCount() + other.getValue().getSegmentCount();
+            double similarity = fingerprint.measureSimilarity(other.getValue());
+            if (similarity >= MIN_SIMILARITY) {
+              candidates.add(
+                  sources.contains(file)
+                      ? new Candidate(file, other.getKey(), similarity)
+                      : new Candidate(other.getKey(), file, similarity));
+            }
           }
         }
-      }
-      if (segmentCount > MAX_COMPARED_SEGMENT_COUNT || candidates.size() > MAX_CANDIDATE_COUNT) {
-        return null;
+        if (segmentCount > MAX_COMPARED_SEGMENT_COUNT || candidates.size() > MAX_CANDIDATE_COUNT) {
+          return null;
+        }
       }
     }
     return candidates;
   }
 
-  private static Map<RepositoryPath, TreeValue.File> selectFiles(
-      Map<RepositoryPath, TreeValue.File> files,
-      BiPredicate<RepositoryPath, TreeValue.File> isSelected) {
-    Map<RepositoryPath, TreeValue.File> selected = new LinkedHashMap<>(files);
-    selected
-        .entrySet()
-        .removeIf(entry ->
-            isSymlink(entry.getValue())
-                || entry.getValue().sizeBytes() > Limits.MAX_BLAME_BYTES
-                || !isSelected.test(entry.getKey(), entry.getValue()));
-    return selected;
+  private static long sumSizes(List<File> files) {
+    return files.stream().mapToLong(File::sizeBytes).sum();
   }
 
-  private static long sumSizes(Map<RepositoryPath, TreeValue.File> files) {
-    return files.values().stream().mapToLong(TreeValue.File::sizeBytes).sum();
+  private void acceptCandidates(Stream<Candidate> candidates) {
+    if (isForBlame) {
+      candidates
+          .sorted(Candidate.BLAME_ORDER)
+          .forEachOrdered(candidate -> {
+            if (targets.remove(candidate.target)) {
+              sourcesByTarget.put(candidate.target.path, candidate.source.path);
+            }
+          });
+    } else {
+      candidates
+          .collect(
+              groupingBy(
+                  Function.identity(),
+                  () -> new TreeMap<Candidate, List<Candidate>>(Candidate.BEST_FIRST),
+                  toList()))
+          .values()
+          .forEach(this::acceptUniquePairs);
+    }
   }
 
-  private static boolean isSymlink(TreeValue.File file) {
-    return file.mode() == FileMode.SYMLINK;
-  }
-
-  /** Accepts the best pairs first, and withdraws every path that two equally good pairs share. */
-  private void acceptCandidates(List<Candidate> candidates) {
-    Map<Candidate, List<Candidate>> ranks = new TreeMap<>(Candidate.BEST_FIRST);
-    candidates.forEach(
-        candidate -> ranks.computeIfAbsent(candidate, _ -> new ArrayList<>()).add(candidate));
-    for (List<Candidate> rank : ranks.values()) {
-      rank.removeIf(candidate ->
-          !sources.containsKey(candidate.source) || !targets.containsKey(candidate.target));
-      Map<RepositoryPath, Long> pairCounts =
-          rank.stream()
-              .flatMap(candidate -> Stream.of(candidate.source, candidate.target))
-              .collect(Collectors.groupingBy(path -> path, Collectors.counting()));
-      for (Candidate candidate : rank) {
-        if (pairCounts.getOrDefault(candidate.source, 0L)
-                + pairCounts.getOrDefault(candidate.target, 0L)
-            == 2) {
-          renames.put(candidate.source, candidate.target);
-        }
-        sources.remove(candidate.source);
-        targets.remove(candidate.target);
+  /** Withdraws every file that two of the equally good pairs in {@code rank} share. */
+  private void acceptUniquePairs(List<Candidate> rank) {
+    List<Candidate> candidates =
+        rank.stream()
+            .filter(candidate ->
+                sources.contains(candidate.source) && targets.contains(candidate.target))
+            .toList();
+    Map<File, Long> pairCounts =
+        candidates.stream()
+            .flatMap(candidate -> Stream.of(candidate.source, candidate.target))
+            .collect(groupingBy(Function.identity(), counting()));
+    for (Candidate candidate : candidates) {
+      if (pairCounts.getOrDefault(candidate.source, 0L)
+              + pairCounts.getOrDefault(candidate.target, 0L)
+          == 2) {
+        sourcesByTarget.put(candidate.target.path, candidate.source.path);
       }
+      sources.remove(candidate.source);
+      targets.remove(candidate.target);
     }
   }
 }

@@ -16,6 +16,10 @@ public final class ContentFingerprint {
     long hash = 0;
     int lengthBytes = 0;
     for (int offset = 0; offset < content.length; offset++) {
+      // As in Git, a change of line endings does not hide a rename.
+      if (content[offset] == '\r' && offset + 1 < content.length && content[offset + 1] == '\n') {
+        continue;
+      }
       hash = (hash ^ (content[offset] & 0xff)) * 0x100000001b3L;
       lengthBytes++;
       if (content[offset] == '\n'

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * adjacent, unless both sides give that region the same text.
  */
 public final class TextMerge {
+  private static final int MAX_REPEATED_LINE_COUNT = 3;
+
   private TextMerge() {}
 
   /**
@@ -26,13 +28,34 @@ public final class TextMerge {
   /** As {@link #mergeText}, except that a conflict of text is written between Git's markers. */
   public static byte @Nullable [] mergeWithMarkers(
       byte[] base, byte[] ours, byte[] theirs, String ourLabel, String theirLabel) {
-    return mergeContent(base, ours, theirs, new Labels(ourLabel, theirLabel));
+    return mergeContent(
+        base,
+        ours,
+        theirs,
+        (ourText, theirText, output) -> {
+          writeSection("<<<<<<< " + ourLabel, ourText, output);
+          writeSection("=======", theirText, output);
+          writeSection(">>>>>>> " + theirLabel, new byte[0], output);
+        });
   }
 
-  private record Labels(String ours, String theirs) {}
+  /** As {@link #mergeText}, except that a conflict of text becomes our lines and then theirs. */
+  public static byte @Nullable [] mergeUnion(byte[] base, byte[] ours, byte[] theirs) {
+    return mergeContent(base, ours, theirs, TextMerge::writeUnion);
+  }
+
+  /** As {@link #mergeText}, except that a conflict of text becomes their lines. */
+  public static byte @Nullable [] mergePreferringTheirs(byte[] base, byte[] ours, byte[] theirs) {
+    return mergeContent(base, ours, theirs, (_, theirText, output) -> output.writeBytes(theirText));
+  }
+
+  @FunctionalInterface
+  private interface ConflictWriter {
+    void writeConflict(byte[] ourText, byte[] theirText, ByteArrayOutputStream output);
+  }
 
   private static byte @Nullable [] mergeContent(
-      byte[] base, byte[] ours, byte[] theirs, @Nullable Labels labels) {
+      byte[] base, byte[] ours, byte[] theirs, @Nullable ConflictWriter writer) {
     if (Arrays.equals(base, ours)) {
       return theirs;
     }
@@ -43,11 +66,11 @@ public final class TextMerge {
       return null;
     }
     Lines baseLines = new Lines(base);
-    return mergeSides(baseLines, new Side(baseLines, ours), new Side(baseLines, theirs), labels);
+    return mergeSides(baseLines, new Side(baseLines, ours), new Side(baseLines, theirs), writer);
   }
 
   private static byte @Nullable [] mergeSides(
-      Lines base, Side ours, Side theirs, @Nullable Labels labels) {
+      Lines base, Side ours, Side theirs, @Nullable ConflictWriter writer) {
     ByteArrayOutputStream output = new ByteArrayOutputStream(base.getContent().length);
     int end = 0;
     while (ours.hasNextEdit() || theirs.hasNextEdit()) {
@@ -60,12 +83,10 @@ public final class TextMerge {
       byte[] ourText = ours.finishRegion(start, end);
       byte[] theirText = theirs.finishRegion(start, end);
       if (ourText != null && theirText != null && !Arrays.equals(ourText, theirText)) {
-        if (labels == null) {
+        if (writer == null) {
           return null;
         }
-        writeSection("<<<<<<< " + labels.ours(), ourText, output);
-        writeSection("=======", theirText, output);
-        writeSection(">>>>>>> " + labels.theirs(), new byte[0], output);
+        writer.writeConflict(ourText, theirText, output);
       } else {
         output.writeBytes(requireNonNull(ourText != null ? ourText : theirText));
       }
@@ -76,6 +97,34 @@ public final class TextMerge {
 
   private static void writeSection(String marker, byte[] text, ByteArrayOutputStream output) {
     output.writeBytes((marker + "\n").getBytes(UTF_8));
+    writeTerminated(text, output);
+  }
+
+  /** As in Git, common lines appear once, except for a short run between two differences. */
+  private static void writeUnion(byte[] ourText, byte[] theirText, ByteArrayOutputStream output) {
+    Lines ours = new Lines(ourText);
+    Lines theirs = new Lines(theirText);
+    List<Edit> edits = TextDiff.findEdits(ours, theirs, false);
+    int end = 0;
+    int index = 0;
+    while (index < edits.size()) {
+      Edit first = edits.get(index++);
+      Edit last = first;
+      while (index < edits.size()
+          && edits.get(index).oldStart() - last.oldEnd() <= MAX_REPEATED_LINE_COUNT) {
+        last = edits.get(index++);
+      }
+      ours.copyLines(end, first.oldStart(), output);
+      end = last.oldEnd();
+      writeTerminated(
+          Arrays.copyOfRange(ourText, ours.getOffset(first.oldStart()), ours.getOffset(end)),
+          output);
+      theirs.copyLines(first.newStart(), last.newEnd(), output);
+    }
+    ours.copyLines(end, ours.getCount(), output);
+  }
+
+  private static void writeTerminated(byte[] text, ByteArrayOutputStream output) {
     output.writeBytes(text);
     if (text.length > 0 && text[text.length - 1] != '\n') {
       output.write('\n');

@@ -45,6 +45,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DraftRewriterTest {
   private static final String TEXT = createLines("line", 20);
@@ -111,6 +113,7 @@ class DraftRewriterTest {
   @Test
   void reportsEveryConflictWithThreeBlobIds() {
     repository.landFiles(writeText("d/f", "ours"), writeText("new", "ours"));
+    String markedId = computeId("<<<<<<< local\ntheirs\n=======\nours\n>>>>>>> incoming\n");
 
     assertThatThrownBy(() ->
             rebaseEdits(
@@ -125,13 +128,17 @@ class DraftRewriterTest {
                             "content",
                             computeId(TEXT),
                             computeId("ours"),
-                            computeId("theirs")),
+                            computeId("theirs"),
+                            markedId,
+                            FileMode.FILE),
                         new ConflictException.Conflict(
                             RepositoryPath.of("new"),
                             "add_add",
                             null,
                             computeId("ours"),
-                            computeId("theirs"))));
+                            computeId("theirs"),
+                            markedId,
+                            FileMode.FILE)));
   }
 
   @Test
@@ -144,7 +151,7 @@ class DraftRewriterTest {
     assertThat(findConflicts(writeBytes("d/f", TEXT.getBytes(UTF_8), FileMode.SYMLINK)))
         .containsExactly("d/f mode");
     assertThat(findConflicts(deleteFile("d/f"), copyFile("d/f", "e", TEXT)))
-        .containsExactly("e add_add");
+        .containsExactly("d/f modify_delete", "e add_add");
     assertThat(findConflicts(writeText("e/x", ""))).containsExactly("e/x file_directory");
     assertThat(findConflicts(deleteFile("d/f"), deleteFile("d/keep"), writeText("d", "file\n")))
         .containsExactly("d file_directory", "d/f modify_delete");
@@ -161,14 +168,14 @@ class DraftRewriterTest {
   void reportsConflictsWithOurRename() {
     repository.landFiles(deleteFile("d/f"), deleteFile("d/keep"), writeText("m/f", TEXT));
 
-    assertThat(findConflicts(deleteFile("d/f"))).containsExactly("d/f rename_delete");
+    assertThat(findConflicts(deleteFile("d/f"))).containsExactly("m/f rename_delete");
     assertThat(findConflicts(deleteFile("d/f"), writeText("z", TEXT)))
         .containsExactly("m/f rename_rename", "z rename_rename");
     assertThat(findConflicts(deleteFile("d/keep"), writeText("k", "keep\n")))
         .containsExactly("k rename_delete");
     assertThat(findConflicts(writeText("d/new", ""))).containsExactly("d/new directory_rename");
     assertThat(findConflicts(writeText("d/f", THEIR_TEXT), writeText("m/f", "other\n")))
-        .containsExactly("m/f add_add");
+        .containsExactly("d/f modify_delete", "m/f add_add");
   }
 
   @Test
@@ -211,10 +218,10 @@ class DraftRewriterTest {
     repository.landFiles(writeText("new", "temporary"));
     repository.landFiles(deleteFile("new"));
     repository.land(ADMIN, new LandRequest.OfDraft("key", lower));
-    repository.landFiles(writeText("d/f", TEXT));
+    repository.landFiles(writeText("d/f", "rewritten\n"));
 
     assertThat(readFiles(queries.rebaseDraft(ADMIN, upper, Revision.main())))
-        .isEqualTo(Map.of("d/f", TEXT, "d/keep", "keep\n", "new", ""));
+        .isEqualTo(Map.of("d/f", "rewritten\n", "d/keep", "keep\n", "new", ""));
     assertFailure(
         ErrorCode.INVALID_REQUEST,
         "changes nothing",
@@ -243,6 +250,179 @@ class DraftRewriterTest {
         ErrorCode.FORBIDDEN,
         "write",
         () -> queries.revertChangeset(Caller.ofToken("t"), base, Revision.main(), null));
+  }
+
+  @Test
+  void appliesARevertedStackAgain() {
+    ChangesetId lower = createDraft(base, writeText("d/f", THEIR_TEXT));
+    ChangesetId upper = createDraft(lower, writeText("d/f", MERGED_TEXT), writeText("new", "1"));
+    repository.land(ADMIN, new LandRequest.OfDraft("key", upper));
+    repository.landFiles(deleteFile("new"));
+    assertFailure(
+        ErrorCode.INVALID_REQUEST,
+        "changes nothing",
+        () -> queries.rebaseDraft(ADMIN, upper, Revision.main()));
+
+    repository.landFiles(writeText("d/f", TEXT));
+    ChangesetId top = queries.rebaseDraft(ADMIN, upper, Revision.main());
+    assertThat(readFiles(top)).containsEntry("d/f", MERGED_TEXT).containsEntry("new", "1");
+    assertThat(readFiles(getParent(top))).containsEntry("d/f", THEIR_TEXT);
+
+    repository.landFiles(writeText("d/f", "rewritten\n"));
+    assertThatThrownBy(() -> queries.rebaseDraft(ADMIN, upper, Revision.main()))
+        .isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void reportsEveryConflictOfAStackAndResolvesEachInItsDraft() {
+    ChangesetId lower = createDraft(base, writeText("d/keep", "lower\n"));
+    ChangesetId middle = createDraft(lower, writeText("d/f", TEXT.replace("line 2;", "middle;")));
+    ChangesetId upper =
+        createDraft(
+            middle,
+            deleteFile("d/f"),
+            copyFile("d/f", "g", THEIR_TEXT.replace("line 2;", "middle;")));
+    Tip tip =
+        repository.landFiles(
+            writeText("d/keep", "main\n"),
+            writeBytes("d/f", OUR_TEXT.getBytes(UTF_8), FileMode.EXECUTABLE));
+    Revision onto = new Revision.Id(tip.changeset());
+    FileEdit keep = writeText("d/keep", "both\n");
+    assertThatThrownBy(() -> queries.rebaseDraft(ADMIN, upper, onto))
+        .isInstanceOfSatisfying(
+            ConflictException.class,
+            error -> assertThat(error.getPaths()).isEqualTo(toPaths("d/keep", "g")));
+    assertThatThrownBy(() -> queries.rebaseDraft(ADMIN, upper, onto, List.of(keep)))
+        .isInstanceOfSatisfying(
+            ConflictException.class, error -> assertThat(error.getPaths()).isEqualTo(toPaths("g")));
+
+    ChangesetId top =
+        queries.rebaseDraft(ADMIN, upper, onto, List.of(keep, writeText("g", MERGED_TEXT)));
+
+    assertThat(readFiles(top)).isEqualTo(Map.of("d/keep", "both\n", "g", MERGED_TEXT));
+    assertThat(showFiles(top).getLast())
+        .extracting(ShowPage.File::mode, ShowPage.File::copyFrom)
+        .containsExactly(FileMode.EXECUTABLE, RepositoryPath.of("d/f"));
+    assertThat(readFiles(getParent(getParent(top))))
+        .isEqualTo(Map.of("d/keep", "both\n", "d/f", OUR_TEXT));
+  }
+
+  @Test
+  void resolutionReplacesADirectoryButNotAFileThatMerged() {
+    ChangesetId draft = createDraft(base, writeText("e", "file\n"), writeText("d/f", THEIR_TEXT));
+    Revision onto =
+        new Revision.Id(
+            repository.landFiles(writeText("e/x", "1"), writeText("d/f", OUR_TEXT)).changeset());
+    FileEdit file = writeText("e", "file\n");
+
+    assertThat(readFiles(queries.rebaseDraft(ADMIN, draft, onto, List.of(file))))
+        .containsOnlyKeys("d/f", "d/keep", "e");
+    assertThat(
+            readFiles(
+                queries.rebaseDraft(
+                    ADMIN, draft, onto, List.of(deleteFile("e"), writeText("e2", "file\n")))))
+        .containsOnlyKeys("d/f", "d/keep", "e/x", "e2");
+    for (FileEdit extra :
+        List.of(
+            writeText("d/f", THEIR_TEXT),
+            deleteFile("d/keep"),
+            writeText("d", ""),
+            writeText("d/keep/x", ""),
+            file)) {
+      assertFailure(
+          ErrorCode.INVALID_REQUEST,
+          "resolutions has path",
+          () -> queries.rebaseDraft(ADMIN, draft, onto, List.of(file, extra)));
+    }
+  }
+
+  @Test
+  void keepsCheckingFilesThatARebaseLeavesUnchanged() {
+    ChangesetId lower =
+        repository.createDraft(
+            ADMIN,
+            new Change(base, AUTHOR, "lower", List.of(writeText("same", "1")), toPaths("guard")));
+    ChangesetId upper =
+        createDraft(
+            lower, writeText("d/keep", "keep\n"), writeText("d/f", OUR_TEXT), writeText("new", ""));
+    repository.landFiles(writeText("same", "1"), writeText("d/f", OUR_TEXT));
+
+    ChangesetId top = queries.rebaseDraft(ADMIN, upper, Revision.main());
+
+    assertThat(queries.showChangeset(new Revision.Id(top), PageRequest.FIRST).requireUnchanged())
+        .isEqualTo(toPaths("d/f", "d/keep", "guard", "same"));
+  }
+
+  @Test
+  void doesNotFollowARenameIntoAReusedPath() {
+    repository.landFiles(deleteFile("d/f"), copyFile("d/f", "g", TEXT));
+    repository.landFiles(deleteFile("g"));
+    repository.landFiles(writeText("g", "unrelated\n"));
+
+    assertThat(findConflicts(writeBytes("d/f", TEXT.getBytes(UTF_8), FileMode.EXECUTABLE)))
+        .containsExactly("d/f modify_delete");
+  }
+
+  @Test
+  void doesNotTrustARecordThatCrossesIdenticalFiles() {
+    ChangesetId twins = repository.landFiles(writeText("d/twin", TEXT)).changeset();
+    repository.landFiles(
+        deleteFile("d/f"),
+        deleteFile("d/twin"),
+        copyFile("d/f", "a/twin", TEXT),
+        copyFile("d/twin", "b/f", TEXT));
+
+    assertThat(
+            readFiles(
+                queries.rebaseDraft(
+                    ADMIN, createDraft(twins, writeText("d/f", THEIR_TEXT)), Revision.main())))
+        .containsEntry("b/f", THEIR_TEXT)
+        .containsEntry("a/twin", TEXT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "f merge=binary, '', true",
+    "f -merge, '', true",
+    "d/** binary, '', true",
+    "'\"\\146\" binary', '', true",
+    "[attr]lock -merge;* lock, '', true",
+    "'', /f binary, true",
+    "f binary, f merge, false",
+    "f binary;f !merge, '', false",
+    "f binary merge=text, '', false",
+    "f -binary, '', false",
+    "d binary;d/ binary;/f binary;#f binary, '', false",
+    "'', [attr]lock -merge;* lock, false",
+    "f merge=custom, '', false"
+  })
+  void readsTheMergeAttribute(String rootLines, String innerLines, boolean isConflict) {
+    repository.landFiles(
+        writeText(".gitattributes", rootLines.replace(";", "\r\n")),
+        writeText("d/.gitattributes", innerLines.replace(';', '\n')),
+        writeText("d/f", OUR_TEXT));
+
+    assertThat(findConflicts(writeText("d/f", THEIR_TEXT)))
+        .isEqualTo(isConflict ? List.of("d/f binary") : List.of());
+  }
+
+  @Test
+  void unionKeepsTheLinesOfBothSides() {
+    repository.landFiles(
+        writeText(".gitattributes", "* merge=union"),
+        writeText("d/keep", "keep\nsame\nours"),
+        writeText("new", "ours\n"));
+
+    assertThat(
+            readFiles(
+                rebaseEdits(
+                    writeText("d/keep", "keep\nsame\ntheirs"), writeText("new", "theirs\n"))))
+        .containsEntry("d/keep", "keep\nsame\nours\ntheirs")
+        .containsEntry("new", "ours\ntheirs\n");
+  }
+
+  private ChangesetId getParent(ChangesetId id) {
+    return requireNonNull(repository.readChangeset(id).parent());
   }
 
   /** Each file has its own lines, so a clean merge must keep what either side added, once. */

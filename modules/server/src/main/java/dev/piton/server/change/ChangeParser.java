@@ -8,6 +8,8 @@ import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.query.Queries;
 import dev.piton.client.wire.ContentUploader;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
@@ -20,9 +22,10 @@ import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the JSON body of a land or a draft. An instance parses one request. */
+/** Parses the JSON body of a land, a draft or a rebase. An instance parses one request. */
 public final class ChangeParser {
   /** Longer than every id and mode, so that the error for a wrong one can quote it. */
   private static final int MAX_WORD_BYTES = 4096;
@@ -36,6 +39,10 @@ public final class ChangeParser {
   private @Nullable String message;
   private @Nullable List<FileEdit> files;
   private List<RepositoryPath> requireUnchanged = List.of();
+  private Revision onto = Revision.main();
+
+  /** The request of a rebase. */
+  public record Rebase(ChangesetId draft, Revision onto, List<FileEdit> resolutions) {}
 
   private ChangeParser(JsonReader reader, ContentUploader uploader) {
     this.reader = reader;
@@ -45,7 +52,8 @@ public final class ChangeParser {
   /** Uploads large contents to {@code repository}; the result refers to them by id. */
   public static LandRequest parseLand(InputStream body, Repository repository, Caller caller)
       throws IOException {
-    ChangeParser parser = parseRequest(body, new ContentUploader(repository, caller));
+    ChangeParser parser =
+        parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readField);
     String key = requireField("idempotency_key", parser.idempotencyKey);
     if (parser.draft == null) {
       return new LandRequest.OfChange(key, parser.finishChange());
@@ -60,20 +68,36 @@ public final class ChangeParser {
   /** As {@link #parseLand}, for a change that needs no key. */
   public static Change parseDraft(InputStream body, Repository repository, Caller caller)
       throws IOException {
-    ChangeParser parser = parseRequest(body, new ContentUploader(repository, caller));
+    ChangeParser parser =
+        parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readField);
     if (parser.draft != null) {
       throw JsonReader.createUnknownFieldError("draft");
     }
     return parser.finishChange();
   }
 
-  private static ChangeParser parseRequest(InputStream body, ContentUploader uploader)
+  /** As {@link #parseLand}, for a rebase. */
+  public static Rebase parseRebase(InputStream body, Repository repository, Caller caller)
+      throws IOException {
+    ChangeParser parser =
+        parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readRebaseField);
+    ChangesetId draft = requireField("draft", parser.draft);
+    if (parser.files == null) {
+      return new Rebase(draft, parser.onto, List.of());
+    }
+    Queries.checkPinned(parser.onto);
+    parser.uploader.flushBatch();
+    return new Rebase(draft, parser.onto, parser.files);
+  }
+
+  private static ChangeParser parseRequest(
+      InputStream body, ContentUploader uploader, BiConsumer<ChangeParser, String> fieldReader)
       throws IOException {
     return JsonReader.readDocument(
         body,
         reader -> {
           ChangeParser parser = new ChangeParser(reader, uploader);
-          reader.readObject("request", parser::readField);
+          reader.readObject("request", field -> fieldReader.accept(parser, field));
           return parser;
         });
   }
@@ -87,6 +111,19 @@ public final class ChangeParser {
     }
   }
 
+  private void readRebaseField(String field) {
+    switch (field) {
+      case "draft" -> readField(field);
+      case "onto" -> onto = Revision.parse(reader.readTextOrNumber(field));
+      case "resolutions" -> files = readFiles(field);
+      default -> throw JsonReader.createUnknownFieldError(field);
+    }
+  }
+
+  private List<FileEdit> readFiles(String field) {
+    return reader.readArray(field, Limits.MAX_CHANGE_FILE_COUNT, () -> new FileParser().readFile());
+  }
+
   private void readField(String field) {
     switch (field) {
       case "base" -> base = new ChangesetId(parseId(field, reader.readText(field, MAX_WORD_BYTES)));
@@ -96,10 +133,7 @@ public final class ChangeParser {
           idempotencyKey = reader.readText(field, Limits.MAX_IDEMPOTENCY_KEY_BYTES);
       case "author" -> author = reader.readText(field, Limits.MAX_AUTHOR_BYTES);
       case "message" -> message = reader.readText(field, Limits.MAX_MESSAGE_BYTES);
-      case "files" ->
-          files =
-              reader.readArray(
-                  field, Limits.MAX_CHANGE_FILE_COUNT, () -> new FileParser().readFile());
+      case "files" -> files = readFiles(field);
       case "require_unchanged" ->
           requireUnchanged =
               reader.readArray(

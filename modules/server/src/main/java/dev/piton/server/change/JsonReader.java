@@ -58,13 +58,7 @@ public final class JsonReader {
                 if (!List.of(knownFields).contains(field)) {
                   throw createUnknownFieldError(field);
                 }
-                // A revision may be a sequence number.
-                boolean isNumber = reader.parser.currentToken() == JsonToken.VALUE_NUMBER_INT;
-                fields.put(
-                    field,
-                    isNumber
-                        ? reader.parser.getString()
-                        : reader.readText(field, Limits.MAX_AUTHOR_BYTES));
+                fields.put(field, reader.readTextOrNumber(field));
               });
           return fields;
         });
@@ -121,6 +115,13 @@ public final class JsonReader {
       elements.add(elementReader.get());
     }
     return elements;
+  }
+
+  /** Reads a short string, or an integer as text: a revision may be a sequence number. */
+  String readTextOrNumber(String field) {
+    return parser.currentToken() == JsonToken.VALUE_NUMBER_INT
+        ? parser.getString()
+        : readText(field, Limits.MAX_AUTHOR_BYTES);
   }
 
   boolean readBoolean(String field) {

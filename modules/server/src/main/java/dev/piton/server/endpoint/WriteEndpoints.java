@@ -79,9 +79,11 @@ public final class WriteEndpoints {
 
   private void serveRebase(Exchange exchange) throws IOException {
     Caller caller = exchange.getWriter();
-    Map<String, String> fields =
-        JsonReader.readTextFields(exchange.openParsedBody(), "draft", "onto");
-    sendDraft(exchange, queries.rebaseDraft(caller, getId(fields, "draft"), getOnto(fields)));
+    ChangeParser.Rebase request =
+        ChangeParser.parseRebase(exchange.openParsedBody(), repository, caller);
+    sendDraft(
+        exchange,
+        queries.rebaseDraft(caller, request.draft(), request.onto(), request.resolutions()));
   }
 
   private void serveRevert(Exchange exchange) throws IOException {

@@ -73,6 +73,7 @@ final class ErrorResponses {
                   landed,
                   paths,
                   null,
+                  null,
                   null))
           .toBytes();
     }

@@ -6,11 +6,9 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.model.BlobId;
 import dev.piton.model.Digest;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
-import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.files.OpenFile;
@@ -51,20 +49,25 @@ final class ChangeBuilder {
           "these names are not UTF-8 or are too long; rename or ignore them: "
               + WorkspaceException.describePaths(status.scan().unsupportedPaths()));
     }
-    if (!status.unresolvedPaths().isEmpty() && !request.isResolved()) {
-      throw new PitonException(
-          ErrorCode.CONFLICT,
-          "review "
-              + WorkspaceException.describePaths(status.unresolvedPaths())
-              + ", then pass --resolved");
-    }
+    ConflictReview.checkResolved(workspace, status, request);
     if (request.message() == null || request.message().isBlank()) {
       throw new WorkspaceException("the local changes need a message (-m)");
     }
+    return new Change(
+        workspace.getState().base().changeset(),
+        request.author(),
+        request.message(),
+        buildEdits(workspace, status, request.caller(), status.scan().changes()),
+        request.requireUnchanged());
+  }
+
+  /** {@code changes} are among those of {@code status}. */
+  static List<FileEdit> buildEdits(
+      Workspace workspace, WorkspaceStatus status, Caller caller, List<LocalChange> changes) {
     try (LocalFiles files = workspace.openLocalFiles()) {
-      ChangeBuilder builder = new ChangeBuilder(workspace.getRepository(), request.caller(), files);
+      ChangeBuilder builder = new ChangeBuilder(workspace.getRepository(), caller, files);
       List<FileEdit> edits = new ArrayList<>();
-      for (LocalChange change : status.scan().changes()) {
+      for (LocalChange change : changes) {
         WorkspaceException.checkNotInterrupted();
         LocalChange source = status.renameSources().get(change.path());
         edits.add(
@@ -77,12 +80,7 @@ final class ChangeBuilder {
                     source == null ? null : source.path()));
       }
       builder.uploadBatch();
-      return new Change(
-          workspace.getState().base().changeset(),
-          request.author(),
-          request.message(),
-          edits,
-          request.requireUnchanged());
+      return edits;
     }
   }
 

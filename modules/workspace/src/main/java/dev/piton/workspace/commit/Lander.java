@@ -56,6 +56,7 @@ public final class Lander {
   }
 
   private LandOutcome land() {
+    workspace.checkNoPendingRebase();
     String message = Objects.requireNonNullElse(request.message(), "");
     LandRecord pending = workspace.getState().pendingLand();
     if (pending != null) {
@@ -93,7 +94,7 @@ public final class Lander {
     }
     if (message.equals(workspace.getState().landedMessage())) {
       // The previous run may have been killed after its work and before its output.
-      return new LandOutcome(new LandResult.Landed(base.changeset(), base.sequence()), null);
+      return new LandOutcome(new LandResult.Landed(base.changeset(), base.sequence(), true), null);
     }
     throw new WorkspaceException("the workspace has no changes to land");
   }

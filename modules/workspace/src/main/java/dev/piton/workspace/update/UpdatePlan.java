@@ -1,136 +1,194 @@
 package dev.piton.workspace.update;
 
-import dev.piton.api.Repository;
+import dev.piton.history.merge.MergedFile;
+import dev.piton.history.merge.PathValues;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what happens on disk at each path that differs between two bases, looking only at those
- * paths. Merged files are written to the staging directory at once. Not thread-safe.
+ * Decides what happens on disk at each path that differs between two bases, or that a merge of the
+ * local changes yields. It looks only at those paths. Not thread-safe.
  */
 final class UpdatePlan {
   /** The local files to remove, as they were when the plan was made. */
   final NavigableMap<RepositoryPath, FileVersion> outgoing = new TreeMap<>();
 
-  /** The files to fetch. */
-  final List<TreeDiff.Difference> incoming = new ArrayList<>();
+  /** The files to fetch, which are as the new base has them. */
+  final NavigableMap<RepositoryPath, Difference> incoming = new TreeMap<>();
 
-  final List<RepositoryPath> mergedPaths = new ArrayList<>();
+  /** The files to write that hold a local change. */
+  final NavigableMap<RepositoryPath, TreeValue.File> merged = new TreeMap<>();
+
+  final NavigableSet<RepositoryPath> mergedPaths = new TreeSet<>();
   final NavigableSet<RepositoryPath> conflictPaths = new TreeSet<>();
 
-  private final Repository repository;
+  /** The files on disk that are not as the old base has them; null for an absent one. */
+  final Map<RepositoryPath, @Nullable FileVersion> unexpectedFiles = new TreeMap<>();
+
+  private final Directory root;
   private final ExecutableBit executableBit;
-  private final DirectoryCursor cursor;
-  private final DirectoryCursor stagingCursor;
+  private final LocalMerge.Result merge;
+  private final NavigableMap<RepositoryPath, Difference> differences = new TreeMap<>();
+  private final List<RepositoryPath> occupiedPaths = new ArrayList<>();
 
-  private UpdatePlan(
-      Repository repository,
-      ExecutableBit executableBit,
-      DirectoryCursor cursor,
-      DirectoryCursor stagingCursor) {
-    this.repository = repository;
-    this.executableBit = executableBit;
-    this.cursor = cursor;
-    this.stagingCursor = stagingCursor;
-  }
-
-  static UpdatePlan create(
-      Repository repository,
-      LockedWorkspace workspace,
-      Directory staging,
-      List<TreeDiff.Difference> differences) {
-    try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot());
-        DirectoryCursor stagingCursor = new DirectoryCursor(staging)) {
-      UpdatePlan plan =
-          new UpdatePlan(repository, workspace.getExecutableBit(), cursor, stagingCursor);
-      differences.forEach(plan::planPath);
+  UpdatePlan(LockedWorkspace workspace, List<Difference> differences, LocalMerge.Result merge) {
+    this.root = workspace.getRoot();
+    this.executableBit = workspace.getExecutableBit();
+    this.merge = merge;
+    differences.forEach(difference -> this.differences.put(difference.path(), difference));
+    Set<RepositoryPath> paths = new TreeSet<>(this.differences.keySet());
+    paths.addAll(merge.files().keySet());
+    try (DirectoryCursor cursor = new DirectoryCursor(root)) {
+      paths.forEach(path -> planPath(cursor, path));
+      occupiedPaths.forEach(this::keepLocalFiles);
       // Whether a path is free depends on every outgoing file above and below it.
-      plan.incoming.removeIf(
-          difference -> plan.isObstructed(difference) && plan.conflictPaths.add(difference.path()));
-      return plan;
+      List<RepositoryPath> obstructedPaths;
+      do {
+        obstructedPaths = new ArrayList<>(incoming.keySet());
+        obstructedPaths.addAll(merged.keySet());
+        obstructedPaths.removeIf(path -> !isObstructed(cursor, path));
+        obstructedPaths.forEach(this::keepLocalFiles);
+      } while (!obstructedPaths.isEmpty());
     }
   }
 
-  private void planPath(TreeDiff.Difference difference) {
+  /**
+   * Returns whether a local change can affect the result: it is at a differing path, or one side
+   * removed a directory in which the other has new files.
+   */
+  boolean needsMerge(Supplier<PathValues> oldBase, Supplier<PathValues> newBase) {
+    if (!unexpectedFiles.isEmpty() || !conflictPaths.isEmpty()) {
+      return true;
+    }
+    Set<RepositoryPath> missingDirectories = new HashSet<>();
+    Set<RepositoryPath> reducedDirectories = new TreeSet<>();
+    try (DirectoryCursor cursor = new DirectoryCursor(root)) {
+      for (RepositoryPath path : incoming.keySet()) {
+        if (cursor.findParent(path) == null) {
+          missingDirectories.add(
+              cursor.getPath().resolve(path.getComponentBelow(cursor.getPath())));
+        }
+      }
+      outgoing.keySet().stream()
+          .filter(path -> !incoming.containsKey(path) && !path.getParent().isRoot())
+          .forEach(path -> reducedDirectories.add(path.getParent()));
+      reducedDirectories.removeIf(path -> !isObstructed(cursor, path));
+    }
+    return hasDirectory(oldBase, missingDirectories, true)
+        || hasDirectory(newBase, reducedDirectories, false);
+  }
+
+  private static boolean hasDirectory(
+      Supplier<PathValues> tree, Set<RepositoryPath> paths, boolean isPresent) {
+    if (paths.isEmpty()) {
+      return false;
+    }
+    PathValues values = tree.get();
+    values.loadPaths(paths);
+    return paths.stream().anyMatch(path -> (values.getDirectory(path) != null) == isPresent);
+  }
+
+  private void planPath(DirectoryCursor cursor, RepositoryPath path) {
     WorkspaceException.checkNotInterrupted();
-    RepositoryPath path = difference.path();
-    FileVersion oldVersion = FileVersion.ofNullable(difference.oldValue());
-    FileVersion newVersion = FileVersion.ofNullable(difference.newValue());
-    FileVersion local = findLocalVersion(path, FileVersion.SUBMODULE.equals(oldVersion));
-    FileVersion expected = oldVersion != null ? oldVersion : newVersion;
-    if (local != null && expected != null) {
-      local = local.withMode(executableBit.resolveMode(local.mode(), expected.mode()));
+    Difference difference = differences.get(path);
+    MergedFile file = merge.files().get(path);
+    if (file != null && file.conflict() != null) {
+      conflictPaths.add(path);
     }
-    if (Objects.equals(local, newVersion) || Objects.equals(oldVersion, newVersion)) {
+    FileVersion newVersion =
+        difference == null ? null : FileVersion.ofNullable(difference.newValue());
+    FileVersion result = file == null ? newVersion : FileVersion.ofNullable(file.value());
+    FileVersion local;
+    if (merge.localVersions().containsKey(path)) {
+      local = merge.localVersions().get(path);
+    } else if (difference == null) {
+      return;
+    } else {
+      FileVersion oldVersion = FileVersion.ofNullable(difference.oldValue());
+      if (Objects.equals(oldVersion, result)) {
+        return;
+      }
+      local = findLocalVersion(cursor, path, oldVersion != null ? oldVersion : result, oldVersion);
+      if (!Objects.equals(local, oldVersion)) {
+        unexpectedFiles.put(path, local);
+        if (!Objects.equals(local, result)) {
+          occupiedPaths.add(path);
+        }
+        return;
+      }
+    }
+    if (Objects.equals(local, result)) {
       return;
     }
-    if (Objects.equals(local, oldVersion)) {
-      if (local != null) {
-        outgoing.put(path, local);
-      }
-      if (newVersion != null) {
-        incoming.add(difference);
-      }
-      return;
-    }
-    FileMerger.Result merged =
-        local == null
-            ? null
-            : FileMerger.mergeFile(repository, difference, cursor.getDirectory(), local);
-    if (local != null && merged != null) {
-      stageMerged(path, merged);
+    if (local != null) {
       outgoing.put(path, local);
     }
-    (merged != null && merged.isClean ? mergedPaths : conflictPaths).add(path);
+    if (difference != null && result != null && result.equals(newVersion)) {
+      incoming.put(path, difference);
+    } else if (file != null && file.value() instanceof TreeValue.File value) {
+      merged.put(path, value);
+      if (file.conflict() == null) {
+        mergedPaths.add(path);
+      }
+    }
   }
 
-  private @Nullable FileVersion findLocalVersion(RepositoryPath path, boolean expectsSubmodule) {
+  /** Gives up writing {@code path}, and so keeps the local file that would have moved there. */
+  private void keepLocalFiles(RepositoryPath path) {
+    MergedFile file = merge.files().get(path);
+    for (RepositoryPath kept : List.of(path, file == null ? path : file.inputs().theirPath())) {
+      outgoing.remove(kept);
+      incoming.remove(kept);
+      merged.remove(kept);
+      mergedPaths.remove(kept);
+      conflictPaths.add(kept);
+    }
+  }
+
+  private @Nullable FileVersion findLocalVersion(
+      DirectoryCursor cursor,
+      RepositoryPath path,
+      @Nullable FileVersion expected,
+      @Nullable FileVersion oldVersion) {
     Directory parent = cursor.findParent(path);
     FileStatus status = parent == null ? null : parent.findStatus(path.getName());
     if (parent == null || status == null || status.getFileMode() == null) {
       return null;
     }
     if (status.isDirectory()) {
-      return expectsSubmodule ? FileVersion.SUBMODULE : null;
+      return FileVersion.SUBMODULE.equals(oldVersion) ? oldVersion : null;
     }
-    return FileVersion.compute(parent, path.getName(), status);
+    FileVersion version = FileVersion.compute(parent, path.getName(), status);
+    return version.withMode(
+        executableBit.resolveMode(version.mode(), expected == null ? null : expected.mode()));
   }
 
-  /** The staged file will be the only copy of the local edit, so it is made durable. */
-  private void stageMerged(RepositoryPath path, FileMerger.Result merged) {
-    try (OpenFile file =
-        stagingCursor.ensureParent(path).createFile(path.getName(), merged.isExecutable, true)) {
-      file.writeAt(0, merged.content);
-      file.sync();
-    }
-    for (RepositoryPath child = path; !child.isRoot(); child = child.getParent()) {
-      stagingCursor.ensureParent(child).sync();
-    }
-  }
-
-  private boolean isObstructed(TreeDiff.Difference difference) {
-    RepositoryPath path = difference.path();
+  private boolean isObstructed(DirectoryCursor cursor, RepositoryPath path) {
     boolean hasParent = cursor.findParent(path) != null;
     String name = path.getComponentBelow(cursor.getPath());
-    if (hasParent && difference.newValue() instanceof TreeValue.Submodule) {
+    Difference difference = incoming.get(path);
+    if (hasParent && difference != null && difference.newValue() instanceof TreeValue.Submodule) {
       FileStatus status = cursor.getDirectory().findStatus(name);
       if (status != null && status.isDirectory()) {
         return false;

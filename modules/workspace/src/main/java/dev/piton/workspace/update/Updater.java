@@ -1,6 +1,7 @@
 package dev.piton.workspace.update;
 
 import dev.piton.api.Repository;
+import dev.piton.history.merge.PathValues;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -13,6 +14,7 @@ import dev.piton.workspace.checkout.ContentFetcher;
 import dev.piton.workspace.checkout.Differences;
 import dev.piton.workspace.checkout.StagingSink;
 import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.ForcedPaths;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.LockedWorkspace;
@@ -50,23 +52,24 @@ public final class Updater {
     if (target.equals(state.base().changeset()) && request.addedPaths().isEmpty()) {
       return new UpdateResult(state.base(), 0, List.of(), List.of());
     }
-    Base base = new Base(target, repository.readChangeset(target).sequence());
-    List<TreeDiff.Difference> differences =
-        listDifferences(repository, state, target, request.addedPaths());
-    List<RepositoryPath> paths =
-        Stream.concat(state.paths().stream(), request.addedPaths().stream())
-            .sorted()
-            .distinct()
-            .toList();
-    try (Transaction transaction = new Transaction(workspace)) {
-      UpdatePlan plan =
-          UpdatePlan.create(
-              repository,
-              workspace,
-              transaction.getStaging(),
-              differences.stream()
-                  .filter(difference -> !request.isCommitted().test(difference.path()))
-                  .toList());
+    Changeset changeset = repository.readChangeset(target);
+    Base base = new Base(target, changeset.sequence());
+    List<RepositoryPath> addedPaths = new ArrayList<>(request.addedPaths());
+    List<TreeDiff.Difference> differences = listDifferences(repository, state, target, addedPaths);
+    try (Transaction transaction = new Transaction(workspace);
+        LocalMerge merge = new LocalMerge(workspace, state, repository, transaction.getStaging())) {
+      UpdatePlan plan = createPlan(workspace, request, differences, LocalMerge.Result.EMPTY);
+      if (plan.needsMerge(merge::getBase, () -> new PathValues(repository, changeset.root()))) {
+        LocalMerge.Result result =
+            merge.mergeChanges(target, request.isCommitted(), plan.unexpectedFiles);
+        // A local edit follows its file, and a conflict needs review, outside the paths too.
+        PathSelection selection = PathSelection.of(joinPaths(state, addedPaths));
+        if (addedPaths.addAll(
+            result.files().keySet().stream().filter(path -> !selection.contains(path)).toList())) {
+          differences = listDifferences(repository, state, target, addedPaths);
+        }
+        plan = createPlan(workspace, request, differences, result);
+      }
       if (!plan.conflictPaths.isEmpty() && !request.keepsConflicts()) {
         throw new PitonException(
             ErrorCode.CONFLICT,
@@ -78,23 +81,56 @@ public final class Updater {
       }
       Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
       unresolvedPaths.addAll(plan.conflictPaths);
+      merge.stageFiles(plan.merged);
       try (StagingSink sink = new StagingSink(transaction.getStaging());
           IndexReader index = workspace.openIndex(state, () -> repository)) {
         sink.deriveIndex(index, differences);
-        ContentFetcher.fetchNewSides(repository, plan.incoming, sink);
+        ContentFetcher.fetchNewSides(repository, List.copyOf(plan.incoming.values()), sink);
         sink.writeState(
             finishState.apply(
-                WorkspaceState.of(base, paths, sink.getGeneration())
+                WorkspaceState.of(base, joinPaths(state, addedPaths), sink.getGeneration())
                     .withUnresolvedPaths(unresolvedPaths)));
       }
-      transaction.commit(
-          true,
-          writer ->
-              plan.outgoing.forEach(
-                  (path, version) -> writer.appendEntry(new IndexEntry(path, version))));
+      commitPlan(workspace, transaction, plan);
       return new UpdateResult(
-          base, differences.size(), plan.mergedPaths, List.copyOf(plan.conflictPaths));
+          base, differences.size(), List.copyOf(plan.mergedPaths), List.copyOf(plan.conflictPaths));
     }
+  }
+
+  /** A committed path is already as the target has it, or holds a later edit. */
+  private static UpdatePlan createPlan(
+      LockedWorkspace workspace,
+      UpdateRequest request,
+      List<TreeDiff.Difference> differences,
+      LocalMerge.Result merge) {
+    return new UpdatePlan(
+        workspace,
+        differences.stream()
+            .map(difference ->
+                request.isCommitted().test(difference.path())
+                    ? new TreeDiff.Difference(
+                        difference.path(), difference.newValue(), difference.newValue())
+                    : difference)
+            .toList(),
+        merge);
+  }
+
+  private static void commitPlan(
+      LockedWorkspace workspace, Transaction transaction, UpdatePlan plan) {
+    if (!plan.conflictPaths.isEmpty()) {
+      // The new base may lack a conflicting file, which an ignore rule must not then hide.
+      ForcedPaths.addPaths(workspace, List.copyOf(plan.conflictPaths));
+    }
+    transaction.commit(
+        true,
+        writer ->
+            plan.outgoing.forEach(
+                (path, version) -> writer.appendEntry(new IndexEntry(path, version))));
+  }
+
+  private static List<RepositoryPath> joinPaths(
+      WorkspaceState state, List<RepositoryPath> addedPaths) {
+    return Stream.concat(state.paths().stream(), addedPaths.stream()).sorted().distinct().toList();
   }
 
   private static List<TreeDiff.Difference> listDifferences(

@@ -1,0 +1,155 @@
+package dev.piton.workspace.commit;
+
+import dev.piton.api.Caller;
+import dev.piton.api.FileEdit;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.query.ConflictException;
+import dev.piton.api.query.Queries;
+import dev.piton.history.merge.DraftRewriter;
+import dev.piton.history.merge.PathValues;
+import dev.piton.model.BlobId;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.Workspace;
+import dev.piton.workspace.scan.LocalChange;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.PendingRebase;
+import dev.piton.workspace.update.UpdateRequest;
+import dev.piton.workspace.update.UpdateResult;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Rebases a workspace's drafts on the server. To show conflicts, the workspace moves to a preview:
+ * the rebase whose resolutions are the versions with conflict markers. Resolving them repeats the
+ * rebase with the files on disk, so no marker is left in any draft of the result.
+ */
+public record Rebases(Workspace workspace, Queries queries, Caller caller) {
+  /** Moves the workspace's drafts, if it has any, and its local changes onto {@code onto}. */
+  public UpdateResult rebaseStack(Revision onto, boolean keepsConflicts) {
+    Base base = workspace.getState().base();
+    if (base.isDraft()) {
+      return rebaseDraft(base.changeset(), onto, keepsConflicts);
+    }
+    workspace.checkNoPendingRebase();
+    return workspace.update(UpdateRequest.of(onto, keepsConflicts));
+  }
+
+  /** Moves the workspace to the result of rebasing {@code draft}. */
+  public UpdateResult rebaseDraft(ChangesetId draft, Revision onto, boolean keepsConflicts) {
+    workspace.checkNoPendingLand();
+    workspace.checkNoPendingRebase();
+    ChangesetId result;
+    if (keepsConflicts) {
+      try {
+        result = resolveDraft(draft, onto.resolveId(workspace.getRepository()), List.of());
+      } catch (ConflictException e) {
+        return previewConflicts(draft, e);
+      }
+    } else {
+      result = queries.rebaseDraft(caller, draft, onto);
+    }
+    return workspace.update(UpdateRequest.of(new Revision.Id(result), keepsConflicts));
+  }
+
+  private UpdateResult previewConflicts(ChangesetId draft, ConflictException conflict) {
+    List<RepositoryPath> paths = conflict.getPaths();
+    ChangesetId preview =
+        resolveDraft(
+            draft,
+            conflict.getOnto(),
+            conflict.getConflicts().stream().map(Rebases::toPreviewEdit).toList());
+    workspace.writePendingRebase(new PendingRebase(draft, conflict.getOnto(), preview, paths));
+    PathSelection selection = PathSelection.of(workspace.getState().paths());
+    UpdateResult result =
+        workspace.update(
+            new UpdateRequest(
+                new Revision.Id(preview),
+                paths.stream().filter(path -> !selection.contains(path)).toList(),
+                true,
+                _ -> false));
+    return new UpdateResult(
+        result.base(),
+        result.changedFileCount(),
+        result.mergedPaths(),
+        Stream.concat(paths.stream(), result.conflictPaths().stream())
+            .sorted()
+            .distinct()
+            .toList());
+  }
+
+  private static FileEdit toPreviewEdit(ConflictException.Conflict conflict) {
+    String id = conflict.merged();
+    return id == null
+        ? new FileEdit.Delete(conflict.path())
+        : new FileEdit.Write(
+            conflict.path(),
+            conflict.mode() == FileMode.SUBMODULE
+                ? new FileEdit.Submodule(new GitCommitId(id))
+                : new FileEdit.Uploaded(BlobId.parse(id)),
+            conflict.mode(),
+            null);
+  }
+
+  /**
+   * Completes a pending rebase with the conflicting files as they are on disk; other local changes
+   * stay local. Returns false if there is none.
+   */
+  public boolean finishRebase(CommitRequest request) {
+    PendingRebase rebase = workspace.findPendingRebase();
+    if (rebase == null) {
+      return false;
+    }
+    WorkspaceStatus status = workspace.getStatus();
+    ConflictReview.checkResolved(workspace, status, request);
+    Repository repository = workspace.getRepository();
+    PathValues preview =
+        new PathValues(repository, repository.readChangeset(rebase.preview()).root());
+    preview.loadPaths(rebase.conflictPaths());
+    Map<RepositoryPath, FileEdit> resolutions = new TreeMap<>();
+    rebase
+        .conflictPaths()
+        .forEach(path -> resolutions.put(path, FileEdit.of(path, preview.getFile(path), null)));
+    // A conflicting file that was moved is resolved at its new path.
+    Set<RepositoryPath> paths = new HashSet<>(rebase.conflictPaths());
+    status
+        .renameSources()
+        .forEach((target, source) -> {
+          if (resolutions.containsKey(source.path())) {
+            paths.add(target);
+          }
+        });
+    List<LocalChange> changes =
+        status.scan().changes().stream().filter(change -> paths.contains(change.path())).toList();
+    ChangeBuilder.buildEdits(workspace, status, caller, changes)
+        .forEach(edit -> resolutions.put(edit.path(), edit));
+    ChangesetId result =
+        resolveDraft(rebase.draft(), rebase.onto(), List.copyOf(resolutions.values()));
+    workspace.update(new UpdateRequest(new Revision.Id(result), List.of(), true, paths::contains));
+    workspace.writePendingRebase(null);
+    return true;
+  }
+
+  /** Returns {@code onto} if the drafts change nothing there. */
+  private ChangesetId resolveDraft(
+      ChangesetId draft, ChangesetId onto, List<FileEdit> resolutions) {
+    try {
+      return queries.rebaseDraft(caller, draft, new Revision.Id(onto), resolutions);
+    } catch (PitonException e) {
+      if (DraftRewriter.isEmptyRebase(e)) {
+        return onto;
+      }
+      throw e;
+    }
+  }
+}
