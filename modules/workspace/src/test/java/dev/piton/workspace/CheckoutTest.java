@@ -7,6 +7,7 @@ import static dev.piton.workspace.TestFiles.writeFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.model.PitonException;
@@ -178,6 +179,7 @@ class CheckoutTest {
   @Test
   void refusesAnEditMadeDuringTheDownload() {
     checkOut(false);
+    repository.landFiles(FileEdit.writeText("a/x", "new"));
     Download.Progress editor =
         (_, _, _) -> {
           try {

@@ -24,7 +24,7 @@ final class Failpoint implements SystemCalls {
   }
 
   private static final Set<Call> ALLOCATING_CALLS =
-      Set.of(Call.PWRITE, Call.MKDIRAT, Call.SYMLINKAT, Call.RENAMEAT2);
+      Set.of(Call.PWRITE, Call.MKDIRAT, Call.SYMLINKAT, Call.LINKAT, Call.RENAMEAT2);
 
   private final Fault fault;
   private final AtomicInteger remainingCallCount;

@@ -67,6 +67,16 @@ final class TestFiles {
     Files.writeString(root.resolve(path), content);
   }
 
+  static void deleteTree(Path root) throws IOException {
+    if (Files.exists(root, NOFOLLOW_LINKS)) {
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
   static List<String> listNames(Path directory) throws IOException {
     try (Stream<Path> stream = Files.list(directory)) {
       return stream.map(path -> String.valueOf(path.getFileName())).sorted().toList();

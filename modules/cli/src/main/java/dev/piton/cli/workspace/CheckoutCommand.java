@@ -9,6 +9,7 @@ import dev.piton.cli.framework.RevisionOption;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
+import dev.piton.workspace.checkout.Download;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.Base;
 import java.nio.file.Path;
@@ -38,8 +39,13 @@ public final class CheckoutCommand implements JobCommand {
 
   @Option(
       names = "--clean",
-      description = "Discard the workspace's local edits and untracked files.")
+      description = "Discard the workspace's local edits, untracked files and unlanded drafts.")
   private boolean isClean;
+
+  @Option(
+      names = "--keep-ignored",
+      description = "Leave the files that .gitignore matches, such as build outputs.")
+  private boolean keepsIgnored;
 
   @Mixin private RevisionOption revision;
   @Mixin private JsonOption json;
@@ -63,18 +69,42 @@ public final class CheckoutCommand implements JobCommand {
   public void run(Invocation invocation) {
     CheckoutRequest request =
         new CheckoutRequest(
-            directory, paths, revision.getRevision(), isClean, invocation.getWorkingDirectory());
+            directory,
+            paths,
+            revision.getRevision(),
+            isClean,
+            keepsIgnored,
+            invocation.getWorkingDirectory());
     Base base;
+    Reporter reporter;
     try (ProgressReporter progress = invocation.startProgress()) {
+      reporter = new Reporter(progress);
       base =
-          Checkout.checkOut(
-              invocation.getRepository(),
-              request,
-              (fileCount, totalFileCount, sizeBytes) ->
-                  progress.updateStatus(() ->
-                      fileCount + "/" + totalFileCount + " files, " + (sizeBytes >> 20) + " MiB"),
-              SystemCalls.getNative());
+          Checkout.checkOut(invocation.getRepository(), request, reporter, SystemCalls.getNative());
     }
     Workspaces.printChangeset(invocation, json, base);
+    if (reporter.hasSavedFiles) {
+      invocation.printWarning("files that were written during the checkout are in .piton/saved");
+    }
+  }
+
+  private static final class Reporter implements Download.Progress {
+    private final ProgressReporter progress;
+    private boolean hasSavedFiles;
+
+    Reporter(ProgressReporter progress) {
+      this.progress = progress;
+    }
+
+    @Override
+    public void reportProgress(long fileCount, long totalFileCount, long sizeBytes) {
+      progress.updateStatus(
+          () -> fileCount + "/" + totalFileCount + " files, " + (sizeBytes >> 20) + " MiB");
+    }
+
+    @Override
+    public void reportSavedFile() {
+      hasSavedFiles = true;
+    }
   }
 }

@@ -3,14 +3,13 @@ package dev.piton.workspace.checkout;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.model.PitonException;
 import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
-import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
-import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.state.Base;
-import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.DisplacedTree;
+import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.Transaction;
@@ -20,9 +19,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a directory hold exactly the selected paths of one changeset. */
@@ -35,8 +33,7 @@ public final class Checkout {
   private final Download download;
   private final Download.Progress progress;
 
-  /** Decided before an in-place checkout makes any directory look like a workspace. */
-  private boolean wasWorkspace;
+  private @Nullable Base stagedBase;
 
   private Checkout(
       Repository repository,
@@ -93,128 +90,107 @@ public final class Checkout {
     }
   }
 
-  private Base checkOutChild(Directory parent, String name, Path target) throws IOException {
+  private Base checkOutChild(Directory parent, String name, Path target) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      try (LockedWorkspace workspace = LockedWorkspace.lockChild(parent, name)) {
-        if (workspace != null) {
-          return replaceExisting(
-              parent, name, workspace, request.workingDirectory().startsWith(target));
-        }
-      }
       FileStatus status = parent.findStatus(name);
-      if (status != null && !status.isDirectory()) {
+      if (status == null) {
+        try (StagingArea staging = StagingArea.create(parent)) {
+          Base base = stageFiles(staging.getDirectory());
+          if (staging.publishAs(name)) {
+            return base;
+          }
+        }
+      } else if (!status.isDirectory()) {
         throw new WorkspaceException(target + " exists and is not a directory");
       }
-      try (StagingArea staging = StagingArea.create(parent)) {
-        Base base = stageFiles(staging.getDirectory());
-        if (staging.publishAs(name)) {
-          return base;
+      try (LockedWorkspace workspace = LockedWorkspace.lockChild(parent, name)) {
+        if (workspace != null) {
+          workspace.setWorkingDirectory(target, request.workingDirectory());
+          workspace.setSaveListener(progress::reportSavedFile);
+          return replaceExisting(parent, name, workspace);
         }
       }
     }
     throw new WorkspaceException(target + " is repeatedly created and removed by another process");
   }
 
-  private Base replaceExisting(
-      Directory parent, String name, LockedWorkspace workspace, boolean holdsWorkingDirectory) {
-    wasWorkspace = workspace.isWorkspace();
-    checkReplaceable(workspace);
-    FileStatus status = workspace.getRoot().getStatus();
-    if (!holdsWorkingDirectory
-        && !status.isMountRoot()
-        && status.ownerId() == parent.getEffectiveUserId()) {
-      Base base = tryExchange(parent, name, workspace, status);
-      if (base != null) {
-        return base;
+  private Base replaceExisting(Directory parent, String name, LockedWorkspace workspace) {
+    boolean isWorkspace = workspace.isWorkspace();
+    boolean discardsAll = request.discardsLocalData() && isWorkspace;
+    WorkspaceState state;
+    List<IndexEntry> entries;
+    try {
+      state = workspace.recoverState();
+      entries = state == null ? List.of() : workspace.readIndex(state, () -> repository);
+    } catch (WorkspaceException | PitonException e) {
+      if (!discardsAll || (e instanceof PitonException error && error.getCode().isTransient())) {
+        throw e;
       }
+      // The state is damaged, or its base is unknown to the server.
+      return replaceWhole(parent, name, workspace, true);
     }
-    return replaceInPlace(workspace);
-  }
-
-  /** Returns null if the parent is not writable or the file system cannot exchange. */
-  private @Nullable Base tryExchange(
-      Directory parent, String name, LockedWorkspace workspace, FileStatus status) {
-    try (StagingArea staging = StagingArea.create(parent)) {
-      Base base = stageFiles(staging.getDirectory());
-      // Files may have been edited while the download ran.
-      checkReplaceable(workspace);
-      staging.exchangeWith(name, status);
-      return base;
-    } catch (SystemCallException e) {
-      if (e.isPermissionDenied()
-          || Set.of(Errno.EINVAL, Errno.EXDEV, Errno.EBUSY).contains(e.getErrno())) {
-        return null;
-      }
-      throw e;
+    if (state != null) {
+      return new WorkspaceReuse(repository, request, download, progress, workspace, state, entries)
+          .replaceFiles(parent, name);
     }
-  }
-
-  private Base replaceInPlace(LockedWorkspace workspace) {
-
-    try (Transaction transaction = new Transaction(workspace)) {
-      Base base = stageFiles(transaction.getStaging());
-      WorkspaceState state = checkReplaceable(workspace);
-      if (request.discardsLocalData() && wasWorkspace) {
-        transaction.commitDiscardingAll();
-      } else if (state == null) {
-        transaction.commit(false, _ -> {});
-      } else {
-        try (IndexReader index = workspace.openIndex(state, () -> repository)) {
-          transaction.commit(false, outgoing -> index.copyEntries(List.of(), outgoing));
-        }
-      }
-      return base;
+    try {
+      return replaceWhole(parent, name, workspace, isWorkspace);
     } catch (RuntimeException e) {
-      if (!wasWorkspace) {
+      if (!isWorkspace) {
         workspace.getRoot().removeEmptyDirectory(Layout.METADATA);
       }
       throw e;
     }
   }
 
-  /** Returns the state whose files are on disk unchanged; null if there are none or all may go. */
-  private @Nullable WorkspaceState checkReplaceable(LockedWorkspace workspace) {
-    if (request.discardsLocalData() && wasWorkspace) {
-      return null;
-    }
-    WorkspaceState state = workspace.recoverState();
-    List<String> paths;
-    if (state == null) {
-      paths =
-          workspace.getRoot().listNames().stream()
-              .filter(name -> !Layout.isReserved(workspace.getRoot(), name))
-              .toList();
-    } else {
-      paths = new ArrayList<>(WorkspaceScanner.findLocalData(workspace, state, repository));
-      if (workspace.hasSavedFiles()) {
-        paths.add(Layout.METADATA + "/" + Layout.SAVED);
+  /** Fills a directory that has no usable state. It must be empty, or a workspace to clean. */
+  private Base replaceWhole(
+      Directory parent, String name, LockedWorkspace workspace, boolean isWorkspace) {
+    boolean discardsAll = request.discardsLocalData() && isWorkspace;
+    Consumer<Directory> stageChecked =
+        staging -> {
+          stagedBase = stageFiles(staging);
+          checkEmptyUnless(discardsAll, workspace, isWorkspace);
+        };
+    checkEmptyUnless(discardsAll, workspace, isWorkspace);
+    boolean isExchanged =
+        StagingArea.tryReplace(
+            parent,
+            name,
+            workspace,
+            stageChecked,
+            published -> DisplacedTree.removeUntracked(published, discardsAll));
+    if (!isExchanged) {
+      try (Transaction transaction = new Transaction(workspace)) {
+        stageChecked.accept(transaction.getStaging());
+        if (discardsAll) {
+          transaction.commitDiscardingAll();
+        } else {
+          transaction.commit(false, _ -> {});
+        }
       }
     }
-    if (paths.isEmpty()) {
-      return state;
+    return requireNonNull(stagedBase);
+  }
+
+  private static void checkEmptyUnless(
+      boolean discardsAll, LockedWorkspace workspace, boolean isWorkspace) {
+    Directory root = workspace.getRoot();
+    if (!discardsAll
+        && (workspace.hasSavedFiles()
+            || !root.listNames().stream().allMatch(name -> Layout.isReserved(root, name)))) {
+      throw new WorkspaceException(
+          root.describeChild("")
+              + (isWorkspace
+                  ? " has files but no complete checkout; --clean discards them"
+                  : " is neither empty nor a workspace"));
     }
-    String directory = workspace.getRoot().describeChild("");
-    throw new WorkspaceException(
-        wasWorkspace
-            ? directory
-                + " has local edits or untracked files: "
-                + WorkspaceException.describePaths(paths)
-                + "; --clean discards them"
-            : directory + " is neither empty nor a workspace");
   }
 
   private Base stageFiles(Directory staging) {
-    try (CheckoutQueue.Permit permit = CheckoutQueue.SHARED.acquirePermit();
-        StagingSink sink = new StagingSink(staging)) {
-      Base base =
-          download.fetchFiles(
-              sink,
-              (fileCount, totalFileCount, sizeBytes) -> {
-                permit.recordProgress(fileCount, sizeBytes);
-                progress.reportProgress(fileCount, totalFileCount, sizeBytes);
-              },
-              permit::close);
-      sink.writeState(WorkspaceState.of(base, download.getPaths(), sink.getGeneration()));
+    try (StagingSink sink = new StagingSink(staging)) {
+      Base base = download.fetchFiles(sink, progress);
+      sink.writeCheckedOutState(base, download.getPaths());
       WorkspaceException.checkNotInterrupted();
       return base;
     }

@@ -11,11 +11,22 @@ import java.util.List;
  * @param directory absolute
  * @param paths empty selects everything
  * @param discardsLocalData whether local edits and untracked files may be removed
- * @param workingDirectory the caller's; a checkout of a directory that contains it works in place
+ * @param keepsIgnored whether untracked files that {@code .gitignore} matches stay
+ * @param workingDirectory the caller's, which keeps its inode
  */
 public record CheckoutRequest(
     Path directory,
     List<RepositoryPath> paths,
     Revision revision,
     boolean discardsLocalData,
-    Path workingDirectory) {}
+    boolean keepsIgnored,
+    Path workingDirectory) {
+  public CheckoutRequest(
+      Path directory,
+      List<RepositoryPath> paths,
+      Revision revision,
+      boolean discardsLocalData,
+      Path workingDirectory) {
+    this(directory, paths, revision, discardsLocalData, false, workingDirectory);
+  }
+}

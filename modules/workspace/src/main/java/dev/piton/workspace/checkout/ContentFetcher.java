@@ -28,20 +28,31 @@ public final class ContentFetcher {
   /** Passes the new side of each of {@code differences} to {@code sink}. */
   public static void fetchNewSides(
       ObjectSource source, List<TreeDiff.Difference> differences, FileSink sink) {
+    fetchNewSides(source, differences, sink, (_, _, _) -> {});
+  }
+
+  static void fetchNewSides(
+      ObjectSource source,
+      List<TreeDiff.Difference> differences,
+      FileSink sink,
+      Download.Progress progress) {
     List<Want> wants = new ArrayList<>();
     Queue<TreeDiff.Difference> files = new ArrayDeque<>();
+    long fileCount = 0;
+    long sizeBytes = 0;
     for (TreeDiff.Difference difference : differences) {
-      if (difference.newValue() instanceof TreeValue.File file) {
+      if (difference.newValue() instanceof TreeValue.File file && sink.needsContent()) {
         files.add(difference);
         listObjects(source, file.blob()).forEach(id -> wants.add(new Want.Single(id)));
+        sizeBytes += file.sizeBytes();
       } else if (difference.newValue() != null) {
         sink.beginFile(difference.path(), difference.newValue());
       }
-      if (wants.size() >= MAX_WANT_COUNT) {
+      if (++fileCount == differences.size() || wants.size() >= MAX_WANT_COUNT) {
         fetchBatch(source, wants, files, sink);
+        progress.reportProgress(fileCount, differences.size(), sizeBytes);
       }
     }
-    fetchBatch(source, wants, files, sink);
     sink.flush();
   }
 

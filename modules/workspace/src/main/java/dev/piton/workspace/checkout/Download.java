@@ -14,6 +14,7 @@ import dev.piton.api.Want;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
+import dev.piton.model.Limits;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
@@ -44,6 +45,9 @@ public final class Download implements AutoCloseable {
   /** Beyond this, fetching the tip from the start is simpler and bounds memory. */
   private static final int MAX_CORRECTED_FILE_COUNT = 20_000;
 
+  /** For more files, the wait for main is negligible. */
+  static final int MAX_SPECULATIVE_FILE_COUNT = 10_000;
+
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
   /** Receives the progress of a download, on its thread. */
@@ -51,6 +55,9 @@ public final class Download implements AutoCloseable {
   public interface Progress {
     /** {@code totalFileCount} grows as the walk reaches each selected path. */
     void reportProgress(long fileCount, long totalFileCount, long sizeBytes);
+
+    /** A file that was written during the checkout was moved to {@code .piton/saved}. */
+    default void reportSavedFile() {}
   }
 
   private final Repository repository;
@@ -85,7 +92,7 @@ public final class Download implements AutoCloseable {
   public static Base downloadFiles(
       Repository repository, Revision revision, List<RepositoryPath> paths, FileSink sink) {
     try (Download download = new Download(repository, revision, paths)) {
-      return download.fetchFiles(sink, (_, _, _) -> {}, () -> {});
+      return download.fetchFiles(sink, (_, _, _) -> {});
     }
   }
 
@@ -93,17 +100,17 @@ public final class Download implements AutoCloseable {
     return paths;
   }
 
-  /** {@code onSpeculated} runs when only the wait for main and the corrections remain. */
-  Base fetchFiles(FileSink sink, Progress progress, Runnable onSpeculated) {
+  Base fetchFiles(FileSink sink, Progress progress) {
     if (mainTip == null) {
-      return walkFiles(revision.resolveId(repository), sink, progress).requireBase();
+      return walkFiles(revision.resolveId(repository), sink, progress, Long.MAX_VALUE)
+          .requireBase();
     }
 
     try {
       Tip recent = knownTip != null || mainTip.isDone() ? knownTip : repository.readRecentTip();
       if (recent != null && !mainTip.isDone()) {
-        Walk speculative = walkFiles(recent.changeset(), sink, progress);
-        onSpeculated.run();
+        Walk speculative =
+            walkFiles(recent.changeset(), sink, progress, MAX_SPECULATIVE_FILE_COUNT);
         if (correctFiles(speculative, awaitBundle(), sink)) {
           return new Base(awaitMain().changeset(), awaitMain().sequence());
         }
@@ -114,7 +121,7 @@ public final class Download implements AutoCloseable {
       WorkspaceException.checkNotInterrupted();
       sink.clear();
     }
-    return walkFiles(awaitMain().changeset(), sink, progress).requireBase();
+    return walkFiles(awaitMain().changeset(), sink, progress, Long.MAX_VALUE).requireBase();
   }
 
   /** Turns the files of {@code speculative} into those of {@code tip}, or returns false. */
@@ -153,16 +160,17 @@ public final class Download implements AutoCloseable {
   }
 
   private Walk walkPaths(ObjectSource source, ChangesetId changeset) {
-    Walk walk = new Walk(changeset, null, (_, _, _) -> {});
+    Walk walk = new Walk(changeset, null, (_, _, _) -> {}, Long.MAX_VALUE);
     Walker.visitWalk(
         source, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.PATH), walk);
     return walk;
   }
 
-  private Walk walkFiles(ChangesetId changeset, FileSink sink, Progress progress) {
-    Walk walk = new Walk(changeset, sink, progress);
-    Walker.visitWalk(
-        repository, new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.CONTENT), walk);
+  private Walk walkFiles(
+      ChangesetId changeset, FileSink sink, Progress progress, long maxFileCount) {
+    Walk walk = new Walk(changeset, sink, progress, maxFileCount);
+    Want.Depth depth = sink.needsContent() ? Want.Depth.CONTENT : Want.Depth.TREES;
+    Walker.visitWalk(repository, new Want.Walk(changeset, PathSelection.of(paths), depth), walk);
     walk.checkFileComplete();
     sink.flush();
     return walk;
@@ -195,6 +203,7 @@ public final class Download implements AutoCloseable {
     private final ChangesetId changeset;
     private final @Nullable FileSink sink;
     private final Progress progress;
+    private final long maxFileCount;
 
     private final Set<RepositoryPath> selectedPaths = new HashSet<>(paths);
     private final Map<RepositoryPath, TreeValue> selectedValues = new HashMap<>();
@@ -210,7 +219,8 @@ public final class Download implements AutoCloseable {
     private long sizeBytes;
     private long remainingBytes;
 
-    Walk(ChangesetId changeset, @Nullable FileSink sink, Progress progress) {
+    Walk(ChangesetId changeset, @Nullable FileSink sink, Progress progress, long maxFileCount) {
+      this.maxFileCount = maxFileCount;
       this.changeset = changeset;
       this.sink = sink;
       this.progress = progress;
@@ -237,7 +247,7 @@ public final class Download implements AutoCloseable {
       }
       if (sink != null && !(value instanceof TreeValue.Directory)) {
         sink.beginFile(path, value);
-        remainingBytes = value.sizeBytes();
+        remainingBytes = sink.needsContent() ? value.sizeBytes() : 0;
         fileCount++;
       }
     }
@@ -246,6 +256,7 @@ public final class Download implements AutoCloseable {
       if (selectedValues.isEmpty() || !path.isBelow(outermostSelected)) {
         outermostSelected = path;
         totalFileCount += value.fileCount();
+        Limits.checkLimit("files count", totalFileCount, maxFileCount);
       }
       selectedValues.put(path, value);
     }

@@ -5,9 +5,16 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Receives the files of a checkout, on one thread. */
 public interface FileSink {
+  /** If not, {@link #appendContent} is never called. */
+  default boolean needsContent() {
+    return true;
+  }
+
   /**
    * Starts a file or a submodule. Paths ascend, until {@link #applyDifferences} or {@link #clear}.
    */
@@ -27,4 +34,8 @@ public interface FileSink {
 
   /** Discards everything received so far, and any failure. */
   void clear();
+
+  static Set<RepositoryPath> collectPaths(List<TreeDiff.Difference> differences) {
+    return differences.stream().map(TreeDiff.Difference::path).collect(Collectors.toSet());
+  }
 }

@@ -5,11 +5,14 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.state.DisplacedTree;
 import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +51,7 @@ final class StagingArea implements AutoCloseable {
 
   static StagingArea create(Directory parent) {
     int userId = parent.getEffectiveUserId();
-    String containerName = CONTAINER_PREFIX + Integer.toUnsignedString(userId);
+    String containerName = getContainerName(parent);
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try {
         StagingArea area = tryCreate(parent, containerName, userId);
@@ -74,7 +77,6 @@ final class StagingArea implements AutoCloseable {
     try {
       if (isNew) {
         // Without a journal, ext4 scans a block group's recently deleted inodes for each new file.
-        // See journal/host-tail.md.
         container.markTopDirectory();
       } else {
         // In a shared parent such as /tmp, the owner of the container could replace staged files.
@@ -101,6 +103,21 @@ final class StagingArea implements AutoCloseable {
     }
   }
 
+  /** Removes what killed checkouts left in {@code parent}, as {@link #create} does. */
+  static void removeStaleAreas(Directory parent) {
+    if (parent.findStatus(getContainerName(parent)) != null) {
+      try {
+        create(parent).close();
+      } catch (SystemCallException | WorkspaceException _) {
+        // What another job left behind must not fail this one.
+      }
+    }
+  }
+
+  private static String getContainerName(Directory parent) {
+    return CONTAINER_PREFIX + Integer.toUnsignedString(parent.getEffectiveUserId());
+  }
+
   private static void removeStaleDirectories(Directory container) {
     List<String> names = container.listNames();
     Collections.shuffle(names, ThreadLocalRandom.current());
@@ -124,22 +141,54 @@ final class StagingArea implements AutoCloseable {
     return container.renameChild(name, parent, targetName, Directory.RenameMode.NO_REPLACE);
   }
 
-  /** Swaps with the locked directory {@code targetName}, keeping its permissions. */
-  void exchangeWith(String targetName, FileStatus targetStatus) {
-    container.setPermissions(name, targetStatus.getPermissions());
-    container.renameChild(name, parent, targetName, Directory.RenameMode.EXCHANGE);
+  /**
+   * Atomically replaces the root of {@code workspace}, which is {@code targetName}, by a directory
+   * that {@code stageFiles} fills. {@code finishExchange} then gets the new workspace, which holds
+   * the old root as a {@link DisplacedTree}. Returns false if the root must keep its inode.
+   */
+  static boolean tryReplace(
+      Directory parent,
+      String targetName,
+      LockedWorkspace workspace,
+      Consumer<Directory> stageFiles,
+      Consumer<LockedWorkspace> finishExchange) {
+    FileStatus status = workspace.getRoot().getStatus();
+    if (workspace.holdsWorkingDirectory("") || status.isMountRoot()) {
+      return false;
+    }
+    boolean isExchanged = false;
+    try (StagingArea area = create(parent)) {
+      area.container.setPermissions(area.name, status.getPermissions());
+      if (!area.directory.hasSameAccess(workspace.getRoot())) {
+        return false;
+      }
+      stageFiles.accept(area.directory);
+      area.container.renameChild(area.name, parent, targetName, Directory.RenameMode.EXCHANGE);
+      isExchanged = true;
+      if (!area.container.removeEmptyDirectory(area.name)) {
+        try (LockedWorkspace published = workspace.createSuccessor(area.directory)) {
+          DisplacedTree.adoptRoot(published, area.container, area.name);
+          finishExchange.accept(published);
+        }
+      }
+      return true;
+    } catch (SystemCallException e) {
+      if (!isExchanged && e.isUnsupported()) {
+        return false;
+      }
+      throw e;
+    }
   }
 
-  /** Removes the unpublished files, or the workspace that they replaced. */
+  /** Removes the unpublished files. */
   @Override
   public void close() {
-    try (directory) {
+    try (container;
+        directory) {
       Directories.removeTree(container, name);
       parent.removeEmptyDirectory(containerName);
     } catch (SystemCallException _) {
       // The checkout's outcome stands, and a later one retries the removal.
-    } finally {
-      container.closeInBackground();
     }
   }
 }

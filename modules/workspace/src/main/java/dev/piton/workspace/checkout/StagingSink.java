@@ -1,46 +1,74 @@
 package dev.piton.workspace.checkout;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.model.Decoder;
+import dev.piton.model.FileMode;
+import dev.piton.model.Manifest;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.model.SymlinkTargets;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FilePipeline;
+import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.IndexWriter;
 import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds a workspace in an empty directory: the files, their index and finally the state. Not
- * thread-safe.
+ * Builds a workspace in an empty directory that nothing else modifies: the files, their index and
+ * finally the state. Not thread-safe.
  */
 public final class StagingSink implements FileSink, AutoCloseable {
+  /** Above any speculative download, whose entries must stay in memory to be corrected. */
+  private static final int MAX_BUFFERED_ENTRY_COUNT = 2 * Download.MAX_SPECULATIVE_FILE_COUNT;
+
+  /** An index entry, and the status of its file once that is written. */
+  private static final class BufferedEntry {
+    final IndexEntry entry;
+    @Nullable FileStatus status;
+
+    BufferedEntry(IndexEntry entry) {
+      this.entry = entry;
+    }
+  }
+
   private final Directory root;
   private final Directory metadata;
   private final long generation = WorkspaceState.createGeneration();
-  private FileWriter writer;
-
-  /** Lists the files of the first walk; null before it and once the index is complete. */
+  private final List<BufferedEntry> entries = new ArrayList<>();
+  private FilePipeline pipeline;
   private @Nullable IndexWriter index;
-
   private boolean isIndexComplete;
-  private RepositoryPath path = RepositoryPath.ROOT;
-  private @Nullable TreeValue value;
+  private boolean areEntriesSorted = true;
+
+  /** The file system's clock had reached this time before anybody else could write a file. */
+  private long clockNanos = Long.MIN_VALUE;
+
+  private @Nullable BufferedEntry current;
   private long offset;
 
   public StagingSink(Directory root) {
     this.root = root;
     this.metadata = root.ensureDirectory(Layout.METADATA);
-    this.writer = new FileWriter(root);
+    this.pipeline = root.openPipeline();
   }
 
   public long getGeneration() {
@@ -51,48 +79,76 @@ public final class StagingSink implements FileSink, AutoCloseable {
    * Sets the index to {@code source} with {@code differences} applied; later files do not alter it.
    */
   public void deriveIndex(IndexReader source, List<TreeDiff.Difference> differences) {
-    metadata.removeFile(Layout.INDEX);
-    try (IndexWriter derived = new IndexWriter(metadata, Layout.INDEX, generation)) {
-      source.copyEntries(differences, derived);
-      derived.finishIndex();
-    }
-    isIndexComplete = true;
+    source.copyEntries(differences, getIndex());
+    finishIndex();
+  }
+
+  /** Adds entries to the index whose files stay in the workspace. */
+  void keepEntries(List<IndexEntry> keptEntries) {
+    keptEntries.forEach(entry -> entries.add(new BufferedEntry(entry)));
+    areEntriesSorted = false;
   }
 
   @Override
-  public void beginFile(RepositoryPath filePath, TreeValue fileValue) {
-    path = filePath;
-    value = fileValue;
+  public void beginFile(RepositoryPath path, TreeValue value) {
+    if (areEntriesSorted && entries.size() >= MAX_BUFFERED_ENTRY_COUNT) {
+      writeEntries();
+    }
+    current = new BufferedEntry(new IndexEntry(path, FileVersion.of(value)));
     offset = 0;
     if (!isIndexComplete) {
-      getIndex().appendEntry(new IndexEntry(filePath, FileVersion.of(fileValue)));
+      entries.add(current);
     }
-    if (fileValue instanceof TreeValue.Submodule) {
-      writer.writePiece(filePath, fileValue, 0, null);
+    if (value instanceof TreeValue.Submodule) {
+      pipeline.writePiece(FilePipeline.Piece.ofSubmodule(path), _ -> {});
     }
   }
 
   @Override
   public void appendContent(StoredObject content) {
-    writer.writePiece(path, requireNonNull(value), offset, content);
+    BufferedEntry file = requireNonNull(current);
+    FileVersion version = file.entry.version();
+    Decoder.check(
+        content.getSizeBytes() == Math.min(Manifest.CHUNK_BYTES, version.sizeBytes() - offset),
+        "a file's content does not have the size in its tree entry");
+    pipeline.writePiece(
+        new FilePipeline.Piece(
+            file.entry.path(),
+            version.mode(),
+            version.sizeBytes(),
+            offset,
+            content.getSizeBytes(),
+            () -> checkContent(file.entry, content.decode())),
+        status -> recordStatus(file, status));
     offset += content.getSizeBytes();
+  }
+
+  private static byte[] checkContent(IndexEntry entry, byte[] content) {
+    if (entry.version().mode() == FileMode.SYMLINK) {
+      try {
+        SymlinkTargets.checkTarget(entry.path(), content);
+      } catch (PitonException e) {
+        throw new WorkspaceException(String.valueOf(e.getMessage()));
+      }
+    }
+    return content;
+  }
+
+  private void recordStatus(BufferedEntry file, FileStatus status) {
+    file.status = status;
+    clockNanos = Math.max(clockNanos, status.changedNanos());
   }
 
   @Override
   public void flush() {
-    if (!isIndexComplete) {
-      getIndex().finishIndex();
-      closeIndex();
-      isIndexComplete = true;
-    }
-    writer.flush();
+    pipeline.flush();
   }
 
   @Override
   public void applyDifferences(List<TreeDiff.Difference> differences) {
-    try (IndexReader source = new IndexReader(metadata, Layout.INDEX, generation)) {
-      deriveIndex(source, differences);
-    }
+    Set<RepositoryPath> paths = FileSink.collectPaths(differences);
+    entries.removeIf(file -> paths.contains(file.entry.path()));
+    areEntriesSorted = false;
     try (DirectoryCursor cursor = new DirectoryCursor(root)) {
       for (TreeDiff.Difference difference : differences) {
         if (difference.oldValue() != null) {
@@ -108,10 +164,11 @@ public final class StagingSink implements FileSink, AutoCloseable {
 
   @Override
   public void clear() {
-    writer.close();
-    writer = new FileWriter(root);
+    pipeline.close();
+    pipeline = root.openPipeline();
     closeIndex();
-    isIndexComplete = false;
+    entries.clear();
+    areEntriesSorted = true;
     metadata.removeFile(Layout.INDEX);
     for (String name : root.listNames()) {
       if (!name.equals(Layout.METADATA)) {
@@ -120,11 +177,47 @@ public final class StagingSink implements FileSink, AutoCloseable {
     }
   }
 
-  /** {@code state} has this sink's generation. */
+  /** Completes the index, and writes {@code state}, which has this sink's generation. */
   public void writeState(WorkspaceState state) {
-    try (OpenFile file = metadata.createFile(Layout.STATE, false, true)) {
-      file.writeAt(0, state.encode());
+    if (!isIndexComplete) {
+      writeEntries();
+      finishIndex();
     }
+    writeFile(Layout.STATE, state.encode());
+  }
+
+  /** As {@link #writeState}, for a base that holds none of the workspace's own work. */
+  void writeCheckedOutState(Base base, List<RepositoryPath> paths) {
+    if (base.isDraft()) {
+      writeFile(Layout.CHECKED_OUT_DRAFT, base.changeset().toString().getBytes(UTF_8));
+    }
+    writeState(WorkspaceState.of(base, paths, generation));
+  }
+
+  private void writeFile(String name, byte[] content) {
+    try (OpenFile file = metadata.createFile(name, false, true)) {
+      file.writeAt(0, content);
+    }
+  }
+
+  private void writeEntries() {
+    pipeline.flush();
+    if (!areEntriesSorted) {
+      entries.sort(Comparator.comparing(file -> file.entry.path()));
+    }
+    try (DirectoryCursor cursor = new DirectoryCursor(root)) {
+      for (BufferedEntry file : entries) {
+        IndexEntry entry = file.entry;
+        FileStatus status = file.status;
+        if (entry.version().sizeBytes() > Manifest.CHUNK_BYTES
+            && entry.fingerprint() == IndexEntry.NO_FINGERPRINT) {
+          Directory parent = cursor.findParent(entry.path());
+          status = parent == null ? null : parent.findStatus(entry.path().getName());
+        }
+        getIndex().appendEntry(status == null ? entry : entry.withStatus(status, clockNanos));
+      }
+    }
+    entries.clear();
   }
 
   private IndexWriter getIndex() {
@@ -132,6 +225,12 @@ public final class StagingSink implements FileSink, AutoCloseable {
       index = new IndexWriter(metadata, Layout.INDEX, generation);
     }
     return index;
+  }
+
+  private void finishIndex() {
+    getIndex().finishIndex();
+    closeIndex();
+    isIndexComplete = true;
   }
 
   private void closeIndex() {
@@ -144,7 +243,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
 
   @Override
   public void close() {
-    writer.close();
+    pipeline.close();
     try (metadata) {
       closeIndex();
     }

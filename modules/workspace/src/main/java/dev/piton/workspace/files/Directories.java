@@ -54,13 +54,25 @@ public final class Directories {
     }
   }
 
-  /** Removes {@code name} if it is a directory with only directories beneath it. */
+  /**
+   * Removes every directory at or beneath {@code name} that has only directories beneath it, and
+   * returns whether {@code name} was one.
+   */
   public static boolean removeEmptyTree(Directory parent, String name) {
-    try (Directory directory = parent.findDirectory(name)) {
-      return directory != null
-          && directory.listNames().stream().allMatch(child -> removeEmptyTree(directory, child))
-          && parent.removeEmptyDirectory(name);
+    if (parent.removeEmptyDirectory(name)) {
+      return true;
     }
+    try (Directory directory = parent.findDirectory(name);
+        TaskGroup tasks = new TaskGroup()) {
+      if (directory == null) {
+        return false;
+      }
+      directory
+          .listNames()
+          .forEach(child -> tasks.submitTask(() -> removeEmptyTree(directory, child)));
+      tasks.awaitTasks();
+    }
+    return parent.removeEmptyDirectory(name);
   }
 
   /**

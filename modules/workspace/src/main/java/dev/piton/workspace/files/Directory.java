@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.Utf8;
 import dev.piton.workspace.files.SystemCalls.Call;
+import java.io.ByteArrayOutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -47,7 +48,15 @@ public final class Directory implements AutoCloseable {
   private static final int LOCK_EXCLUSIVE_NONBLOCKING = 2 | 4;
   private static final long FS_IOC_GETFLAGS = 0x80086601L;
   private static final long FS_IOC_SETFLAGS = 0x40086602L;
+  private static final long FS_IOC_FSGETXATTR = 0x801c581fL;
   private static final int FS_TOPDIR_FL = 0x20000;
+
+  /** A hash index, extents and inline data, which depend only on a directory's size. */
+  private static final int FS_LAYOUT_FLAGS = 0x1000 | 0x80000 | 0x10000000;
+
+  private static final int FSXATTR_BYTES = 28;
+  private static final int FSXATTR_PROJECT_OFFSET = 12;
+  private static final int MAX_XATTR_BYTES = 64 << 10;
   private static final int BUFFER_BYTES = 4096;
   private static final int DIRENT_LENGTH_OFFSET = 16;
   private static final int DIRENT_NAME_OFFSET = 19;
@@ -133,6 +142,17 @@ public final class Directory implements AutoCloseable {
       long nameAddress = FileNames.allocateName(arena, name);
       checkResult(
           "create", name, calls.invoke(Call.SYMLINKAT, address, descriptor, nameAddress, 0, 0));
+    }
+  }
+
+  /** Gives the file or symlink {@code name} the same name in {@code destination} too. */
+  void linkChild(String name, Directory destination) {
+    try (Arena arena = Arena.ofConfined()) {
+      long address = FileNames.allocateName(arena, name);
+      checkResult(
+          "link",
+          name,
+          calls.invoke(Call.LINKAT, descriptor, address, destination.descriptor, address, 0));
     }
   }
 
@@ -274,6 +294,54 @@ public final class Directory implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether {@code other} has the same owners, permissions, extended attributes, flags and
+   * project. Those decide who may use a directory, and what its new files inherit.
+   */
+  public boolean hasSameAccess(Directory other) {
+    FileStatus status = getStatus();
+    FileStatus otherStatus = other.getStatus();
+    return status.ownerId() == otherStatus.ownerId()
+        && status.groupId() == otherStatus.groupId()
+        && status.mode() == otherStatus.mode()
+        && Arrays.equals(readAttributes(), other.readAttributes());
+  }
+
+  /** An attribute that the file system does not support reads as absent. */
+  private byte[] readAttributes() {
+    ByteArrayOutputStream attributes = new ByteArrayOutputStream();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment flags = arena.allocate(FSXATTR_BYTES, Long.BYTES);
+      MemorySegment project = arena.allocate(FSXATTR_BYTES, Long.BYTES);
+      calls.invoke(Call.IOCTL, descriptor, FS_IOC_GETFLAGS, flags.address(), 0, 0);
+      calls.invoke(Call.IOCTL, descriptor, FS_IOC_FSGETXATTR, project.address(), 0, 0);
+      attributes.writeBytes(
+          ByteBuffer.allocate(2 * Integer.BYTES)
+              .putInt(flags.get(JAVA_INT, 0) & ~FS_LAYOUT_FLAGS)
+              .putInt(project.get(JAVA_INT, FSXATTR_PROJECT_OFFSET))
+              .array());
+      MemorySegment names = arena.allocate(MAX_XATTR_BYTES);
+      MemorySegment value = arena.allocate(MAX_XATTR_BYTES);
+      int namesLength =
+          calls.invoke(Call.FLISTXATTR, descriptor, names.address(), MAX_XATTR_BYTES, 0, 0);
+      for (int start = 0, end = 0; end < namesLength; end++) {
+        if (names.get(JAVA_BYTE, end) == 0) {
+          long name = names.address() + start;
+          int length =
+              calls.invoke(Call.FGETXATTR, descriptor, name, value.address(), MAX_XATTR_BYTES, 0);
+          attributes.writeBytes(names.asSlice(start, end + 1 - start).toArray(JAVA_BYTE));
+          attributes.writeBytes(value.asSlice(0, Math.max(length, 0)).toArray(JAVA_BYTE));
+          start = end + 1;
+        }
+      }
+    }
+    return attributes.toByteArray();
+  }
+
+  public FilePipeline openPipeline() {
+    return new NativePipeline(this);
+  }
+
   public void sync() {
     checkResult("sync", "", calls.invoke(Call.FSYNC, descriptor, 0, 0, 0, 0));
   }
@@ -297,14 +365,6 @@ public final class Directory implements AutoCloseable {
       calls.invoke(Call.CLOSE, descriptor, 0, 0, 0, 0);
       descriptor = -1;
     }
-  }
-
-  /**
-   * Closes a directory that holds no lock and may have been removed. Its last close frees its
-   * block, for which ext4 without a journal waits until the device has discarded it.
-   */
-  public void closeInBackground() {
-    TaskGroup.startDetachedTask(this::close);
   }
 
   SystemCalls getCalls() {

@@ -23,12 +23,17 @@ public final class DirectoryCursor implements AutoCloseable {
 
   /** Returns the directory that holds {@code path}, or null if an ancestor is not a directory. */
   public @Nullable Directory findParent(RepositoryPath path) {
-    return moveToParent(path, false);
+    return moveToDirectory(path.getParent(), false);
+  }
+
+  /** Returns null if {@code path} or one of its ancestors is not a directory. */
+  public @Nullable Directory findDirectory(RepositoryPath path) {
+    return moveToDirectory(path, false);
   }
 
   /** Returns the directory that holds {@code path}, creating it and its ancestors as needed. */
   public Directory ensureParent(RepositoryPath path) {
-    return requireNonNull(moveToParent(path, true));
+    return requireNonNull(moveToDirectory(path.getParent(), true));
   }
 
   /** Returns the deepest open directory, at which the last {@link #findParent} stopped. */
@@ -40,14 +45,13 @@ public final class DirectoryCursor implements AutoCloseable {
     return levels.getLast().directory();
   }
 
-  private @Nullable Directory moveToParent(RepositoryPath path, boolean createsMissing) {
+  private @Nullable Directory moveToDirectory(RepositoryPath path, boolean createsMissing) {
     // On the first descent most ancestors exist, and later most are new.
     boolean expectsExisting = !createsMissing || levels.size() == 1;
-    while (!path.isBelow(getPath())) {
+    while (!path.isWithin(getPath())) {
       levels.removeLast().directory().close();
     }
-    String text = path.toString();
-    while (text.indexOf('/', getPath().isRoot() ? 0 : getPath().toString().length() + 1) >= 0) {
+    while (!path.equals(getPath())) {
       String name = path.getComponentBelow(getPath());
       Directory child = expectsExisting ? getDirectory().findDirectory(name) : null;
       if (child == null) {

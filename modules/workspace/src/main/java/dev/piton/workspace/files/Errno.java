@@ -18,9 +18,12 @@ public final class Errno {
   public static final int EFBIG = 27;
   public static final int ENOSPC = 28;
   public static final int EROFS = 30;
+  public static final int EMLINK = 31;
   public static final int ENAMETOOLONG = 36;
   public static final int ENOTEMPTY = 39;
+  public static final int ENOSYS = 38;
   public static final int ELOOP = 40;
+  public static final int EOPNOTSUPP = 95;
   public static final int EDQUOT = 122;
 
   private Errno() {}
@@ -29,6 +32,7 @@ public final class Errno {
     return switch (errno) {
       case EPERM -> "operation not permitted";
       case ENOENT -> "no such file or directory";
+      case EINTR -> "interrupted";
       case EIO -> "input/output error";
       case EACCES -> "permission denied";
       case EBUSY -> "mount point or busy resource";

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record FileStatus(
     int mode,
     int ownerId,
+    int groupId,
     long device,
     long inode,
     long sizeBytes,
@@ -27,6 +28,7 @@ public record FileStatus(
     return new FileStatus(
         struct.get(JAVA_SHORT, 28) & 0xffff,
         struct.get(JAVA_INT, 20),
+        struct.get(JAVA_INT, 24),
         struct.get(JAVA_LONG, 136),
         struct.get(JAVA_LONG, 32),
         struct.get(JAVA_LONG, 40),
@@ -55,6 +57,15 @@ public record FileStatus(
       case 0100000 -> (mode & 0100) != 0 ? FileMode.EXECUTABLE : FileMode.FILE;
       default -> null;
     };
+  }
+
+  /** Returns whether this is the file that had {@code earlier}, at most linked or renamed since. */
+  public boolean isSameContent(@Nullable FileStatus earlier) {
+    return earlier != null
+        && isSameInode(earlier)
+        && mode == earlier.mode
+        && sizeBytes == earlier.sizeBytes
+        && modifiedNanos == earlier.modifiedNanos;
   }
 
   public boolean isSameInode(@Nullable FileStatus other) {

@@ -15,7 +15,20 @@ public final class SystemCallException extends RuntimeException {
     return errno;
   }
 
-  public boolean isPermissionDenied() {
-    return errno == Errno.EACCES || errno == Errno.EPERM || errno == Errno.EROFS;
+  /** Returns whether permissions or the file system rule the operation out, so another may work. */
+  public boolean isUnsupported() {
+    return switch (errno) {
+      case Errno.EACCES,
+          Errno.EPERM,
+          Errno.EROFS,
+          Errno.EINVAL,
+          Errno.EXDEV,
+          Errno.EBUSY,
+          Errno.EMLINK,
+          Errno.ENOSYS,
+          Errno.EOPNOTSUPP ->
+          true;
+      default -> false;
+    };
   }
 }

@@ -32,11 +32,6 @@ final class TaskGroup implements AutoCloseable {
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
-  /** Runs {@code action} on the pool, even on one core. Nothing waits for it. */
-  static void startDetachedTask(Runnable action) {
-    POOL.execute(action);
-  }
-
   /** Throws the failure of an earlier task, if it is known by now. */
   void submitTask(Runnable action) {
     throwFailure();

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * workspace lacks those of the directories above its paths, so they come from the repository. Not
  * thread-safe.
  */
-final class IgnoreRules implements AutoCloseable {
+public final class IgnoreRules implements AutoCloseable {
   private static final String FILE_NAME = ".gitignore";
   private static final int MAX_FILE_BYTES = 16 << 20;
 
@@ -45,14 +45,14 @@ final class IgnoreRules implements AutoCloseable {
   private final Deque<Level> levels = new ArrayDeque<>();
   private @Nullable Map<RepositoryPath, byte[]> inheritedFiles;
 
-  IgnoreRules(Directory root, WorkspaceState state, Supplier<Repository> repository) {
+  public IgnoreRules(Directory root, WorkspaceState state, Supplier<Repository> repository) {
     this.cursor = new DirectoryCursor(root);
     this.state = state;
     this.selection = PathSelection.of(state.paths());
     this.repository = repository;
   }
 
-  boolean isIgnored(RepositoryPath parent, String name, boolean isDirectory) {
+  public boolean isIgnored(RepositoryPath parent, String name, boolean isDirectory) {
     while (!levels.isEmpty() && !parent.isWithin(levels.getLast().path())) {
       levels.removeLast();
     }

@@ -2,7 +2,6 @@ package dev.piton.workspace.scan;
 
 import dev.piton.model.RepositoryPath;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The differences between the disk and the base, in path order.
@@ -15,15 +14,4 @@ public record ScanResult(
     List<LocalChange> changes,
     List<RepositoryPath> outsidePaths,
     List<RepositoryPath> nestedPaths,
-    List<String> unsupportedPaths) {
-  /** Returns every path of this result. */
-  public List<String> listPaths() {
-    return Stream.of(
-            changes.stream().map(LocalChange::path),
-            outsidePaths.stream(),
-            nestedPaths.stream(),
-            unsupportedPaths.stream())
-        .flatMap(paths -> paths.map(Object::toString))
-        .toList();
-  }
-}
+    List<String> unsupportedPaths) {}

@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the disk with the index in one ordered pass over both. */
 public final class WorkspaceScanner {
-  /** Enough for a message. */
-  private static final int MAX_REPORTED_FILE_COUNT = 21;
+  private static final int MAX_RESULT_COUNT = Limits.MAX_CHANGE_FILE_COUNT + 1;
 
   /** A directory with one of these is the root of a repository or a workspace. */
   private static final List<String> METADATA_NAMES =
@@ -69,25 +68,19 @@ public final class WorkspaceScanner {
   private final IndexReader index;
   private final ExecutableBit executableBit;
   private final ContentVerifier verifier;
-  private final @Nullable IgnoreRules ignoreRules;
-  private final @Nullable IgnoredMoves ignoredMoves;
-  private final int maxResultCount;
+  private final IgnoreRules ignoreRules;
+  private final IgnoredMoves ignoredMoves;
   private final ScanResult result =
       new ScanResult(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   private final Set<RepositoryPath> nestedRoots = new TreeSet<>();
   private int position;
 
-  private WorkspaceScanner(
-      LockedWorkspace workspace,
-      IndexReader index,
-      @Nullable IgnoreRules ignoreRules,
-      int maxResultCount) {
+  private WorkspaceScanner(LockedWorkspace workspace, IndexReader index, IgnoreRules ignoreRules) {
     this.index = index;
     this.verifier = new ContentVerifier(workspace);
     this.executableBit = workspace.getExecutableBit();
     this.ignoreRules = ignoreRules;
-    this.ignoredMoves = ignoreRules == null ? null : new IgnoredMoves(ignoreRules);
-    this.maxResultCount = maxResultCount;
+    this.ignoredMoves = new IgnoredMoves(ignoreRules);
   }
 
   /** Returns what a commit would record. Throws TOO_LARGE past the limit of one change. */
@@ -104,8 +97,7 @@ public final class WorkspaceScanner {
       List<RepositoryPath> forcedPaths) {
     try (IndexReader index = workspace.openIndex(state, repository);
         IgnoreRules ignoreRules = new IgnoreRules(workspace.getRoot(), state, repository)) {
-      WorkspaceScanner scanner =
-          new WorkspaceScanner(workspace, index, ignoreRules, Limits.MAX_CHANGE_FILE_COUNT + 1);
+      WorkspaceScanner scanner = new WorkspaceScanner(workspace, index, ignoreRules);
       ScanResult result = scanner.scanRoot(workspace, state, PathSelection.of(forcedPaths));
       Limits.checkLimit(
           "changed files count", scanner.getResultCount(), Limits.MAX_CHANGE_FILE_COUNT);
@@ -144,16 +136,6 @@ public final class WorkspaceScanner {
     }
   }
 
-  /** Returns the first few paths at which a checkout would lose data, ignored files included. */
-  public static List<String> findLocalData(
-      LockedWorkspace workspace, WorkspaceState state, Repository repository) {
-    try (IndexReader index = workspace.openIndex(state, () -> repository)) {
-      return new WorkspaceScanner(workspace, index, null, MAX_REPORTED_FILE_COUNT)
-          .scanRoot(workspace, state, null)
-          .listPaths();
-    }
-  }
-
   private ScanResult scanRoot(
       LockedWorkspace workspace, WorkspaceState state, @Nullable PathSelection forced) {
     Directory root = workspace.getRoot();
@@ -165,12 +147,10 @@ public final class WorkspaceScanner {
     }
     result.changes().sort(Comparator.comparing(LocalChange::path));
     result.nestedPaths().addAll(nestedRoots);
-    if (ignoredMoves != null) {
-      ignoredMoves
-          .findMovedFiles(root, result.changes())
-          .forEach((path, status) -> reportAddition(path, status, selection.contains(path)));
-      result.changes().sort(Comparator.comparing(LocalChange::path));
-    }
+    ignoredMoves
+        .findMovedFiles(root, result.changes())
+        .forEach((path, status) -> reportAddition(path, status, selection.contains(path)));
+    result.changes().sort(Comparator.comparing(LocalChange::path));
     return result;
   }
 
@@ -192,7 +172,7 @@ public final class WorkspaceScanner {
         reportDeletion(entry);
         entry = peekEntryBelow(path);
       }
-      if (getResultCount() >= maxResultCount) {
+      if (getResultCount() >= MAX_RESULT_COUNT) {
         return;
       }
       if (entry != null && order == 0) {
@@ -223,10 +203,6 @@ public final class WorkspaceScanner {
     FileMode mode = status == null ? null : status.getFileMode();
     if (mode == FileMode.DIRECTORY && entry.version().mode() == FileMode.SUBMODULE) {
       skipEntry();
-      // The content of a submodule is never committed, but a checkout would discard it.
-      if (ignoreRules == null) {
-        scanUntracked(scope, name);
-      }
     } else if (status == null || mode == null || mode == FileMode.DIRECTORY) {
       reportDeletion(entry);
       scanUntracked(scope, name);
@@ -238,18 +214,18 @@ public final class WorkspaceScanner {
 
   private void scanUntracked(Scope scope, String name) {
     FileStatus status = scope.directory.findStatus(name);
-    if (status == null || (ignoreRules != null && isMetadata(name))) {
+    if (status == null || isMetadata(name)) {
       return;
     }
     RepositoryPath path = Layout.resolveIfLegal(scope.path, name);
     FileMode mode = status.getFileMode();
     if (isLeftOut(scope, name, status)) {
-      if (ignoredMoves != null && path != null) {
+      if (path != null) {
         ignoredMoves.addEntry(path, status, scope.isNew);
       }
     } else if (path == null || mode == null) {
       // As in Git, sockets and pipes are invisible to a commit.
-      if (mode != null || ignoreRules == null) {
+      if (mode != null) {
         result.unsupportedPaths().add(scope.path.isRoot() ? name : scope.path + "/" + name);
       }
     } else if (mode == FileMode.DIRECTORY) {
@@ -270,8 +246,7 @@ public final class WorkspaceScanner {
   }
 
   private boolean isLeftOut(Scope scope, String name, FileStatus status) {
-    if (ignoreRules == null
-        || (scope.forced != null && scope.forced.getRecursiveChild(name) != null)) {
+    if (scope.forced != null && scope.forced.getRecursiveChild(name) != null) {
       return false;
     }
     if (ignoreRules.isIgnored(scope.path, name, status.isDirectory())) {
@@ -311,7 +286,7 @@ public final class WorkspaceScanner {
   }
 
   private @Nullable IndexEntry peekEntryBelow(RepositoryPath path) {
-    IndexEntry entry = getResultCount() < maxResultCount ? index.peekEntry() : null;
+    IndexEntry entry = getResultCount() < MAX_RESULT_COUNT ? index.peekEntry() : null;
     return entry != null && entry.path().isBelow(path) ? entry : null;
   }
 

@@ -9,9 +9,8 @@ import dev.piton.model.Encoder;
 import dev.piton.model.FileMode;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.FileDigests;
 import dev.piton.workspace.files.FileStatus;
-import dev.piton.workspace.files.OpenFile;
-import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
 /** A file's mode and content, comparable between a tree and the disk. */
@@ -19,8 +18,6 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
   /** On disk, every submodule is a directory whose content is not tracked. */
   public static final FileVersion SUBMODULE =
       new FileVersion(FileMode.SUBMODULE, new BlobId(new Digest(0, 0, 0, 0)), 0);
-
-  private static final int MAX_READ_BYTES = 256 << 10;
 
   /** {@code value} is a file or a submodule. */
   public static FileVersion of(TreeValue value) {
@@ -40,23 +37,8 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
   /** Hashes the regular file or symlink {@code name}, whose status is {@code status}. */
   public static FileVersion compute(Directory directory, String name, FileStatus status) {
     FileMode mode = requireNonNull(status.getFileMode(), "a special file has no version");
-    if (mode == FileMode.SYMLINK) {
-      return ofContent(mode, directory.readSymlink(name));
-    }
-    MessageDigest hasher = Digest.createHasher();
-    byte[] buffer = new byte[(int) Math.min(status.sizeBytes() + 1, MAX_READ_BYTES)];
-    long sizeBytes = 0;
-    try (OpenFile file = directory.openFile(name)) {
-      for (int byteCount; (byteCount = file.read(buffer, 0, buffer.length)) > 0; ) {
-        WorkspaceException.checkNotInterrupted();
-        hasher.update(buffer, 0, byteCount);
-        sizeBytes += byteCount;
-        if (byteCount < buffer.length && sizeBytes == status.sizeBytes()) {
-          break;
-        }
-      }
-    }
-    return new FileVersion(mode, new BlobId(Digest.fromBytes(hasher.digest(), 0)), sizeBytes);
+    FileDigests.Content content = FileDigests.computeDigest(directory, name, status);
+    return new FileVersion(mode, new BlobId(content.digest()), content.sizeBytes());
   }
 
   public FileVersion withMode(FileMode newMode) {

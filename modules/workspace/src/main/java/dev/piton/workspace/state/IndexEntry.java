@@ -36,13 +36,27 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
 
   /** Returns whether the file {@code path().getName()} with {@code status} has this version. */
   public boolean matchesFile(Directory directory, FileStatus status, ExecutableBit executableBit) {
+    return fingerprint == computeFingerprint(status)
+        || (hasModeAndSizeOf(status, executableBit)
+            && FileVersion.compute(directory, path.getName(), status)
+                .blob()
+                .equals(version.blob()));
+  }
+
+  boolean hasModeAndSizeOf(FileStatus status, ExecutableBit executableBit) {
     FileMode mode = status.getFileMode();
     return mode != null
         && executableBit.resolveMode(mode, version.mode()) == version.mode()
-        && status.sizeBytes() == version.sizeBytes()
-        && (fingerprint == computeFingerprint(status)
-            || FileVersion.compute(directory, path.getName(), status)
-                .blob()
-                .equals(version.blob()));
+        && status.sizeBytes() == version.sizeBytes();
+  }
+
+  /**
+   * Records that the file had this version at {@code status}. A write at or after {@code
+   * clockNanos} changes the fingerprint only of a file that last changed before that time.
+   */
+  public IndexEntry withStatus(FileStatus status, long clockNanos) {
+    long newFingerprint =
+        status.changedNanos() < clockNanos ? computeFingerprint(status) : NO_FINGERPRINT;
+    return newFingerprint == fingerprint ? this : new IndexEntry(path, version, newFingerprint);
   }
 }

@@ -7,6 +7,7 @@ import dev.piton.model.TreeDiff;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.OpenFile;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,14 @@ public final class IndexReader implements AutoCloseable {
     IndexEntry entry = peekEntry();
     next = null;
     return entry;
+  }
+
+  List<IndexEntry> readRemainingEntries() {
+    List<IndexEntry> entries = new ArrayList<>();
+    for (IndexEntry entry; (entry = readEntry()) != null; ) {
+      entries.add(entry);
+    }
+    return entries;
   }
 
   private void readBlock() {

@@ -12,13 +12,16 @@ public final class Layout {
   public static final String INDEX = "index";
 
   /** See {@link ForcedPaths}. */
-  static final String FORCED = "forced";
+  public static final String FORCED = "forced";
 
   /** Starts the name of a directory in which checkouts of its siblings are staged. */
   public static final String STAGING_PREFIX = ".piton-staging-";
 
   /** Local files that an update had to move away. Only the user or a clean checkout removes it. */
   public static final String SAVED = "saved";
+
+  /** Holds the id of a draft that a checkout made the base, and so is not this workspace's work. */
+  public static final String CHECKED_OUT_DRAFT = "checked-out-draft";
 
   /** Belongs to the file system when a workspace is a mount point. */
   private static final String LOST_AND_FOUND = "lost+found";

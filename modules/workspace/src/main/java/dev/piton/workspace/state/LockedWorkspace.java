@@ -1,5 +1,6 @@
 package dev.piton.workspace.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
@@ -11,7 +12,12 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.SystemCallException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,6 +34,11 @@ public final class LockedWorkspace implements AutoCloseable {
   private final Directory root;
   private final ExecutableBit executableBit = new ExecutableBit(this::getMetadata);
   private @Nullable Directory metadata;
+
+  /** The caller's working directory from the root, with a trailing slash; null if it is outside. */
+  private @Nullable String workingPath;
+
+  private Runnable saveListener = () -> {};
 
   private LockedWorkspace(Directory root) {
     this.root = root;
@@ -68,6 +79,62 @@ public final class LockedWorkspace implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns the workspace that replaced this one. {@code newRoot} is locked, and closed with it.
+   */
+  public LockedWorkspace createSuccessor(Directory newRoot) {
+    LockedWorkspace successor = new LockedWorkspace(newRoot);
+    successor.saveListener = saveListener;
+    return successor;
+  }
+
+  /** {@code listener} runs whenever a file is moved to {@link Layout#SAVED}. */
+  public void setSaveListener(Runnable listener) {
+    saveListener = listener;
+  }
+
+  /** Both paths are real. No command removes the working directory unless a file needs its name. */
+  public void setWorkingDirectory(Path rootPath, Path workingDirectory) {
+    workingPath =
+        workingDirectory.startsWith(rootPath) ? rootPath.relativize(workingDirectory) + "/" : null;
+  }
+
+  /** Returns whether the working directory is at or below {@code pathText}. */
+  public boolean holdsWorkingDirectory(String pathText) {
+    return workingPath != null && (pathText.isEmpty() || workingPath.startsWith(pathText + "/"));
+  }
+
+  /** Removes {@code name}, which is at {@code pathText}, but only empties the working directory. */
+  public void removeTree(Directory parent, String name, String pathText) {
+    try (Directory directory =
+        holdsWorkingDirectory(pathText) ? parent.findDirectory(name) : null) {
+      if (directory == null) {
+        Directories.removeTree(parent, name);
+      } else {
+        directory
+            .listNames()
+            .forEach(child -> removeTree(directory, child, pathText + "/" + child));
+      }
+    }
+  }
+
+  /** Moves {@code name}, which was a child of {@code parentPath}, to {@link Layout#SAVED}. */
+  void saveFile(Directory parent, RepositoryPath parentPath, String name) {
+    try (Directory saved = getMetadata().ensureDirectory(Layout.SAVED)) {
+      saveListener.run();
+      int number = saved.listNames().size() + 1;
+      while (!saved.createDirectory(Integer.toString(number), 0777)) {
+        number++;
+      }
+      try (Directory slot = saved.openDirectory(Integer.toString(number));
+          DirectoryCursor cursor = new DirectoryCursor(slot)) {
+        // The name may be one that a RepositoryPath cannot hold, so a placeholder stands for it.
+        parent.renameChild(
+            name, cursor.ensureParent(parentPath.resolve("_")), name, Directory.RenameMode.REPLACE);
+      }
+    }
+  }
+
   public Directory getRoot() {
     return root;
   }
@@ -90,6 +157,7 @@ public final class LockedWorkspace implements AutoCloseable {
                 Layout.STATE,
                 Layout.INDEX,
                 Transaction.STAGING,
+                Transaction.EXCHANGING,
                 Transaction.REMOVING,
                 Transaction.INSTALLING)
             .anyMatch(name -> getMetadata().findStatus(name) != null);
@@ -157,6 +225,25 @@ public final class LockedWorkspace implements AutoCloseable {
                   }));
     }
     return new IndexReader(getMetadata(), Layout.INDEX, state.generation());
+  }
+
+  /** Returns every entry of {@link #openIndex}. */
+  public List<IndexEntry> readIndex(WorkspaceState state, Supplier<Repository> repository) {
+    try (IndexReader reader = new IndexReader(getMetadata(), Layout.INDEX, state.generation())) {
+      return reader.readRemainingEntries();
+    } catch (CorruptDataException | SystemCallException _) {
+      try (IndexReader reader = openIndex(state, repository)) {
+        return reader.readRemainingEntries();
+      }
+    }
+  }
+
+  /** Returns whether the base is a draft that was made here, rather than only checked out. */
+  public boolean hasOwnDraft(WorkspaceState state) {
+    return state.base().isDraft()
+        && !Arrays.equals(
+            Directories.findContent(getMetadata(), Layout.CHECKED_OUT_DRAFT),
+            state.base().changeset().toString().getBytes(UTF_8));
   }
 
   public void replaceIndex(WorkspaceState state, Consumer<IndexWriter> entries) {

@@ -8,8 +8,11 @@ import dev.piton.workspace.files.Directory.RenameMode;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.files.SystemCallException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Changes a workspace in place. Everything is staged in one directory under {@code .piton}, whose
@@ -23,13 +26,17 @@ import java.util.function.Consumer;
  *
  * <p>The last two phases are idempotent and need no server. No incoming file is visible while an
  * outgoing one is. A file that is not as the intent expects is moved to {@link Layout#SAVED}.
+ *
+ * <p>A transaction that replaces one path atomically has the phase {@code exchanging} instead of
+ * those two, and ends as a {@link DisplacedTree}. It is discarded if interrupted before the swap.
  */
 public final class Transaction implements AutoCloseable {
   static final String STAGING = "staging";
   static final String REMOVING = "removing";
   static final String INSTALLING = "installing";
+  static final String EXCHANGING = "exchanging";
+  static final String OUTGOING = "outgoing";
   private static final String SUPERSEDED = "superseded";
-  private static final String OUTGOING = "outgoing";
   private static final String DISCARD_ALL = "discard-all";
   private static final long OUTGOING_GENERATION = 1;
 
@@ -52,14 +59,40 @@ public final class Transaction implements AutoCloseable {
    * isDurable} the intent survives a power failure, which only a workspace with local edits needs.
    */
   public void commit(boolean isDurable, Consumer<IndexWriter> outgoing) {
+    recordIntent(REMOVING, isDurable, outgoing);
+    finishPhases(workspace, false);
+  }
+
+  /**
+   * Swaps {@code path} with the staged one, whose files {@code displaced} lists in order. Returns
+   * false, having changed nothing, if the file system cannot.
+   */
+  public boolean tryCommitByExchange(RepositoryPath path, Consumer<IndexWriter> displaced) {
+    SubtreeExchange exchange = SubtreeExchange.recordIntent(staging, path);
+    recordIntent(EXCHANGING, false, displaced);
+    try {
+      exchange.swapPaths(staging, workspace.getRoot());
+    } catch (SystemCallException e) {
+      discardPhase(workspace.getMetadata(), EXCHANGING);
+      if (e.isUnsupported()) {
+        return false;
+      }
+      throw e;
+    }
+    finishExchange(workspace.getMetadata(), staging);
+    return true;
+  }
+
+  private void recordIntent(String phase, boolean isDurable, Consumer<IndexWriter> outgoing) {
     try (Directory intent = staging.openDirectory(Layout.METADATA);
-        IndexWriter writer = new IndexWriter(intent, OUTGOING, OUTGOING_GENERATION);
-        OpenFile state = intent.openFile(Layout.STATE)) {
+        IndexWriter writer = createOutgoing(intent)) {
       outgoing.accept(writer);
       writer.finishIndex();
       if (isDurable) {
         writer.sync();
-        state.sync();
+        try (OpenFile state = intent.openFile(Layout.STATE)) {
+          state.sync();
+        }
         intent.sync();
         staging.sync();
       }
@@ -67,11 +100,18 @@ public final class Transaction implements AutoCloseable {
     WorkspaceException.checkNotInterrupted();
     workspace
         .getMetadata()
-        .renameChild(STAGING, workspace.getMetadata(), REMOVING, RenameMode.REPLACE);
+        .renameChild(STAGING, workspace.getMetadata(), phase, RenameMode.REPLACE);
     if (isDurable) {
       workspace.getMetadata().sync();
     }
-    finishPhases(workspace, false);
+  }
+
+  static IndexWriter createOutgoing(Directory intent) {
+    return new IndexWriter(intent, OUTGOING, OUTGOING_GENERATION);
+  }
+
+  static IndexReader openOutgoing(Directory intent) {
+    return new IndexReader(intent, OUTGOING, OUTGOING_GENERATION);
   }
 
   /** Applies the transaction, removing whatever the workspace holds. */
@@ -80,23 +120,58 @@ public final class Transaction implements AutoCloseable {
       intent.createFile(DISCARD_ALL, false, true).close();
     }
     // An interrupted transaction is superseded, even if it is too damaged to finish.
-    for (String phase : List.of(REMOVING, INSTALLING)) {
+    for (String phase : List.of(REMOVING, INSTALLING, EXCHANGING, DisplacedTree.NAME)) {
       if (workspace.getMetadata().findStatus(phase) != null) {
-        Directories.removeTree(workspace.getMetadata(), SUPERSEDED);
-        workspace
-            .getMetadata()
-            .renameChild(phase, workspace.getMetadata(), SUPERSEDED, RenameMode.REPLACE);
+        discardPhase(workspace.getMetadata(), phase);
       }
     }
-    Directories.removeTree(workspace.getMetadata(), SUPERSEDED);
     commit(false, _ -> {});
   }
 
+  /** Renames first, so that no phase is ever found half removed. */
+  static void discardPhase(Directory metadata, String phase) {
+    Directories.removeTree(metadata, SUPERSEDED);
+    metadata.renameChild(phase, metadata, SUPERSEDED, RenameMode.REPLACE);
+    Directories.removeTree(metadata, SUPERSEDED);
+  }
+
   static void finishInterrupted(LockedWorkspace workspace) {
+    Directory metadata = workspace.getMetadata();
+    List<String> names = metadata.listNames();
     try {
-      finishPhases(workspace, true);
+      if (names.contains(REMOVING) || names.contains(INSTALLING)) {
+        finishPhases(workspace, true);
+      }
+      if (names.contains(EXCHANGING)) {
+        try (Directory staged = metadata.openDirectory(EXCHANGING)) {
+          if (SubtreeExchange.isDone(staged)) {
+            finishExchange(metadata, staged);
+          } else {
+            discardPhase(metadata, EXCHANGING);
+          }
+        }
+      }
     } catch (CorruptDataException e) {
-      throw workspace.createDamageError(REMOVING, e);
+      throw workspace.createDamageError(names.contains(EXCHANGING) ? EXCHANGING : REMOVING, e);
+    }
+    if (names.contains(EXCHANGING) || names.contains(DisplacedTree.NAME)) {
+      DisplacedTree.removeFiles(workspace, Map.of());
+    }
+  }
+
+  private static void finishExchange(Directory metadata, Directory staged) {
+    installState(metadata, staged);
+    metadata.renameChild(EXCHANGING, metadata, DisplacedTree.NAME, RenameMode.REPLACE);
+  }
+
+  private static void installState(Directory metadata, Directory staged) {
+    try (Directory intent = staged.findDirectory(Layout.METADATA)) {
+      if (intent != null) {
+        List<String> names = intent.listNames();
+        Stream.of(Layout.CHECKED_OUT_DRAFT, Layout.INDEX, Layout.STATE)
+            .filter(names::contains)
+            .forEach(name -> intent.renameChild(name, metadata, name, RenameMode.REPLACE));
+      }
     }
   }
 
@@ -112,13 +187,7 @@ public final class Transaction implements AutoCloseable {
     try (Directory incoming = metadata.findDirectory(INSTALLING)) {
       if (incoming != null) {
         installChildren(workspace, incoming, workspace.getRoot(), RepositoryPath.ROOT);
-        try (Directory intent = incoming.findDirectory(Layout.METADATA)) {
-          for (String name : List.of(Layout.INDEX, Layout.STATE)) {
-            if (intent != null && intent.findStatus(name) != null) {
-              intent.renameChild(name, metadata, name, RenameMode.REPLACE);
-            }
-          }
-        }
+        installState(metadata, incoming);
         Directories.removeTree(metadata, INSTALLING);
       }
     }
@@ -128,7 +197,7 @@ public final class Transaction implements AutoCloseable {
       LockedWorkspace workspace, Directory incoming, boolean isRecovery) {
     Directory root = workspace.getRoot();
     try (Directory intent = incoming.openDirectory(Layout.METADATA);
-        IndexReader outgoing = new IndexReader(intent, OUTGOING, OUTGOING_GENERATION);
+        IndexReader outgoing = openOutgoing(intent);
         DirectoryCursor cursor = new DirectoryCursor(root);
         DirectoryCursor incomingCursor = new DirectoryCursor(incoming)) {
       if (intent.findStatus(DISCARD_ALL) != null) {
@@ -139,11 +208,16 @@ public final class Transaction implements AutoCloseable {
         if (parent != null) {
           removeEntry(workspace, parent, entry);
         }
-        // A directory that gets a new file keeps its inode: it may be a shell's working directory.
+        // A directory that gets a new file keeps its inode, as does the working directory.
         IndexEntry next = outgoing.peekEntry();
         if ((next == null || !next.path().getParent().equals(entry.path().getParent()))
             && incomingCursor.findParent(entry.path()) == null) {
-          cursor.removeEmptyParents(entry.path(), incomingCursor.getPath());
+          RepositoryPath lasting = entry.path().getParent();
+          while (lasting.isBelow(incomingCursor.getPath())
+              && !workspace.holdsWorkingDirectory(lasting.toString())) {
+            lasting = lasting.getParent();
+          }
+          cursor.removeEmptyParents(entry.path(), lasting);
         }
       }
     }
@@ -163,9 +237,9 @@ public final class Transaction implements AutoCloseable {
         continue;
       }
       if (isRecovery) {
-        saveFile(workspace, root, RepositoryPath.ROOT, name);
+        workspace.saveFile(root, RepositoryPath.ROOT, name);
       } else {
-        Directories.removeTree(root, name);
+        workspace.removeTree(root, name, name);
       }
     }
   }
@@ -177,11 +251,13 @@ public final class Transaction implements AutoCloseable {
       return;
     }
     if (status.isDirectory()) {
-      parent.removeEmptyDirectory(name);
+      if (!workspace.holdsWorkingDirectory(entry.path().toString())) {
+        parent.removeEmptyDirectory(name);
+      }
     } else if (entry.matchesFile(parent, status, workspace.getExecutableBit())) {
       parent.removeFile(name);
     } else {
-      saveFile(workspace, parent, entry.path().getParent(), name);
+      workspace.saveFile(parent, entry.path().getParent(), name);
     }
   }
 
@@ -199,25 +275,9 @@ public final class Transaction implements AutoCloseable {
             break;
           }
           if (!Directories.removeEmptyTree(destination, name)) {
-            saveFile(workspace, destination, path, name);
+            workspace.saveFile(destination, path, name);
           }
         }
-      }
-    }
-  }
-
-  private static void saveFile(
-      LockedWorkspace workspace, Directory parent, RepositoryPath parentPath, String name) {
-    try (Directory saved = workspace.getMetadata().ensureDirectory(Layout.SAVED)) {
-      int number = saved.listNames().size() + 1;
-      while (!saved.createDirectory(Integer.toString(number), 0777)) {
-        number++;
-      }
-      try (Directory slot = saved.openDirectory(Integer.toString(number));
-          DirectoryCursor cursor = new DirectoryCursor(slot)) {
-        // The name may be one that a RepositoryPath cannot hold, so a placeholder stands for it.
-        parent.renameChild(
-            name, cursor.ensureParent(parentPath.resolve("_")), name, RenameMode.REPLACE);
       }
     }
   }

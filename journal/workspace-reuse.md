@@ -1,0 +1,53 @@
+# A checkout into an existing workspace
+
+## Problem
+
+A second checkout staged every file and exchanged the whole directory. That one mechanism caused four faults and the slowness:
+
+- every file got a new inode and time, so a build reran all of its steps;
+- a file that was written after the last scan was deleted with the old tree;
+- the new directory had the caller's group, with the old directory's group permissions;
+- with `--clean`, a working directory inside the workspace was deleted.
+
+A fifth was beside it: a draft is the workspace's base, so its work did not count as a local edit, and vanished.
+
+## Options for the publish
+
+| Option | Atomic | Time | Outcome |
+|---|---|---|---|
+| Always in place | Never mixes changesets, but a kill can leave files missing | Changes | It would remove the exchange and all four faults, and break the documented guarantee |
+| Rename `DIR` away, edit it, rename it back | A reader sees no `DIR` meanwhile, and a kill leaves none | Changes | Rejected |
+| Keep a hard-linked twin of the tree, edit it and exchange | Yes | Changes | Every file has two links and appears twice to `find`, `du` and `grep -r` |
+| Link every unchanged file into a new tree | Yes | The workspace | Three passes for one changed file |
+| **Exchange the smallest subtree that holds every change** | Yes | That subtree | Chosen. One changed file is one rename |
+
+The in-place protocol remains for the cases that cannot exchange, and now also touches only what differs.
+
+## What the exchange needed
+
+- **The displaced tree is verified before it is removed.** It moves under `.piton` with the list of what it should hold. Only
+  matching files are unlinked, and whatever keeps a directory from being removed is saved. Removing the tree after one more scan
+  would only have moved the race.
+- **The state is outside an exchanged subtree.** The intent records the staged inode, so recovery knows on which side of the
+  rename the command died.
+- **Access is compared, not copied.** The staging directory gets the target's mode, and is used only if its owner, group,
+  extended attributes, flags and project then equal the target's. Copying would have to know every attribute and have the right
+  to set it.
+- **A link changes a file's status change time,** and so does the removal of the old link. Fingerprints are taken again afterwards
+  for files whose inode, size, mode and modification time are the same; otherwise the next checkout would hash them all.
+
+## Fingerprints at checkout
+
+[The index](workspace-state.md) had none, to save a `stat` for each file. Then the first reuse hashes the whole workspace. Nobody
+else can write a staged file, so a fingerprint is safe if any later file of the same checkout has a later change time. Only the
+files of the last clock tick are hashed later.
+
+## Drafts
+
+The state cannot tell an own draft from one that was only checked out. A checkout of a draft now leaves a marker with its id, and
+every other draft base is own work. Old workspaces have no marker, so they get the error, which is the safe side.
+
+## Tests
+
+Each system call of each kind of publish is failed in turn, and before each call in turn a file is written. At `acaddf0` the second
+test lost the file from call 165 of the checkout on, and from call 36 in an empty directory.

@@ -1,0 +1,120 @@
+package dev.piton.workspace.checkout;
+
+import java.io.File;
+
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.FileVersion;
+import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.TreeListing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Which of a workspace's tracked files stay, go and arrive. Every list is in path order. */
+final class ReusePlan {
+  /** The files that keep their inode. */
+  final List<IndexEntry> kept = new ArrayList<>();
+
+  /** The files to remove, each with a fingerprint of how the scan found it. */
+  final List<IndexEntry> outgoing = new ArrayList<>();
+
+  final List<TreeDiff.Difference> incoming = new ArrayList<>();
+
+  /** How the scan found each kept or outgoing file. */
+  final Map<RepositoryPath, FileStatus> statuses = new HashMap<>();
+
+  private final TreeListing listing;
+  private final List<ListingSink.File> newFiles;
+
+  /** {@code clockNanos} is the file system's time before the scan. */
+  ReusePlan(TreeListing listing, List<ListingSink.File> newFiles, long clockNanos) {
+    this.listing = listing;
+    this.newFiles = newFiles;
+    int newIndex = 0;
+    for (TreeListing.Tracked file : listing.getTrackedFiles()) {
+      IndexEntry entry = file.getEntry();
+      ListingSink.File replacement = null;
+      while (replacement == null && newIndex < newFiles.size()) {
+        ListingSink.File next = newFiles.get(newIndex);
+        if (next.path().equals(entry.path())) {
+          replacement = next;
+        } else if (next.path().compareTo(entry.path()) < 0) {
+          addIncoming(next);
+        } else {
+          break;
+        }
+        newIndex++;
+      }
+      planFile(file, replacement, clockNanos);
+    }
+    newFiles.subList(newIndex, newFiles.size()).forEach(this::addIncoming);
+  }
+
+  private void planFile(
+      TreeListing.Tracked file, ListingSink.@Nullable File replacement, long clockNanos) {
+    IndexEntry entry = file.getEntry();
+    FileStatus status = file.getStatus();
+    if (status != null) {
+      statuses.put(entry.path(), status);
+      if (replacement != null
+          && file.isUnchanged()
+          && entry.version().equals(FileVersion.of(replacement.value()))) {
+        kept.add(entry.withStatus(status, clockNanos));
+        return;
+      }
+      // An edit that is to be discarded has no known content, so only its status identifies it.
+      outgoing.add(entry.withStatus(status, file.isUnchanged() ? clockNanos : Long.MAX_VALUE));
+    }
+    if (replacement != null) {
+      addIncoming(replacement);
+    }
+  }
+
+  private void addIncoming(ListingSink.File file) {
+    incoming.add(new TreeDiff.Difference(file.path(), null, file.value()));
+  }
+
+  /**
+   * Returns the deepest path whose replacement makes every change, and whose parent is a directory
+   * before and after. Returns null if nothing changes.
+   */
+  @Nullable RepositoryPath findChangedSubtree() {
+    List<RepositoryPath> paths =
+        Stream.concat(
+                outgoing.stream().map(IndexEntry::path),
+                incoming.stream().map(TreeDiff.Difference::path))
+            .toList();
+    if (paths.isEmpty()) {
+      return null;
+    }
+    RepositoryPath subtree = paths.getFirst();
+    for (RepositoryPath path : paths) {
+      while (!path.isWithin(subtree)) {
+        subtree = subtree.getParent();
+      }
+    }
+    while (!subtree.getParent().isRoot() && !isLastingDirectory(subtree.getParent())) {
+      subtree = subtree.getParent();
+    }
+    return subtree;
+  }
+
+  private boolean isLastingDirectory(RepositoryPath path) {
+    return listing.getDirectories().containsKey(path)
+        && newFiles.stream().anyMatch(file -> file.path().isBelow(path));
+  }
+
+  boolean hasMountWithin(RepositoryPath subtree) {
+    return Stream.concat(listing.getDirectories().entrySet().stream(), statuses.entrySet().stream())
+        .anyMatch(file -> file.getValue().isMountRoot() && file.getKey().isWithin(subtree));
+  }
+
+  List<IndexEntry> listKeptWithin(RepositoryPath subtree) {
+    return kept.stream().filter(entry -> entry.path().isWithin(subtree)).toList();
+  }
+}

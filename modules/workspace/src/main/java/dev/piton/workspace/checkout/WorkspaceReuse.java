@@ -1,0 +1,264 @@
+package dev.piton.workspace.checkout;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directories;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.FilePipeline;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.scan.IgnoreRules;
+import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.DisplacedTree;
+import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.Transaction;
+import dev.piton.workspace.state.TreeListing;
+import dev.piton.workspace.state.WorkspaceException;
+import dev.piton.workspace.state.WorkspaceState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/**
+ * A checkout into an existing workspace, which writes only the files that differ. The smallest
+ * subtree that holds every change is staged, with hard links to its unchanged files, and exchanged
+ * by one rename. Where that is impossible, the changes are made in place. Not thread-safe.
+ */
+final class WorkspaceReuse {
+  /** Covers a file system whose times have a resolution of two seconds. */
+  private static final Duration MAX_CLOCK_WAIT = Duration.ofSeconds(3);
+
+  private static final Duration CLOCK_POLL_INTERVAL = Duration.ofNanos(500_000);
+
+  private final Repository repository;
+  private final CheckoutRequest request;
+  private final Download download;
+  private final Download.Progress progress;
+  private final LockedWorkspace workspace;
+  private final long startNanos;
+  private final UntrackedFiles untracked;
+  private final Base base;
+  private final boolean keepsOwnDraft;
+  private final ReusePlan plan;
+
+  /** Scans the workspace while main is being read, and changes nothing. */
+  WorkspaceReuse(
+      Repository repository,
+      CheckoutRequest request,
+      Download download,
+      Download.Progress progress,
+      LockedWorkspace workspace,
+      WorkspaceState state,
+      List<IndexEntry> entries) {
+    this.repository = repository;
+    this.request = request;
+    this.download = download;
+    this.progress = progress;
+    this.workspace = workspace;
+    keepsOwnDraft = !request.discardsLocalData() && checkUnlandedWork(state);
+    startNanos = workspace.readClockNanos();
+    TreeListing listing =
+        TreeListing.scanFiles(workspace.getRoot(), workspace.getExecutableBit(), entries, Map.of());
+    try (IgnoreRules rules =
+        request.keepsIgnored()
+            ? new IgnoreRules(workspace.getRoot(), state, () -> repository)
+            : null) {
+      untracked = new UntrackedFiles(workspace, listing, rules);
+    }
+    if (!request.discardsLocalData()) {
+      List<String> paths = new ArrayList<>(untracked.findData());
+      if (workspace.hasSavedFiles()) {
+        paths.add(Layout.METADATA + "/" + Layout.SAVED);
+      }
+      checkNoLocalData(listing, paths);
+    }
+    ListingSink newFiles = new ListingSink();
+    base = download.fetchFiles(newFiles, (_, _, _) -> {});
+    plan = new ReusePlan(listing, newFiles.getFiles(), startNanos);
+  }
+
+  /** Returns whether the base is the workspace's own draft, which only its checkout may keep. */
+  private boolean checkUnlandedWork(WorkspaceState state) {
+    String directory = workspace.getRoot().describeChild("");
+    if (state.pendingLand() != null) {
+      throw new WorkspaceException(
+          directory
+              + " has a land that is not settled; piton land settles it, and --clean discards it");
+    }
+    boolean hasOwnDraft = workspace.hasOwnDraft(state);
+    if (hasOwnDraft && !request.revision().equals(new Revision.Id(state.base().changeset()))) {
+      throw new WorkspaceException(
+          directory
+              + " holds the work of draft "
+              + state.base().changeset()
+              + "; piton land lands it, and --clean leaves it on the server under that id");
+    }
+    return hasOwnDraft;
+  }
+
+  private void checkNoLocalData(TreeListing listing, List<String> untrackedPaths) {
+    List<String> paths =
+        Stream.concat(
+                listing.getTrackedFiles().stream()
+                    .filter(file -> !file.isUnchanged())
+                    .map(file -> file.getEntry().path().toString()),
+                untrackedPaths.stream())
+            .distinct()
+            .toList();
+    if (!paths.isEmpty()) {
+      throw new WorkspaceException(
+          workspace.getRoot().describeChild("")
+              + " has local edits or untracked files: "
+              + WorkspaceException.describePaths(paths)
+              + "; --clean discards them");
+    }
+  }
+
+  /** The workspace is the child {@code name} of {@code parent}. */
+  Base replaceFiles(Directory parent, String name) {
+    StagingArea.removeStaleAreas(parent);
+    RepositoryPath subtree = plan.findChangedSubtree();
+    if (subtree == null || !canExchange(subtree) || !tryExchange(parent, name, subtree)) {
+      try (Transaction transaction = new Transaction(workspace)) {
+        stageFiles(transaction.getStaging(), List.of());
+        transaction.commit(false, writer -> plan.outgoing.forEach(writer::appendEntry));
+      }
+    }
+    return base;
+  }
+
+  private boolean canExchange(RepositoryPath subtree) {
+    return !workspace.holdsWorkingDirectory(subtree.toString())
+        && !untracked.hasKeptFileWithin(subtree)
+        && !plan.hasMountWithin(subtree);
+  }
+
+  private boolean tryExchange(Directory parent, String name, RepositoryPath subtree) {
+    List<IndexEntry> linked = plan.listKeptWithin(subtree);
+    List<IndexEntry> displaced = new ArrayList<>(linked);
+    displaced.addAll(plan.outgoing);
+    displaced.sort(Comparator.comparing(IndexEntry::path));
+    if (subtree.isRoot()) {
+      return StagingArea.tryReplace(
+          parent,
+          name,
+          workspace,
+          staging -> {
+            stageFiles(staging, linked);
+            DisplacedTree.recordEntries(workspace, displaced);
+          },
+          published -> finishExchange(published, linked));
+    }
+    try (Transaction transaction = new Transaction(workspace)) {
+      try {
+        stageFiles(transaction.getStaging(), linked);
+      } catch (SystemCallException e) {
+        if (e.isUnsupported()) {
+          return false;
+        }
+        throw e;
+      }
+      if (!transaction.tryCommitByExchange(
+          subtree, writer -> displaced.forEach(writer::appendEntry))) {
+        return false;
+      }
+    }
+    finishExchange(workspace, linked);
+    return true;
+  }
+
+  /** After this, only the publication remains. */
+  private void stageFiles(Directory staging, List<IndexEntry> linked) {
+    if (!plan.incoming.isEmpty()) {
+      waitForClockTick();
+    }
+    try (StagingSink sink = new StagingSink(staging)) {
+      sink.keepEntries(plan.kept);
+      ContentFetcher.fetchNewSides(repository, plan.incoming, sink, progress);
+      if (keepsOwnDraft) {
+        sink.writeState(WorkspaceState.of(base, download.getPaths(), sink.getGeneration()));
+      } else {
+        sink.writeCheckedOutState(base, download.getPaths());
+      }
+    }
+    if (!request.discardsLocalData()) {
+      // Files may have been edited while the download ran.
+      checkNoLocalData(
+          TreeListing.scanFiles(
+              workspace.getRoot(), workspace.getExecutableBit(), plan.outgoing, Map.of()),
+          List.of());
+    }
+    linkFiles(staging, linked);
+    WorkspaceException.checkNotInterrupted();
+    untracked.removeFiles(request.discardsLocalData());
+    if (request.discardsLocalData()) {
+      Directories.removeTree(workspace.getMetadata(), Layout.SAVED);
+      workspace.getMetadata().removeFile(Layout.FORCED);
+    }
+  }
+
+  /** A build tool takes a source file as unchanged unless it is strictly newer than the output. */
+  private void waitForClockTick() {
+    Deadline deadline = Deadline.after(MAX_CLOCK_WAIT);
+    while (workspace.readClockNanos() == startNanos && !deadline.isExpired()) {
+      LockSupport.parkNanos(CLOCK_POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private void linkFiles(Directory staging, List<IndexEntry> linked) {
+    Map<RepositoryPath, List<String>> namesByDirectory = new LinkedHashMap<>();
+    try (FilePipeline pipeline = staging.openPipeline()) {
+      for (IndexEntry entry : linked) {
+        if (entry.version().mode() == FileMode.SUBMODULE) {
+          pipeline.writePiece(FilePipeline.Piece.ofSubmodule(entry.path()), _ -> {});
+        } else {
+          namesByDirectory
+              .computeIfAbsent(entry.path().getParent(), _ -> new ArrayList<>())
+              .add(entry.path().getName());
+        }
+      }
+      namesByDirectory.forEach(
+          (directory, names) -> pipeline.linkFiles(workspace.getRoot(), directory, names));
+      pipeline.flush();
+    }
+  }
+
+  /** Adding and removing a link changes a file's status, so its fingerprint is taken again. */
+  private void finishExchange(LockedWorkspace published, List<IndexEntry> linked) {
+    DisplacedTree.removeFiles(published, plan.statuses);
+    if (linked.isEmpty()) {
+      return;
+    }
+    Map<RepositoryPath, IndexEntry> refreshed = new HashMap<>();
+    for (TreeListing.Tracked file :
+        TreeListing.scanFiles(
+                published.getRoot(), published.getExecutableBit(), linked, plan.statuses)
+            .getTrackedFiles()) {
+      FileStatus status = file.getStatus();
+      // Any later write moves the modification time, since that precedes the scan.
+      if (status != null && file.isUnchanged() && status.modifiedNanos() < startNanos) {
+        refreshed.put(file.getEntry().path(), file.getEntry().withStatus(status, Long.MAX_VALUE));
+      }
+    }
+    WorkspaceState state = requireNonNull(published.recoverState());
+    List<IndexEntry> entries = published.readIndex(state, () -> repository);
+    published.replaceIndex(
+        state,
+        writer ->
+            entries.forEach(
+                entry -> writer.appendEntry(refreshed.getOrDefault(entry.path(), entry))));
+  }
+}

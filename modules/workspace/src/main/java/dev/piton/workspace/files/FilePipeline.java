@@ -1,0 +1,65 @@
+package dev.piton.workspace.files;
+
+import dev.piton.model.Digest;
+import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Operations on many paths below one directory. They run in batches and in any order, and never
+ * follow a symlink. Listeners are called on the caller's thread in the order of submission, at the
+ * latest by {@link #flush}. Any method may throw the failure of an earlier operation. Not
+ * thread-safe.
+ */
+public interface FilePipeline extends AutoCloseable {
+  /**
+   * A whole file, one chunk of a file, or a submodule. The chunks of a file are submitted in order.
+   *
+   * @param content may be called on any thread, and not for a submodule
+   */
+  record Piece(
+      RepositoryPath path,
+      FileMode mode,
+      long fileSizeBytes,
+      long offset,
+      int sizeBytes,
+      Supplier<byte[]> content) {
+    public static Piece ofSubmodule(RepositoryPath path) {
+      return new Piece(path, FileMode.SUBMODULE, 0, 0, 0, () -> new byte[0]);
+    }
+
+    public boolean isWhole() {
+      return sizeBytes == fileSizeBytes;
+    }
+  }
+
+  /**
+   * Creates the piece's file and the missing directories above it. If the piece is a whole file or
+   * a symlink, {@code listener} receives its status.
+   */
+  void writePiece(Piece piece, Consumer<FileStatus> listener);
+
+  /** Adds a hard link to each of {@code names} in the same {@code directory} of {@code source}. */
+  void linkFiles(Directory source, RepositoryPath directory, List<String> names);
+
+  /** Reports the children by name, or none if {@code path} is not a directory. */
+  void listDirectory(RepositoryPath path, Consumer<Map<String, FileStatus>> listener);
+
+  /**
+   * Reports the digest of the regular file or symlink that had {@code status}, if it is readable.
+   */
+  void hashFile(RepositoryPath path, FileStatus status, Consumer<Digest> listener);
+
+  /** Does nothing if {@code path} is absent or a directory. */
+  void removeFile(RepositoryPath path);
+
+  /** Waits until every operation is done, and throws the first failure. */
+  void flush();
+
+  /** Abandons the operations that were not flushed. None runs afterwards. */
+  @Override
+  void close();
+}

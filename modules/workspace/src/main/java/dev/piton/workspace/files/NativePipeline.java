@@ -1,0 +1,174 @@
+package dev.piton.workspace.files;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.Digest;
+import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link FilePipeline} in this process, in parallel where there are several cores. */
+final class NativePipeline implements FilePipeline {
+  /** Each batch opens every directory along its paths, so longer ones share the caller's cursor. */
+  private static final int MAX_BATCHED_PATH_LENGTH = 512;
+
+  /** The action returns the call of its listener. */
+  private static final class Operation {
+    private @Nullable Function<DirectoryCursor, Runnable> action;
+    private volatile @Nullable Runnable notification;
+
+    Operation(Function<DirectoryCursor, Runnable> action) {
+      this.action = action;
+    }
+
+    void runAction(DirectoryCursor cursor) {
+      Runnable result = requireNonNull(action).apply(cursor);
+      action = null;
+      notification = result;
+    }
+  }
+
+  private final FileBatcher<Operation> batcher;
+  private final DirectoryCursor deepCursor;
+  private final Queue<Operation> unreported = new ArrayDeque<>();
+
+  NativePipeline(Directory root) {
+    batcher = new FileBatcher<>(root, (cursor, operation) -> operation.runAction(cursor));
+    deepCursor = new DirectoryCursor(root);
+  }
+
+  @Override
+  public void writePiece(Piece piece, Consumer<FileStatus> listener) {
+    submitAction(
+        piece.path(),
+        piece.sizeBytes(),
+        cursor -> {
+          Directory parent = cursor.ensureParent(piece.path());
+          String name = piece.path().getName();
+          if (piece.mode() == FileMode.SUBMODULE) {
+            parent.createDirectory(name, 0777);
+            return () -> {};
+          }
+          byte[] content = piece.content().get();
+          if (piece.mode() == FileMode.SYMLINK) {
+            parent.createSymlink(name, content);
+          } else {
+            // The chunks of one file may be written in any order.
+            try (OpenFile file =
+                parent.createFile(name, piece.mode() == FileMode.EXECUTABLE, piece.isWhole())) {
+              file.writeAt(piece.offset(), content);
+            }
+          }
+          FileStatus status = piece.isWhole() ? parent.findStatus(name) : null;
+          return status == null ? () -> {} : () -> listener.accept(status);
+        });
+  }
+
+  @Override
+  public void linkFiles(Directory source, RepositoryPath directory, List<String> names) {
+    RepositoryPath firstPath = directory.resolve(names.getFirst());
+    submitAction(
+        firstPath,
+        0,
+        cursor -> {
+          try (DirectoryCursor sourceCursor = new DirectoryCursor(source)) {
+            Directory sourceParent = sourceCursor.findParent(firstPath);
+            if (sourceParent == null) {
+              throw new SystemCallException(
+                  "open", source.describeChild(directory.toString()), Errno.ENOENT);
+            }
+            Directory parent = cursor.ensureParent(firstPath);
+            names.forEach(name -> sourceParent.linkChild(name, parent));
+          }
+          return () -> {};
+        });
+  }
+
+  @Override
+  public void listDirectory(RepositoryPath path, Consumer<Map<String, FileStatus>> listener) {
+    submitAction(
+        path,
+        0,
+        cursor -> {
+          Map<String, FileStatus> children = new HashMap<>();
+          Directory directory = cursor.findDirectory(path);
+          if (directory != null) {
+            for (String name : directory.listNames()) {
+              children.compute(name, (_, _) -> directory.findStatus(name));
+            }
+          }
+          return () -> listener.accept(children);
+        });
+  }
+
+  @Override
+  public void hashFile(RepositoryPath path, FileStatus status, Consumer<Digest> listener) {
+    submitAction(
+        path,
+        status.sizeBytes(),
+        cursor -> {
+          try {
+            Directory parent = cursor.findParent(path);
+            if (parent == null) {
+              return () -> {};
+            }
+            Digest digest = FileDigests.computeDigest(parent, path.getName(), status).digest();
+            return () -> listener.accept(digest);
+          } catch (SystemCallException _) {
+            return () -> {};
+          }
+        });
+  }
+
+  @Override
+  public void removeFile(RepositoryPath path) {
+    submitAction(
+        path,
+        0,
+        cursor -> {
+          Directory parent = cursor.findParent(path);
+          if (parent != null) {
+            parent.removeFile(path.getName());
+          }
+          return () -> {};
+        });
+  }
+
+  private void submitAction(
+      RepositoryPath path, long sizeBytes, Function<DirectoryCursor, Runnable> action) {
+    Operation operation = new Operation(action);
+    unreported.add(operation);
+    if (path.toString().length() > MAX_BATCHED_PATH_LENGTH) {
+      operation.runAction(deepCursor);
+    } else {
+      batcher.addFile(operation, sizeBytes);
+    }
+    reportResults();
+  }
+
+  private void reportResults() {
+    for (Operation next; (next = unreported.peek()) != null && next.notification != null; ) {
+      requireNonNull(unreported.remove().notification).run();
+    }
+  }
+
+  @Override
+  public void flush() {
+    deepCursor.close();
+    batcher.flush();
+    reportResults();
+  }
+
+  @Override
+  public void close() {
+    batcher.close();
+    deepCursor.close();
+  }
+}
