@@ -2,9 +2,11 @@ package dev.piton.cli.operations;
 
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.ReloadingFile;
+import dev.piton.config.Role;
 import dev.piton.server.Node;
 import dev.piton.server.observability.LogConfigurator;
 import java.io.IOException;
@@ -39,10 +41,27 @@ public final class ServeCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) throws IOException {
     ReloadingFile<NodeConfig> config = new ReloadingFile<>(configFile, NodeConfigFile::read);
+    checkProfile(config.getValue().role());
     LogConfigurator.startLogging(
         config.getValue().name(),
         invocation.getStderr().getStream(),
         logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
     Node.runNode(config);
+  }
+
+  /** The launcher chose the JVM's options, among them the heap size, without a TOML parser. */
+  private void checkProfile(Role role) {
+    String expected =
+        switch (role) {
+          case STORE, HOST -> role.getWireName();
+          case CENTRAL, REGION -> "cache";
+        };
+    String actual = System.getProperty("piton.profile", expected);
+    if (!actual.equals(expected)) {
+      throw new ConfigException(
+          configFile,
+          "the JVM has the options of profile=%s; write role = \"%s\" on one line of a regular file, without escapes"
+              .formatted(actual, role.getWireName()));
+    }
   }
 }

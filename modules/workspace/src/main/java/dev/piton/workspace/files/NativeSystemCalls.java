@@ -8,6 +8,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -18,44 +19,65 @@ import java.util.Map;
  * 64-bit register, so one method handle serves all functions and a cold JVM links only once.
  */
 final class NativeSystemCalls implements SystemCalls {
-  static final NativeSystemCalls INSTANCE = new NativeSystemCalls();
-
+  private static final boolean IS_ARM = "aarch64".equals(System.getProperty("os.arch"));
   private static final MemoryLayout CALL_STATE = Linker.Option.captureStateLayout();
   private static final long ERRNO_OFFSET =
       CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
   private static final MethodHandle DOWNCALL = linkDowncall();
-  private static final Map<Call, MemorySegment> ADDRESSES = findAddresses();
   private static final ThreadLocal<MemorySegment> CALL_STATES =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(CALL_STATE));
 
-  private NativeSystemCalls() {}
+  static final NativeSystemCalls INSTANCE =
+      new NativeSystemCalls(Linker.nativeLinker().defaultLookup());
+
+  private final Map<Call, MemorySegment> addresses = new EnumMap<>(Call.class);
+
+  /** The calls that go through {@code syscall}, because the library has no function for them. */
+  private final Map<Call, Long> numbers = new EnumMap<>(Call.class);
+
+  NativeSystemCalls(SymbolLookup library) {
+    for (Call call : Call.values()) {
+      MemorySegment address = library.find(call.name().toLowerCase(Locale.ROOT)).orElse(null);
+      if (address == null) {
+        numbers.put(call, getNumber(call));
+      }
+      addresses.put(call, address != null ? address : library.findOrThrow("syscall"));
+    }
+  }
+
+  /** glibc has wrapped statx and renameat2 since version 2.28, and getdents64 since 2.30. */
+  private static long getNumber(Call call) {
+    return switch (call) {
+      case GETDENTS64 -> IS_ARM ? 61 : 217;
+      case RENAMEAT2 -> IS_ARM ? 276 : 316;
+      case STATX -> IS_ARM ? 291 : 332;
+      default -> throw new IllegalStateException("the C library lacks call=" + call);
+    };
+  }
 
   @SuppressWarnings("restricted") // The launcher enables native access.
   private static MethodHandle linkDowncall() {
     return Linker.nativeLinker()
         .downcallHandle(
-            FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            FunctionDescriptor.of(
+                JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
             Linker.Option.captureCallState("errno"));
-  }
-
-  private static Map<Call, MemorySegment> findAddresses() {
-    Map<Call, MemorySegment> addresses = new EnumMap<>(Call.class);
-    for (Call call : Call.values()) {
-      addresses.put(
-          call,
-          Linker.nativeLinker().defaultLookup().findOrThrow(call.name().toLowerCase(Locale.ROOT)));
-    }
-    return addresses;
   }
 
   @Override
   public int invoke(Call call, long first, long second, long third, long fourth, long fifth) {
-    MemorySegment address = ADDRESSES.get(call);
+    MemorySegment address = addresses.get(call);
+    Long number = numbers.get(call);
     MemorySegment state = CALL_STATES.get();
     try {
       while (true) {
         int result =
-            (int) DOWNCALL.invokeExact(address, state, first, second, third, fourth, fifth);
+            number == null
+                ? (int)
+                    DOWNCALL.invokeExact(address, state, first, second, third, fourth, fifth, 0L)
+                : (int)
+                    DOWNCALL.invokeExact(
+                        address, state, number.longValue(), first, second, third, fourth, fifth);
         if (result != -1) {
           return result;
         }
