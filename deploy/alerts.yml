@@ -50,7 +50,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} sheds {{ $labels.class }} requests."
       - alert: PitonSlowReadsOfMain
-        expr: histogram_quantile(0.99, sum by (region, le) (rate(piton_request_duration_seconds_bucket{role="host",endpoint=~"GET /v1/main|POST /v1/rpc/read-main"}[5m]))) > 0.25
+        expr: histogram_quantile(0.99, sum by (region, le) (rate(piton_request_duration_seconds_bucket{role="host",endpoint=~"GET /v1/main|POST /v1/rpc/read-main(-bundle)?"}[5m]))) > 0.25
         for: 10m
         labels: {severity: warning}
         annotations:

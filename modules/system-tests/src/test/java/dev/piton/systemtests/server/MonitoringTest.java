@@ -50,6 +50,31 @@ class MonitoringTest {
   }
 
   @Test
+  void latencyQueriesSeeTheRequestsOfCommands() throws IOException {
+    Path workspace = CLUSTER.allocatePath();
+    CLUSTER.createCommand("checkout", workspace).runSuccessfully();
+    CLUSTER.createCommand("cat", "file").runSuccessfully();
+    Files.writeString(workspace.resolve("file"), "edited");
+    CLUSTER.createCommand("land", "-m", "m").inDirectory(workspace).runSuccessfully();
+    String scrape =
+        new String(CLUSTER.getApi().sendRequest("GET", "/metrics", new byte[0]).body(), UTF_8);
+    Set<String> endpoints = findMatches("(?<=endpoint=\")[^\"]+", scrape);
+
+    for (String file : List.of("deploy/alerts.yml", "deploy/dashboard.json")) {
+      Set<String> selectors =
+          findMatches("(?<=endpoint=~\")[^\"]+", readFile(file).replace("\\\"", "\""));
+      assertThat(selectors).isNotEmpty();
+      for (String selector : selectors) {
+        String operation = selector.contains("land") ? "/land" : "main";
+        assertThat(endpoints)
+            .filteredOn(endpoint -> endpoint.contains(operation))
+            .isNotEmpty()
+            .allMatch(endpoint -> endpoint.matches(selector), selector);
+      }
+    }
+  }
+
+  @Test
   void pageDescribesEveryMetricAndAlert() throws IOException {
     Set<String> names = findMatches("(?<=# TYPE piton_)\\w+", String.join("", SCRAPES));
     names.remove("request_duration_seconds_max");
