@@ -1,7 +1,9 @@
 package dev.piton.client;
 
 import dev.piton.client.wire.Headers;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
 import java.io.InputStream;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +58,16 @@ record Call(
   private static final int MAX_SMALL_BODY_BYTES = 256 << 10;
   private static final int MIN_BYTES_PER_SECOND = 1 << 20;
 
+  /** A node accepts this much for the URL and the headers together. */
+  private static final int MAX_TARGET_BYTES = 128 << 10;
+
   static Call ofGet(String target, Kind kind) {
+    if (target.length() > MAX_TARGET_BYTES) {
+      throw new PitonException(
+          ErrorCode.TOO_LARGE,
+          "the URL of length_bytes=%d exceeds the limit of %d; pass fewer paths, or their directories"
+              .formatted(target.length(), MAX_TARGET_BYTES));
+    }
     return new Call("GET", target, kind, Headers.BINARY_TYPE, null, null, null, Duration.ZERO);
   }
 

@@ -9,7 +9,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import picocli.CommandLine;
@@ -96,9 +98,8 @@ public final class CommandRunner {
   private static String describeUsageError(ParameterException error) {
     CommandLine command = error.getCommandLine();
     StringBuilder message = new StringBuilder(String.valueOf(error.getMessage())).append('\n');
-    if (error instanceof UnmatchedArgumentException unmatched
-        && !unmatched.getSuggestions().isEmpty()) {
-      message.append("Did you mean ").append(unmatched.getSuggestions().getFirst()).append("?\n");
+    if (error instanceof UnmatchedArgumentException unmatched) {
+      findSuggestion(unmatched).ifPresent(text -> message.append(text).append('\n'));
     }
     if (command.getSubcommands().isEmpty() || error instanceof UnmatchedArgumentException) {
       message.append("See '").append(command.getCommandSpec().qualifiedName()).append(" --help'.");
@@ -106,6 +107,23 @@ public final class CommandRunner {
       message.append(command.getUsageMessage(Ansi.OFF).stripTrailing());
     }
     return message.toString();
+  }
+
+  private static Optional<String> findSuggestion(UnmatchedArgumentException error) {
+    CommandLine command = error.getCommandLine();
+    if (error.getUnmatched().isEmpty()) {
+      return Optional.empty();
+    }
+    String name = error.getUnmatched().getFirst().split("=", -1)[0];
+    Set<String> candidates =
+        name.startsWith("-")
+            ? command.getCommandSpec().optionsMap().keySet()
+            : command.getSubcommands().keySet();
+    return Suggestions.findGitEquivalent(name)
+        .filter(_ -> command.getParent() == null)
+        .or(() ->
+            Suggestions.findSimilarName(name, candidates)
+                .map(match -> "Did you mean " + match + "?"));
   }
 
   private static void printError(Invocation invocation, String message) {

@@ -19,6 +19,8 @@ import java.util.function.Predicate;
  * as "nothing affected". A path that the answer shows to exist costs no request. Not thread-safe.
  */
 public final class AbsentPaths {
+  private static final int MAX_NAMED_PATH_COUNT = 100;
+
   private final Invocation invocation;
   private final Set<RepositoryPath> paths;
 
@@ -71,13 +73,17 @@ public final class AbsentPaths {
 
   /** {@code scope} completes "does not exist". */
   public void printWarnings(String scope) {
-    for (RepositoryPath path : paths) {
+    for (RepositoryPath path : paths.stream().limit(MAX_NAMED_PATH_COUNT).toList()) {
       invocation.printWarning(
           "path="
               + PitonException.quoteValue(path.toString())
               + " does not exist "
               + scope
               + "; a path starts at the repository root and is not a pattern");
+    }
+    if (paths.size() > MAX_NAMED_PATH_COUNT) {
+      invocation.printWarning(
+          (paths.size() - MAX_NAMED_PATH_COUNT) + " more paths do not exist " + scope);
     }
   }
 }
