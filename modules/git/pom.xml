@@ -16,6 +16,10 @@
       <artifactId>piton-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-history</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.eclipse.jgit</groupId>
       <artifactId>org.eclipse.jgit</artifactId>
     </dependency>

@@ -101,7 +101,8 @@ record CommitConverter(
   }
 
   private List<FileChange> convertFiles(
-      List<Difference> differences, @Nullable RenameSources renames) throws IOException {
+      List<Difference> differences, @Nullable Map<RepositoryPath, RepositoryPath> renames)
+      throws IOException {
     List<FileChange> files = new ArrayList<>(differences.size());
     for (Difference difference : differences) {
       files.add(convertFile(difference, difference.oldFile() == null ? renames : null));
@@ -109,7 +110,8 @@ record CommitConverter(
     return files;
   }
 
-  private FileChange convertFile(Difference difference, @Nullable RenameSources renames)
+  private FileChange convertFile(
+      Difference difference, @Nullable Map<RepositoryPath, RepositoryPath> renames)
       throws IOException {
     RepositoryPath path = difference.path();
     GitFile file = difference.newFile();
@@ -121,7 +123,7 @@ record CommitConverter(
     if (file.mode() == FileMode.SUBMODULE) {
       return new FileChange(path, imported.value(), null);
     }
-    RepositoryPath source = renames == null ? null : renames.findSource(path, file);
+    RepositoryPath source = renames == null ? null : renames.get(path);
     return new FileChange(
         path, imported.value(), source == null ? null : new FileChange.CopySource(source, null));
   }
@@ -134,7 +136,7 @@ record CommitConverter(
     private final FileListWriter writer = new FileListWriter(uploader::addObject);
     private final Deque<Future<List<FileChange>>> pendingGroups = new ArrayDeque<>();
     private List<Difference> group = new ArrayList<>();
-    private @Nullable RenameSources renameSources;
+    private @Nullable Map<RepositoryPath, RepositoryPath> renameSources;
 
     FileListBuilder(GitTreeDiff diff, Set<RepositoryPath> appliedPaths) {
       this.diff = diff;
@@ -158,12 +160,12 @@ record CommitConverter(
       }
       // Collecting the sources costs a second diff, so only a commit that adds a file pays for it.
       if (difference.oldFile() == null && renameSources == null) {
-        renameSources = RenameSources.collect(diff);
+        renameSources = RenameSources.findSources(diff);
       }
       group.add(difference);
       if (group.size() == GROUP_FILE_COUNT) {
         List<Difference> fullGroup = group;
-        RenameSources renames = renameSources;
+        Map<RepositoryPath, RepositoryPath> renames = renameSources;
         group = new ArrayList<>();
         pendingGroups.add(fileExecutor.submit(() -> convertFiles(fullGroup, renames)));
         writePendingGroups(MAX_PENDING_GROUP_COUNT);

@@ -26,11 +26,14 @@ class GuidesTest {
 
       assertThat(runGuide(cluster, "ci-guide.md")).contains("timeout = 30", "libs/core/limits.txt");
       assertThat(runGuide(cluster, "agent-guide.md"))
-          .contains("+timeout = 60", "Raise the timeout");
+          .contains(
+              "+timeout = 60",
+              "<<<<<<< local\ntimeout = 60\n=======\ntimeout = 45\n",
+              "Raise the timeout");
 
-      assertThat(cluster.getApi().getJson("/v1/main").get("sequence").asLong()).isEqualTo(4);
+      assertThat(cluster.getApi().getJson("/v1/main").get("sequence").asLong()).isEqualTo(5);
       assertThat(cluster.createCommand("cat", "libs/core/limits.txt").runSuccessfully().getStdout())
-          .isEqualTo("timeout = 30\n");
+          .isEqualTo("timeout = 45\n");
     }
   }
 
