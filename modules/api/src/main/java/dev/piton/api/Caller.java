@@ -21,7 +21,26 @@ public record Caller(String subject, Scope scope, String token) {
     checkPermission(scope.canWrite(), "write");
   }
 
-  /** Throws FORBIDDEN unless the scope includes {@code path}. */
+  /** Throws FORBIDDEN unless the scope permits a draft that lists {@code path}. */
+  public void checkCanDraft(RepositoryPath path) {
+    if (!scope.canDraft(path)) {
+      checkPermission(false, "write path=" + PitonException.quoteValue(path.toString()));
+    }
+  }
+
+  /** Throws FORBIDDEN unless this is {@code owner} or an admin. */
+  public void checkCanActFor(String owner) {
+    checkPermission(
+        scope.isAdmin() || subject.equals(owner),
+        "change a draft of subject=" + PitonException.quoteValue(owner));
+  }
+
+  /** Throws FORBIDDEN for a token that may land nowhere. */
+  public void checkCanLand() {
+    checkPermission(scope.canLand(), "land");
+  }
+
+  /** Throws FORBIDDEN unless the scope permits a land that lists {@code path}. */
   public void checkCanLand(RepositoryPath path) {
     if (!scope.canLand(path)) {
       checkPermission(false, "land path=" + PitonException.quoteValue(path.toString()));

@@ -3,6 +3,7 @@ package dev.piton.api;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.Utf8;
 import java.util.List;
 
@@ -20,10 +21,22 @@ public sealed interface LandRequest {
     }
   }
 
-  /** Lands a draft and the drafts below it, whole or not at all, as one changeset each. */
-  record OfDraft(String idempotencyKey, ChangesetId draft) implements LandRequest {
+  /**
+   * Lands a draft and the drafts below it, whole or not at all, as one changeset each.
+   *
+   * @param requireUnchanged checked since the stack's base, like the drafts' own
+   */
+  record OfDraft(String idempotencyKey, ChangesetId draft, List<RepositoryPath> requireUnchanged)
+      implements LandRequest {
     public OfDraft {
       checkKey(idempotencyKey);
+      Limits.checkLimit(
+          "require_unchanged count", requireUnchanged.size(), Limits.MAX_CHANGE_FILE_COUNT);
+      requireUnchanged = requireUnchanged.stream().sorted().distinct().toList();
+    }
+
+    public OfDraft(String idempotencyKey, ChangesetId draft) {
+      this(idempotencyKey, draft, List.of());
     }
   }
 

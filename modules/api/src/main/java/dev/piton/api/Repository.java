@@ -121,6 +121,9 @@ public interface Repository extends ObjectSource {
   /** Creates a durable changeset off main, whose parent is the change's base. */
   ChangesetId createDraft(Caller caller, Change change);
 
+  /** Returns the draft index, without a request. */
+  DraftService getDrafts();
+
   /** As {@link Tree#decode}. A cache returns its own parsed copy, and never goes upstream. */
   default Tree parseTree(StoredObject object) {
     return Tree.decode(object);

@@ -4,6 +4,7 @@ import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.Deadline;
+import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
@@ -60,6 +61,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
   private final Fetcher fetcher;
   private final MainReader mainReader;
   private final TipPoller poller;
+  private final DraftService drafts;
   private final @Nullable FeedState feed;
   private final AnswerCache<Long, ChangesetId> changesetsBySequence;
   private final AnswerCache<GitCommitId, ChangesetId> changesetsByGitCommit;
@@ -81,6 +83,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
     fetcher = new Fetcher(options, objects, loader, tips);
     mainReader = new MainReader(upstream, tips, objects);
     poller = new TipPoller(upstream, tips);
+    drafts = new CacheDrafts(upstream);
     changesetsBySequence = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
     changesetsByGitCommit = new AnswerCache<>(memoryBytes / 1024, (_, _) -> SMALL_ANSWER_BYTES);
     blobRefs = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
@@ -308,6 +311,11 @@ public final class CacheRepository implements Repository, AutoCloseable {
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
     return upstream.beginRequest().createDraft(caller, change);
+  }
+
+  @Override
+  public DraftService getDrafts() {
+    return drafts;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.Deadline;
+import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
@@ -237,6 +238,11 @@ public class HttpRepository implements Repository {
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
     return callRpc(Rpc.CREATE_DRAFT, caller, ContentUploader.uploadContent(this, caller, change));
+  }
+
+  @Override
+  public DraftService getDrafts() {
+    return new HttpDrafts(this);
   }
 
   @Override

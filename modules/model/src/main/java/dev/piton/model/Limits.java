@@ -14,6 +14,9 @@ public final class Limits {
   /** The directories above the paths of one change or stack. Each costs about as much as a file. */
   public static final int MAX_CHANGE_DIRECTORY_COUNT = 200_000;
 
+  /** So many changeset headers of the largest size fit in one log entry. */
+  public static final int MAX_STACK_DRAFT_COUNT = 500;
+
   public static final int MAX_FETCH_PATH_COUNT = MAX_CHANGE_FILE_COUNT;
   public static final int MAX_BLAME_BYTES = 16 << 20;
 

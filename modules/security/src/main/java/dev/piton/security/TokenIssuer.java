@@ -83,9 +83,9 @@ public final class TokenIssuer {
         new JWTClaimsSet.Builder().subject(subject).expirationTime(Date.from(expiry));
     if (scope.isAdmin()) {
       claims.claim(TokenKeys.ADMIN_CLAIM, true);
-    } else if (scope.canWrite()) {
-      claims.claim(
-          TokenKeys.LAND_CLAIM, scope.landPaths().stream().map(RepositoryPath::toString).toList());
+    } else {
+      addPaths(claims, TokenKeys.LAND_CLAIM, scope.landPaths());
+      addPaths(claims, TokenKeys.DRAFT_CLAIM, scope.draftPaths());
     }
     ECKey key = keys.keys().getLast();
     SignedJWT jwt =
@@ -108,6 +108,13 @@ public final class TokenIssuer {
       return keys.verifyToken(token).filter(valid -> time.isBefore(valid.expiry())).isPresent();
     } catch (PitonException e) {
       return false;
+    }
+  }
+
+  private static void addPaths(
+      JWTClaimsSet.Builder claims, String name, List<RepositoryPath> paths) {
+    if (!paths.isEmpty()) {
+      claims.claim(name, paths.stream().map(RepositoryPath::toString).toList());
     }
   }
 

@@ -31,6 +31,7 @@ import java.util.Optional;
 record TokenKeys(List<ECKey> keys) {
   static final JWSAlgorithm ALGORITHM = JWSAlgorithm.ES256;
   static final String LAND_CLAIM = "land";
+  static final String DRAFT_CLAIM = "draft";
   static final String ADMIN_CLAIM = "admin";
 
   /** Leaves space for other headers within the 8 KiB that servers and proxies accept. */
@@ -121,9 +122,12 @@ record TokenKeys(List<ECKey> keys) {
     if (Boolean.TRUE.equals(claims.getBooleanClaim(ADMIN_CLAIM))) {
       return Scope.ADMIN;
     }
-    List<String> paths = claims.getStringListClaim(LAND_CLAIM);
-    return paths == null
-        ? Scope.READ
-        : new Scope(paths.stream().map(RepositoryPath::of).toList(), false);
+    return new Scope(readPaths(claims, LAND_CLAIM), readPaths(claims, DRAFT_CLAIM), false);
+  }
+
+  private static List<RepositoryPath> readPaths(JWTClaimsSet claims, String name)
+      throws ParseException {
+    List<String> paths = claims.getStringListClaim(name);
+    return paths == null ? List.of() : paths.stream().map(RepositoryPath::of).toList();
   }
 }

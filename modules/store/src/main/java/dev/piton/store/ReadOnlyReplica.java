@@ -6,6 +6,7 @@ import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.Deadline;
+import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
@@ -188,6 +189,11 @@ final class ReadOnlyReplica implements Repository {
 
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
+    throw createReadOnlyError();
+  }
+
+  @Override
+  public DraftService getDrafts() {
     throw createReadOnlyError();
   }
 

@@ -4,6 +4,7 @@ import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.Deadline;
+import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
@@ -25,7 +26,6 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.DiskReserve;
-import dev.piton.store.land.DraftWriter;
 import dev.piton.store.land.Lander;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
@@ -58,7 +58,7 @@ final class ReplicatedStore implements Store {
   private final LeaderRouter router;
   private final Admission admission;
   private final Uploader uploader;
-  private final DraftWriter draftWriter;
+  private final StoreDrafts drafts;
   private final Lander lander;
   private final ReadOnlyReplica replica;
   private final QueryLimiter historyLimiter;
@@ -84,7 +84,7 @@ final class ReplicatedStore implements Store {
             quorum,
             new DiskReserve(options.dataDirectory(), options.diskReserveBytes(), counters),
             counters);
-    draftWriter = new DraftWriter(storage, quorum, uploader, admission);
+    drafts = new StoreDrafts(storage, quorum, router, uploader, admission);
     lander = new Lander(storage, quorum, router, uploader, admission, counters);
     replica = new ReadOnlyReplica(storage, machine.getTips(), quorum, counters);
     historyLimiter = new QueryLimiter("history", Math.max(2, CORE_COUNT / 2), counters);
@@ -221,17 +221,18 @@ final class ReplicatedStore implements Store {
 
   @Override
   public LandResult land(Caller caller, LandRequest request) {
-    caller.checkCanWrite();
+    caller.checkCanLand();
     return lander.land(caller, request);
   }
 
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
-    caller.checkCanWrite();
-    return router.routeRepeatable(
-        () -> draftWriter.createDraft(caller, change),
-        leader -> leader.createDraft(caller, change),
-        Deadline.after(Admission.computeTimeout(change.files().size())));
+    return drafts.createDraft(caller, change);
+  }
+
+  @Override
+  public DraftService getDrafts() {
+    return drafts;
   }
 
   @Override

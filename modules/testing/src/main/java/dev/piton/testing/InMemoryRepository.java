@@ -6,6 +6,8 @@ import dev.piton.api.Blame;
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftService;
+import dev.piton.api.DraftState;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
@@ -74,6 +76,7 @@ public class InMemoryRepository implements Repository {
   private final Map<BlobId, BlobRef> largeBlobs = new ConcurrentHashMap<>();
   private final List<Tip> tips = new ArrayList<>(List.of(Tip.GENESIS));
   private final Map<List<String>, KeyedLand> landsByKey = new HashMap<>();
+  private final InMemoryDrafts drafts = new InMemoryDrafts(this, this::storeDraft);
   private final AtomicLong fetchCount = new AtomicLong();
 
   public InMemoryRepository() {
@@ -227,6 +230,7 @@ public class InMemoryRepository implements Repository {
 
   @Override
   public synchronized LandResult land(Caller caller, LandRequest request) {
+    caller.checkCanLand();
     List<String> key = List.of(caller.subject(), request.idempotencyKey());
     KeyedLand previous = landsByKey.get(key);
     if (previous != null) {
@@ -239,8 +243,8 @@ public class InMemoryRepository implements Repository {
     LandResult result =
         switch (request) {
           case LandRequest.OfChange land ->
-              landStack(caller, List.of(buildDraft(caller, land.change())), List.of());
-          case LandRequest.OfDraft land -> landDraft(caller, land.draft());
+              landStack(caller, List.of(buildDraft(caller, land.change())), List.of(), List.of());
+          case LandRequest.OfDraft land -> landDraft(caller, land.draft(), land.requireUnchanged());
           case LandRequest.OfImport land ->
               land.expectedTip().equals(getTip().changeset())
                   ? appendCommits(land.commits())
@@ -254,10 +258,21 @@ public class InMemoryRepository implements Repository {
 
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
+    ChangesetId id = storeDraft(caller, change);
+    drafts.addDraft(id, id);
+    return id;
+  }
+
+  @Override
+  public DraftService getDrafts() {
+    return drafts;
+  }
+
+  private ChangesetId storeDraft(Caller caller, Change change) {
     return (ChangesetId) storeObject(buildDraft(caller, change).toObject());
   }
 
-  private LandResult landDraft(Caller caller, ChangesetId top) {
+  private LandResult landDraft(Caller caller, ChangesetId top, List<RepositoryPath> requiredPaths) {
     List<Changeset> stack = new ArrayList<>();
     List<ChangesetId> ids = new ArrayList<>();
     for (ChangesetId id = top;
@@ -269,15 +284,27 @@ public class InMemoryRepository implements Repository {
     if (stack.isEmpty()) {
       throw PitonException.invalidRequest("draft=" + top + " is not a draft");
     }
-    return landStack(caller, stack, ids);
+    ids.forEach(drafts::checkNotAbandoned);
+    LandResult result = landStack(caller, stack, ids, requiredPaths);
+    for (int index = 0; result instanceof LandResult.Landed && index < ids.size(); index++) {
+      drafts.setState(
+          ids.get(index),
+          DraftState.LANDED,
+          tips.get(tips.size() - ids.size() + index).changeset());
+    }
+    return result;
   }
 
-  private LandResult landStack(Caller caller, List<Changeset> stack, List<ChangesetId> draftIds) {
+  private LandResult landStack(
+      Caller caller,
+      List<Changeset> stack,
+      List<ChangesetId> draftIds,
+      List<RepositoryPath> requiredPaths) {
     Changeset base = getChangeset(requireNonNull(stack.getFirst().parent()));
     if (base.isDraft()) {
       throw PitonException.invalidRequest("base=" + stack.getFirst().parent() + " is a draft");
     }
-    Set<RepositoryPath> paths = new TreeSet<>();
+    Set<RepositoryPath> paths = new TreeSet<>(requiredPaths);
     List<ImportedCommit> commits = new ArrayList<>();
     for (Changeset draft : stack) {
       Description source = draft.description();
@@ -330,7 +357,7 @@ public class InMemoryRepository implements Repository {
   }
 
   private Changeset buildDraft(Caller caller, Change change) {
-    caller.checkCanWrite();
+    change.files().forEach(edit -> caller.checkCanDraft(edit.path()));
     TreeId baseRoot = getChangeset(change.base()).root();
     TreeSource trees = this::getTree;
     List<FileChange> files = new ArrayList<>();

@@ -12,9 +12,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -37,8 +37,15 @@ final class TokenIssueCommand implements Subcommand {
   @Option(
       names = "--land",
       paramLabel = "PATH",
-      description = "Permit lands at or under PATH; '.' is the whole repository. Repeatable.")
-  private @Nullable List<String> landPaths;
+      description =
+          "Permit lands and drafts at or under PATH; '.' is the whole repository. Repeatable.")
+  private List<String> landPaths = new ArrayList<>();
+
+  @Option(
+      names = "--draft",
+      paramLabel = "PATH",
+      description = "Permit drafts, rebases and reverts at or under PATH, but no land. Repeatable.")
+  private List<String> draftPaths = new ArrayList<>();
 
   @Option(
       names = "--admin",
@@ -71,17 +78,22 @@ final class TokenIssueCommand implements Subcommand {
   }
 
   private Scope createScope() {
-    if (landPaths == null) {
-      return isAdmin ? Scope.ADMIN : Scope.READ;
+    if (!isAdmin) {
+      return new Scope(parsePaths("--land", landPaths), parsePaths("--draft", draftPaths), false);
     }
-    if (isAdmin) {
-      throw new CommandException(ExitCode.USAGE, "--admin permits every path; omit it or --land");
+    if (!landPaths.isEmpty() || !draftPaths.isEmpty()) {
+      throw new CommandException(
+          ExitCode.USAGE, "--admin permits every path; omit it or --land and --draft");
     }
+    return Scope.ADMIN;
+  }
+
+  private static List<RepositoryPath> parsePaths(String option, List<String> paths) {
     // An unset shell variable must not grant the whole repository.
-    if (landPaths.contains("")) {
-      throw new CommandException(ExitCode.USAGE, "--land is empty; '.' is the whole repository");
+    if (paths.contains("")) {
+      throw new CommandException(ExitCode.USAGE, option + " is empty; '.' is the whole repository");
     }
-    return new Scope(landPaths.stream().map(RepositoryPath::parseSelector).toList(), false);
+    return paths.stream().map(RepositoryPath::parseSelector).toList();
   }
 
   static final class ValidityConverter implements ITypeConverter<Duration> {

@@ -80,7 +80,13 @@ final class ChangeCodecs {
     encoder.writeString(request.idempotencyKey());
     switch (request) {
       case LandRequest.OfChange land -> writeChange(land.change(), encoder.writeByte(0));
-      case LandRequest.OfDraft land -> encoder.writeByte(1).writeDigest(land.draft().digest());
+      case LandRequest.OfDraft land when land.requireUnchanged().isEmpty() ->
+          encoder.writeByte(1).writeDigest(land.draft().digest());
+      case LandRequest.OfDraft land ->
+          encoder
+              .writeByte(3)
+              .writeDigest(land.draft().digest())
+              .writeList(land.requireUnchanged(), (path, output) -> output.writePath(path));
       case LandRequest.OfImport land ->
           encoder
               .writeByte(2)
@@ -97,6 +103,9 @@ final class ChangeCodecs {
       case 2 ->
           new LandRequest.OfImport(
               key, decoder.readChangesetId(), decoder.readList(ImportedCommit::readFrom));
+      case 3 ->
+          new LandRequest.OfDraft(
+              key, decoder.readChangesetId(), decoder.readList(Decoder::readPath));
       default -> throw new CorruptDataException("a land request has an unknown type");
     };
   }

@@ -1,5 +1,6 @@
 package dev.piton.client.wire;
 
+import dev.piton.api.DraftState;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileMode;
@@ -34,6 +35,7 @@ public final class Json {
     addStringType(module, TreeId.class, TreeId::toString, TreeId::parse);
     addStringType(module, BlobId.class, BlobId::toString, BlobId::parse);
     addStringType(module, RepositoryPath.class, RepositoryPath::toString, RepositoryPath::of);
+    addStringType(module, DraftState.class, DraftState::getWireName, DraftState::parse);
     addStringType(module, FileMode.class, FileMode::getWireName, FileMode::parse);
     addStringType(
         module,

@@ -3,6 +3,10 @@ package dev.piton.client.wire;
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftEvents;
+import dev.piton.api.DraftPage;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
@@ -163,6 +167,41 @@ public record Rpc<Q, A>(
       create(
           "create-draft", Kind.WRITE, ChangeCodecs.CHANGE, CHANGESET_ID, Repository::createDraft);
 
+  public static final Rpc<Change, ChangesetId> STAGE_DRAFT =
+      create(
+          "stage-draft",
+          Kind.WRITE,
+          ChangeCodecs.CHANGE,
+          CHANGESET_ID,
+          (repository, caller, change) -> repository.getDrafts().stageDraft(caller, change));
+
+  public static final Rpc<DraftUpdate, Boolean> UPDATE_DRAFTS =
+      create(
+          "update-drafts",
+          Kind.WRITE,
+          new Codec<>(DraftUpdate::writeTo, DraftUpdate::readFrom),
+          Codec.NONE,
+          (repository, caller, update) -> {
+            repository.getDrafts().updateDrafts(caller, update);
+            return true;
+          });
+
+  public static final Rpc<DraftQuery, DraftPage> LIST_DRAFTS =
+      create(
+          "list-drafts",
+          Kind.QUERY,
+          DraftCodecs.QUERY,
+          DraftCodecs.PAGE,
+          (repository, _, query) -> repository.getDrafts().listDrafts(query));
+
+  public static final Rpc<DraftEvents.Query, DraftEvents> READ_DRAFT_EVENTS =
+      create(
+          "read-draft-events",
+          Kind.LONG_POLL,
+          DraftCodecs.EVENTS_QUERY,
+          DraftCodecs.EVENTS,
+          (repository, _, query) -> repository.getDrafts().readEvents(query));
+
   public static final List<Rpc<?, ?>> ALL =
       List.of(
           READ_MAIN,
@@ -176,7 +215,11 @@ public record Rpc<Q, A>(
           READ_BLAME,
           PUT_OBJECTS,
           LAND,
-          CREATE_DRAFT);
+          CREATE_DRAFT,
+          STAGE_DRAFT,
+          UPDATE_DRAFTS,
+          LIST_DRAFTS,
+          READ_DRAFT_EVENTS);
 
   private static <Q, A> Rpc<Q, A> create(
       String name, Kind kind, Codec<Q> requestCodec, Codec<A> answerCodec, Handler<Q, A> handler) {

@@ -25,6 +25,7 @@ final class Batch {
   private final CompletableFuture<Quorum.Outcome> outcome = new CompletableFuture<>();
   private long sizeBytes;
   private long fileCount;
+  private boolean hasDrafts;
   private long collectionCount = Long.MAX_VALUE;
 
   Batch(ChangesetId expectedTip, DerivedTrees trees) {
@@ -60,6 +61,7 @@ final class Batch {
     entryLands.add(
         new LogEntry.Land(queued.key(), queued.fingerprint(), changesets, objects, stagedEdits));
     lands.add(queued);
+    hasDrafts |= queued.land().commits().getFirst().description().draft() != null;
     landedTips.add(tip);
     collectionCount = Math.min(collectionCount, queued.collectionCount());
     fileCount += queued.land().computeWeight();
@@ -71,7 +73,8 @@ final class Batch {
     trees.finishEditing();
     var _ =
         quorum
-            .proposeEntry(new LogEntry.Advance(expectedTip, collectionCount, entryLands), trees)
+            .proposeEntry(
+                new LogEntry.Advance(expectedTip, collectionCount, entryLands, hasDrafts), trees)
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }
@@ -88,7 +91,7 @@ final class Batch {
                 case REFUSED ->
                     new QueuedLand.Refused(
                         PitonException.unavailable(
-                            "an election or a collection of uploads preceded the land"));
+                            "an election, a collection of uploads or an abandoned draft preceded the land"));
                 case UNKNOWN -> new QueuedLand.Unknown();
               });
     }

@@ -17,13 +17,12 @@ import dev.piton.store.replication.LogEntry;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.Storage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
 /** Creates drafts. Leader only. Thread-safe. */
 public final class DraftWriter {
-  /** So many changeset headers of the largest size fit in one log entry. */
-  private static final int MAX_DRAFT_COUNT = 500;
 
   private final Storage storage;
   private final Quorum quorum;
@@ -37,25 +36,35 @@ public final class DraftWriter {
     this.admission = admission;
   }
 
-  public ChangesetId createDraft(Caller caller, Change change) {
-    change.files().forEach(edit -> caller.checkCanLand(edit.path()));
+  /** Throws TOO_LARGE for a change with too many directories. */
+  public static Duration computeTimeout(Change change) {
+    return Admission.computeTimeout(ChangeSize.measureChange(change).getWeight());
+  }
+
+  public ChangesetId createDraft(Caller caller, Change change, boolean isListed) {
+    change.files().forEach(edit -> caller.checkCanDraft(edit.path()));
     long weight = ChangeSize.measureChange(change).getWeight();
     Runnable release = admission.admitWrite(weight);
     try {
-      return quorum.readConfirmingAbsence(() -> writeDraft(caller, change, weight));
+      return quorum.readConfirmingAbsence(() -> writeDraft(caller, change, weight, isListed));
     } finally {
       release.run();
     }
   }
 
-  private ChangesetId writeDraft(Caller caller, Change change, long weight) {
+  private ChangesetId writeDraft(Caller caller, Change change, long weight, boolean isListed) {
     long collectionCount = quorum.getCollectionCount();
     DraftStack stack = DraftStack.readStack(storage.getObjects()::readChangeset, change.base());
-    Limits.checkLimit("stack draft count", stack.drafts().size() + 1L, MAX_DRAFT_COUNT);
+    Limits.checkLimit(
+        "stack draft count", stack.drafts().size() + 1L, Limits.MAX_STACK_DRAFT_COUNT);
     Limits.checkLimit(
         "stack files count",
         stack.countFiles() + change.files().size(),
         Limits.MAX_CHANGE_FILE_COUNT);
+    if (isListed && !stack.drafts().isEmpty()) {
+      // Every draft of a listed stack is listed, so a reviewer can see all that would land.
+      storage.getDrafts().readRow(change.base());
+    }
     TreeId baseRoot = stack.getTop().root();
     Uploader.Staging staging = uploader.startStaging();
     ChangeResolver resolver = new ChangeResolver(storage);
@@ -88,7 +97,8 @@ public final class DraftWriter {
             collectionCount,
             draft,
             staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES),
-            hasStagedTrees);
+            hasStagedTrees,
+            isListed);
     Quorum.awaitApplied(quorum.proposeEntry(entry, trees), Admission.computeTimeout(weight));
     return (ChangesetId) draft.id();
   }

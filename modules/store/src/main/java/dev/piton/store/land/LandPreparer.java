@@ -23,6 +23,7 @@ import dev.piton.model.Text;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.PathHistory;
 import dev.piton.store.storage.Storage;
@@ -50,6 +51,7 @@ final class LandPreparer {
 
   private final ObjectTable objects;
   private final PathHistory history;
+  private final DraftIndex drafts;
   private final Quorum quorum;
   private final Uploader uploader;
   private final ChangeResolver resolver;
@@ -58,6 +60,7 @@ final class LandPreparer {
   LandPreparer(Storage storage, Quorum quorum, Uploader uploader) {
     this.quorum = quorum;
     this.objects = storage.getObjects();
+    this.drafts = storage.getDrafts();
     this.history = storage.getHistory();
     this.uploader = uploader;
     this.resolver = new ChangeResolver(storage);
@@ -74,7 +77,10 @@ final class LandPreparer {
         case LandRequest.OfChange land -> ChangeSize.measureChange(land.change()).getWeight();
         case LandRequest.OfDraft land ->
             StackPaths.collectPaths(
-                    DraftStack.readStack(objects::readChangeset, land.draft()), objects, _ -> {})
+                    DraftStack.readStack(objects::readChangeset, land.draft()),
+                    land.requireUnchanged(),
+                    objects,
+                    _ -> {})
                 .size()
                 .getWeight();
         case LandRequest.OfImport land ->
@@ -88,7 +94,7 @@ final class LandPreparer {
   Verdict prepareLand(Caller caller, LandRequest request, Tip tip) {
     return switch (request) {
       case LandRequest.OfChange land -> prepareChange(caller, land.change(), tip);
-      case LandRequest.OfDraft land -> prepareStack(caller, land.draft(), tip);
+      case LandRequest.OfDraft land -> prepareStack(caller, land, tip);
       case LandRequest.OfImport land -> prepareImport(caller, land, tip);
     };
   }
@@ -127,7 +133,8 @@ final class LandPreparer {
     return acceptLand(paths, size, tip, List.of(commit), staging);
   }
 
-  private Verdict prepareStack(Caller caller, ChangesetId topId, Tip tip) {
+  private Verdict prepareStack(Caller caller, LandRequest.OfDraft request, Tip tip) {
+    ChangesetId topId = request.draft();
     DraftStack stack = DraftStack.readStack(objects::readChangeset, topId);
     if (stack.drafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + topId + " is not a draft: it is on main");
@@ -136,11 +143,13 @@ final class LandPreparer {
     StackPaths stackPaths =
         StackPaths.collectPaths(
             stack,
+            request.requireUnchanged(),
             objects,
             file -> {
               caller.checkCanLand(file.path());
               rules.checkFile(file, List.of());
             });
+    stack.drafts().forEach(header -> drafts.checkNotAbandoned(header.id()));
     rules.checkRequiredPaths(
         stackPaths.requiredPaths(), stack.getTop().root(), stackPaths.filePaths(), tip);
     List<RepositoryPath> paths = stackPaths.listAllPaths();

@@ -35,7 +35,10 @@ final class RequestDigests {
             .writeString(change.message());
         header.writeList(change.requireUnchanged(), (path, output) -> output.writePath(path));
       }
-      case LandRequest.OfDraft land -> header.writeByte(2).writeDigest(land.draft().digest());
+      case LandRequest.OfDraft land -> {
+        header.writeByte(2).writeDigest(land.draft().digest());
+        land.requireUnchanged().forEach(header::writePath);
+      }
       case LandRequest.OfImport land ->
           header
               .writeByte(3)

@@ -23,10 +23,13 @@ record StackPaths(
     List<RepositoryPath> filePaths, List<RepositoryPath> requiredPaths, ChangeSize size) {
   /** Passes each file of each draft to {@code fileCheck}. */
   static StackPaths collectPaths(
-      DraftStack stack, ObjectTable objects, Consumer<FileChange> fileCheck) {
+      DraftStack stack,
+      List<RepositoryPath> landerPaths,
+      ObjectTable objects,
+      Consumer<FileChange> fileCheck) {
     List<RepositoryPath> filePaths = new ArrayList<>();
-    Set<RepositoryPath> requiredPaths = new TreeSet<>();
-    ChangeSize size = new ChangeSize();
+    Set<RepositoryPath> requiredPaths = new TreeSet<>(landerPaths);
+    ChangeSize size = new ChangeSize().addPaths(landerPaths);
     long sizeBytes = 0;
     for (Header header : stack.drafts()) {
       Changeset draft = header.changeset();

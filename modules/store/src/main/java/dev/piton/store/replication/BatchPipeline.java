@@ -1,5 +1,6 @@
 package dev.piton.store.replication;
 
+import dev.piton.api.DraftState;
 import dev.piton.api.Tip;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -96,9 +97,11 @@ final class BatchPipeline {
     steps.forEach(step -> storage.getGitCommits().addChangeset(buffer, step.changeset()));
     deferredItems.forEach(item -> storage.getBacklog().addRecord(buffer, item));
     storage.getMain().setTip(buffer, tip);
-    storage.getMain().setAppliedIndex(buffer, index);
     Runnable publish =
         () -> {
+          // Here, because it reads what the previous batch wrote.
+          addLandedDrafts(buffer, index, steps, advance.indexesDrafts());
+          storage.getMain().setAppliedIndex(buffer, index);
           buffer.writeRecords();
           deferredItems.forEach(storage.getBacklog()::publishItem);
           counters.batches.increment();
@@ -211,6 +214,28 @@ final class BatchPipeline {
           .getMain()
           .addKeyRecord(buffer, land.key(), new MainTable.KeyRecord(land.fingerprint(), sequence));
     }
+  }
+
+  private void addLandedDrafts(
+      WriteBuffer buffer, long index, List<Step> steps, boolean indexesDrafts) {
+    if (steps.stream().allMatch(step -> step.changeset().description().draft() == null)) {
+      return;
+    }
+    storage
+        .getDrafts()
+        .addEntry(
+            buffer,
+            index,
+            writer -> {
+              for (Step step : steps) {
+                ChangesetId draft = step.changeset().description().draft();
+                if (draft != null && indexesDrafts) {
+                  writer.setState(draft, DraftState.LANDED, step.tip().changeset());
+                } else if (draft != null) {
+                  writer.addLegacyLand(draft, step.tip().changeset());
+                }
+              }
+            });
   }
 
   private Iterator<FileChange> iterateFiles(Step step) {

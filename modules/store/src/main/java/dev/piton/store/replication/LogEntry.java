@@ -1,5 +1,6 @@
 package dev.piton.store.replication;
 
+import dev.piton.api.DraftUpdate;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
@@ -24,21 +25,29 @@ public sealed interface LogEntry {
    * @param collectionCount that of the state when the preparation began. If it has changed, an
    *     upload that the draft refers to may be gone, and the entry does nothing
    * @param hasStagedTrees whether its trees are among the uploads and {@code objects} instead
+   * @param isListed false for a draft that waits for {@link DraftUpdate.Publish}
    */
   record Draft(
       long collectionCount,
       StoredObject changeset,
       List<StoredObject> objects,
-      boolean hasStagedTrees)
+      boolean hasStagedTrees,
+      boolean isListed)
       implements LogEntry {}
 
   /**
    * Appends to main if its tip is {@code expectedTip}, and otherwise does nothing.
    *
    * @param collectionCount as in {@link Draft}; the lowest of the lands
+   * @param indexesDrafts set if a land is that of a draft; the entry then does nothing if one is
+   *     abandoned. Entries from before the draft index land drafts without it
    */
-  record Advance(ChangesetId expectedTip, long collectionCount, List<Land> lands)
+  record Advance(
+      ChangesetId expectedTip, long collectionCount, List<Land> lands, boolean indexesDrafts)
       implements LogEntry {}
+
+  /** Abandons or publishes drafts. */
+  record UpdateDrafts(DraftUpdate update) implements LogEntry {}
 
   /** Deletes uploads if the last applied entry is {@code expectedIndex}, and otherwise nothing. */
   record Collect(long expectedIndex, List<ObjectId> uploads) implements LogEntry {}
@@ -87,17 +96,21 @@ public sealed interface LogEntry {
               .writeVarint(upload.timeMillis())
               .writeList(upload.objects(), StoredObject::writeTo);
       case Draft draft -> {
-        draft.changeset().writeTo(encoder.writeByte(2).writeVarint(draft.collectionCount()));
+        draft
+            .changeset()
+            .writeTo(
+                encoder.writeByte(draft.isListed() ? 2 : 5).writeVarint(draft.collectionCount()));
         encoder
             .writeList(draft.objects(), StoredObject::writeTo)
             .writeBoolean(draft.hasStagedTrees());
       }
       case Advance advance ->
           encoder
-              .writeByte(3)
+              .writeByte(advance.indexesDrafts() ? 6 : 3)
               .writeDigest(advance.expectedTip().digest())
               .writeVarint(advance.collectionCount())
               .writeList(advance.lands(), Land::writeTo);
+      case UpdateDrafts(DraftUpdate update) -> update.writeTo(encoder.writeByte(7));
       case Collect collect ->
           encoder
               .writeByte(4)
@@ -115,18 +128,21 @@ public sealed interface LogEntry {
           int type = decoder.readByte();
           return switch (type) {
             case 1 -> new Upload(decoder.readVarint(), readObjects(decoder));
-            case 2 ->
+            case 2, 5 ->
                 new Draft(
                     decoder.readVarint(),
                     StoredObject.readFrom(decoder),
                     readObjects(decoder),
-                    decoder.readBoolean());
-            case 3 ->
+                    decoder.readBoolean(),
+                    type == 2);
+            case 3, 6 ->
                 new Advance(
                     decoder.readChangesetId(),
                     decoder.readVarint(),
-                    decoder.readList(Land::readFrom));
+                    decoder.readList(Land::readFrom),
+                    type == 6);
             case 4 -> new Collect(decoder.readVarint(), decoder.readList(Decoder::readObjectId));
+            case 7 -> new UpdateDrafts(DraftUpdate.readFrom(decoder));
             default -> throw new CorruptDataException("log entry type=" + type + " is unknown");
           };
         });

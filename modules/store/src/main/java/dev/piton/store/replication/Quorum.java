@@ -33,7 +33,7 @@ public final class Quorum {
   public enum Outcome {
     /** Durable on a quorum and applied on this replica. */
     APPLIED,
-    /** Never appended, or applied without effect because of a collection of uploads. */
+    /** Never appended, or applied without effect because of an entry that preceded it. */
     REFUSED,
     /** It may have taken effect, or may still do so. */
     UNKNOWN

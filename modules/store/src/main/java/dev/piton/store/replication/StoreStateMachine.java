@@ -2,6 +2,7 @@ package dev.piton.store.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.Tip;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ReplicatedStateMachine;
@@ -101,7 +102,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         committed.attachment() instanceof Proposal own
             ? own
             : new Proposal(LogEntry.decode(committed.data()), null);
+    boolean isRefused =
+        proposal.getEntry() instanceof LogEntry.Advance advance && landsAbandonedDraft(advance);
     if (proposal.getEntry() instanceof LogEntry.Advance advance
+        && !isRefused
         && !isInvalidatedByCollection(advance)) {
       counters.compareAndSwaps.increment();
       if (advance.expectedTip().equals(batches.getTip().changeset())) {
@@ -111,7 +115,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     }
     batches.awaitBatches();
     WriteBuffer buffer = storage.createBuffer();
-    if (isInvalidatedByCollection(proposal.getEntry())) {
+    if (isRefused || isInvalidatedByCollection(proposal.getEntry())) {
       storage.getMain().setAppliedIndex(buffer, committed.index());
       buffer.writeRecords();
       proposal.getOutcome().complete(Quorum.Outcome.REFUSED);
@@ -125,10 +129,29 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
                   object -> storage.getObjects().addUpload(buffer, object, upload.timeMillis()));
       case LogEntry.Draft draft -> {
         addDraft(buffer, draft, proposal.getTrees());
-        storage
-            .getReferences()
-            .addDraft(buffer, committed.index(), (ChangesetId) draft.changeset().id());
+        ChangesetId id = (ChangesetId) draft.changeset().id();
+        storage.getReferences().addDraft(buffer, committed.index(), id);
+        if (draft.isListed()) {
+          storage
+              .getDrafts()
+              .addEntry(
+                  buffer,
+                  committed.index(),
+                  writer ->
+                      writer.addDraft(
+                          id,
+                          Changeset.decode(draft.changeset()),
+                          id,
+                          storage.getObjects().createReader(draft.objects())));
+        }
       }
+      case LogEntry.UpdateDrafts(DraftUpdate update) ->
+          storage
+              .getDrafts()
+              .addEntry(
+                  buffer,
+                  committed.index(),
+                  writer -> writer.applyUpdate(update, storage.getObjects()));
       case LogEntry.Collect collect -> {
         collect.uploads().forEach(id -> storage.getUploads().deleteUpload(buffer, id));
         storage.getUploads().setCollectionCount(buffer, collectionCount + 1);
@@ -145,6 +168,15 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     }
   }
 
+  /** No batch in flight can abandon a draft, so the answer does not depend on their progress. */
+  private boolean landsAbandonedDraft(LogEntry.Advance advance) {
+    return advance.indexesDrafts()
+        && advance.lands().stream()
+            .flatMap(land -> land.changesets().stream())
+            .map(changeset -> Changeset.decode(changeset).description().draft())
+            .anyMatch(draft -> draft != null && storage.getDrafts().isAbandoned(draft));
+  }
+
   /** Returns true for a write prepared before an applied collection, and for the reverse. */
   private boolean isInvalidatedByCollection(LogEntry entry) {
     return switch (entry) {
@@ -152,6 +184,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       case LogEntry.Draft draft -> draft.collectionCount() != collectionCount;
       case LogEntry.Advance advance -> advance.collectionCount() != collectionCount;
       case LogEntry.Collect collect -> collect.expectedIndex() != getAppliedIndex();
+      case LogEntry.UpdateDrafts _ -> false;
     };
   }
 

@@ -10,6 +10,7 @@ enum Column {
   HISTORY("history"),
   /** Records that are only read by exact key, and are mostly absent. */
   LOOKUPS("lookups"),
+  DRAFTS("drafts"),
   /** Derived and not replicated, so it may be dropped. */
   BLAME("blame"),
   /** Derived and not replicated, like {@link #BLAME}. */

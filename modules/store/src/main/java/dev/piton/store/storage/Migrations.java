@@ -20,7 +20,7 @@ final class Migrations {
    * runs again, since its version is written after its records.
    */
   private static final List<Consumer<Storage>> STEPS =
-      List.of(storage -> storage.getGitCommits().rebuildIndex());
+      List.of(storage -> storage.getGitCommits().rebuildIndex(), DraftMigration::indexDrafts);
 
   static final int CURRENT_VERSION = STEPS.size() + 1;
 

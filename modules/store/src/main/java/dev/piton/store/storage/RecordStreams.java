@@ -39,7 +39,8 @@ final class RecordStreams {
     return page.isEmpty() ? null : page.getFirst();
   }
 
-  private static List<KeyValue> readPage(
+  /** Returns about {@code targetBytes} of the records from {@code firstKey} on. */
+  static List<KeyValue> readPage(
       Database database, Column column, byte[] prefix, byte[] firstKey, int targetBytes) {
     return database.scanColumn(
         column,

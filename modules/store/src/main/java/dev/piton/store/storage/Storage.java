@@ -24,6 +24,7 @@ public final class Storage implements AutoCloseable {
   private final HistoryBacklog backlog;
   private final PathHistory history;
   private final GitCommitIndex gitCommits;
+  private final DraftIndex drafts;
   private final BlameTable blame;
   private final UploadTable uploads;
   private final ReferenceIndex references;
@@ -41,6 +42,7 @@ public final class Storage implements AutoCloseable {
     this.backlog = new HistoryBacklog(database);
     this.history = new PathHistory(database, main, objects, backlog);
     this.gitCommits = new GitCommitIndex(database, main, objects);
+    this.drafts = new DraftIndex(database);
     this.blame = new BlameTable(database);
     this.uploads = new UploadTable(database, objects);
     this.references = new ReferenceIndex(database, main, objects);
@@ -81,6 +83,10 @@ public final class Storage implements AutoCloseable {
 
   public GitCommitIndex getGitCommits() {
     return gitCommits;
+  }
+
+  public DraftIndex getDrafts() {
+    return drafts;
   }
 
   public BlameTable getBlames() {

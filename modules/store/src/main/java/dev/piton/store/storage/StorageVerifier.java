@@ -4,6 +4,7 @@ import static dev.piton.store.storage.Findings.requireEqual;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.DraftState;
 import dev.piton.api.Tip;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.model.BlobId;
@@ -93,6 +94,8 @@ public final class StorageVerifier {
     compareIndex(Column.LOOKUPS, Keys.FILE_TOUCH_PREFIX);
     compareIndex(Column.LOOKUPS, Keys.GIT_COMMIT_PREFIX);
     compareIndex(Column.LOOKUPS, Keys.CHUNK_LINK_PREFIX);
+    verifyRecords(Column.DRAFTS, DraftKeys.EVENT_PREFIX, this::replayDraftEvent);
+    compareIndex(Column.DRAFTS, NO_BYTES);
     verifyRecords(Column.BLAME, NO_BYTES, _ -> {}); // Reading verifies RocksDB's checksums.
     return new Summary(tipSequence, draftCount, objectCount, findings.getProblemCount());
   }
@@ -120,6 +123,12 @@ public final class StorageVerifier {
             .getHistory()
             .addChangeset(buffer, sequence, changeset.files().iterateFiles(objects::readObject)));
     writeExpected(buffer -> expected.getGitCommits().addChangeset(buffer, changeset));
+    ChangesetId draft = changeset.description().draft();
+    if (draft != null) {
+      findings.runCheck(
+          draft::describe,
+          () -> requireEqual("landed_as", actual.getDrafts().readRow(draft).landedAs(), id));
+    }
     requireEqual("parent", changeset.parent(), actual.getMain().readChangesetId(sequence - 1));
     verifyContent(id, changeset, isIndexed);
   }
@@ -130,6 +139,31 @@ public final class StorageVerifier {
     boolean isIndexed =
         Keys.decodeNumber(record.key()) <= actual.getReferences().readCursor().draftIndex();
     verifyContent(id, objects.readChangeset(id), isIndexed);
+  }
+
+  /** The events, with each draft's change id and landed changeset, determine the whole index. */
+  private void replayDraftEvent(KeyValue record) {
+    DraftIndex.Event event = DraftIndex.Event.decode(record);
+    DraftIndex.Row row = actual.getDrafts().readRow(event.number());
+    ChangesetId landedAs = event.state() == DraftState.LANDED ? row.landedAs() : null;
+    if (event.state() == DraftState.LANDED) {
+      requireEqual(
+          "landed draft",
+          landedAs == null ? null : objects.readChangeset(landedAs).description().draft(),
+          row.id());
+    }
+    DraftMigration.writeEntry(
+        expected,
+        0,
+        writer -> {
+          writer.setNextEventId(event.id());
+          if (event.state() == DraftState.OPEN) {
+            writer.addDraft(
+                row.id(), objects.readChangeset(row.id()), row.change(), objects::readObject);
+          } else {
+            writer.setState(row.id(), event.state(), landedAs);
+          }
+        });
   }
 
   /** Checks what a changeset adds to its parent. By induction, all of its checkout then exists. */

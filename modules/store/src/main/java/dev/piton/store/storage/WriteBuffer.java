@@ -13,6 +13,7 @@ public final class WriteBuffer {
   private final Database database;
   private final List<Database.Put> puts = new ArrayList<>();
   private long sizeBytes;
+  private Runnable afterWrite = () -> {};
 
   WriteBuffer(Database database) {
     this.database = database;
@@ -36,6 +37,11 @@ public final class WriteBuffer {
     sizeBytes += key.length;
   }
 
+  /** Sets the action that follows each write. */
+  void runAfterWrite(Runnable action) {
+    afterWrite = action;
+  }
+
   /** Bounds memory by writing early. Every record so far must be harmless without the rest. */
   void spillIfLarge() {
     if (sizeBytes >= SPILL_BYTES) {
@@ -46,6 +52,7 @@ public final class WriteBuffer {
   public void writeRecords() {
     if (!puts.isEmpty()) {
       database.writeAtomically(puts);
+      afterWrite.run();
     }
     puts.clear();
     sizeBytes = 0;

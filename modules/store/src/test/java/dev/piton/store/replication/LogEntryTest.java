@@ -3,6 +3,7 @@ package dev.piton.store.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.DraftUpdate;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
@@ -38,8 +39,23 @@ class LogEntryTest {
   @Test
   void encodesDraft() {
     assertEncoding(
-        new LogEntry.Draft(7, CHANGESET, List.of(BLOB), true),
+        new LogEntry.Draft(7, CHANGESET, List.of(BLOB), true, true),
         "0102" + "07" + CHANGESET_HEX + "01" + BLOB_HEX + "01");
+    assertEncoding(
+        new LogEntry.Draft(7, CHANGESET, List.of(), false, false),
+        "0105" + "07" + CHANGESET_HEX + "00" + "00");
+  }
+
+  @Test
+  void encodesEntriesOfDraftIndex() {
+    ChangesetId ones = new ChangesetId(ONES);
+    assertEncoding(new LogEntry.Advance(ones, 7, List.of(), true), "0106" + ONES + "07" + "00");
+    assertEncoding(new LogEntry.UpdateDrafts(new DraftUpdate.Abandon(ones)), "0107" + "01" + ONES);
+    assertEncoding(
+        new LogEntry.UpdateDrafts(
+            new DraftUpdate.Publish(
+                List.of(new DraftUpdate.Replacement(ones, new ChangesetId(TWOS))))),
+        "0107" + "02" + "01" + ONES + TWOS);
   }
 
   @Test
@@ -54,7 +70,8 @@ class LogEntryTest {
                     ONES,
                     List.of(CHANGESET),
                     List.of(BLOB),
-                    List.of(new StagedEdit(new TreeId(ONES), new TreeId(TWOS)))))),
+                    List.of(new StagedEdit(new TreeId(ONES), new TreeId(TWOS))))),
+            false),
         "0103"
             + ONES
             + "07"

@@ -22,6 +22,10 @@ public enum Damage {
   MISSING_CHUNK_LINK(Column.LOOKUPS, 'm', Action.DELETE, "the record is missing"),
   ALTERED_UPLOAD(Column.LOOKUPS, 'u', Action.ALTER, "column=lookups"),
   ALTERED_IDEMPOTENCY_KEY(Column.LOOKUPS, 'k', Action.ALTER, "is not on main"),
+  MISSING_DRAFT_ROW(Column.DRAFTS, 'r', Action.DELETE, "has no row"),
+  MISSING_DRAFT_EVENT(Column.DRAFTS, 'e', Action.DELETE, "column=drafts"),
+  MISSING_DRAFT_POSTING(Column.DRAFTS, 'p', Action.DELETE, "the record is missing"),
+  ALTERED_DRAFT_STATES(Column.DRAFTS, 's', Action.ALTER, "wrong value"),
   MISSING_REFERENCE(Column.REFERENCES, 1, Action.DELETE, "the reference index lacks");
 
   private enum Action {

@@ -1,0 +1,23 @@
+package dev.piton.api;
+
+import dev.piton.model.ChangesetId;
+import java.time.OffsetDateTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A draft in a list or a watch.
+ *
+ * @param change shared by a draft and all of its rebases
+ * @param subject that of the token that created or rebased this draft
+ * @param landedAs null unless {@code state} is landed
+ */
+public record DraftEntry(
+    ChangesetId changeset,
+    ChangesetId change,
+    ChangesetId parent,
+    String subject,
+    String author,
+    OffsetDateTime time,
+    String message,
+    DraftState state,
+    @Nullable ChangesetId landedAs) {}

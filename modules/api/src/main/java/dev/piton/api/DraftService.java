@@ -1,0 +1,60 @@
+package dev.piton.api;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The draft index of a {@link Repository}, under the same contract. Every read includes each write
+ * that was acknowledged before it began.
+ */
+public interface DraftService {
+  DraftPage listDrafts(DraftQuery query);
+
+  /** NOT_FOUND if the index has not reached the query's {@code afterId}. */
+  DraftEvents readEvents(DraftEvents.Query query);
+
+  /**
+   * As {@link Repository#createDraft}, but the draft is neither listed nor landable before {@link
+   * DraftUpdate.Publish}. A rebase that fails halfway therefore changes nothing.
+   */
+  ChangesetId stageDraft(Caller caller, Change change);
+
+  void updateDrafts(Caller caller, DraftUpdate update);
+
+  /** Returns the id of the latest event, or 0. */
+  default long readLastEventId() {
+    return listDrafts(new DraftQuery(DraftState.OPEN, null, null, List.of(), 1, null)).after();
+  }
+
+  /**
+   * Passes the events after {@code afterId} to {@code sink}, in order and with none skipped: at
+   * once, and then at least every few seconds, even if there are none. It outlasts a failover, and
+   * returns only by throwing: when the thread is interrupted, the sink throws or the source stays
+   * unavailable.
+   */
+  default void watchDrafts(long afterId, List<RepositoryPath> paths, Consumer<DraftEvents> sink) {
+    DraftEvents events = readEvents(new DraftEvents.Query(afterId, paths, false));
+    while (true) {
+      sink.accept(events);
+      events = readEventsWithRetries(new DraftEvents.Query(events.throughId(), paths, true));
+    }
+  }
+
+  private DraftEvents readEventsWithRetries(DraftEvents.Query query) {
+    Deadline deadline = Deadline.after(RequestContext.TIMEOUT);
+    while (true) {
+      try {
+        return readEvents(query);
+      } catch (PitonException e) {
+        if (!e.getCode().isTransient() || deadline.isExpired()) {
+          throw e;
+        }
+        Deadline.after(Duration.ofMillis(100)).sleepUntilExpired();
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.piton.store;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.api.Deadline;
+import dev.piton.api.DraftEvents;
+import dev.piton.api.DraftPage;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftService;
+import dev.piton.api.DraftUpdate;
+import dev.piton.api.Repository;
+import dev.piton.model.ChangesetId;
+import dev.piton.store.land.Admission;
+import dev.piton.store.land.DraftUpdater;
+import dev.piton.store.land.DraftWriter;
+import dev.piton.store.land.Uploader;
+import dev.piton.store.replication.LeaderRouter;
+import dev.piton.store.replication.Quorum;
+import dev.piton.store.storage.DraftSearch;
+import dev.piton.store.storage.Storage;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/**
+ * A store's draft index: reads are local after a read index, and writes go to the leader.
+ * Thread-safe.
+ */
+final class StoreDrafts implements DraftService {
+  private final Storage storage;
+  private final Quorum quorum;
+  private final LeaderRouter router;
+  private final DraftWriter writer;
+  private final DraftUpdater updater;
+
+  StoreDrafts(
+      Storage storage, Quorum quorum, LeaderRouter router, Uploader uploader, Admission admission) {
+    this.storage = storage;
+    this.quorum = quorum;
+    this.router = router;
+    writer = new DraftWriter(storage, quorum, uploader, admission);
+    updater = new DraftUpdater(storage, quorum, admission);
+  }
+
+  @Override
+  public DraftPage listDrafts(DraftQuery query) {
+    quorum.awaitReadIndex();
+    return new DraftSearch(storage).listDrafts(query);
+  }
+
+  @Override
+  public DraftEvents readEvents(DraftEvents.Query query) {
+    Deadline deadline = Deadline.after(query.waits() ? DraftEvents.Query.MAX_WAIT : Duration.ZERO);
+    quorum.awaitReadIndex();
+    Future<Void> nextWrite = storage.getDrafts().getNextWrite();
+    DraftEvents events = new DraftSearch(storage).readEvents(query.afterId(), query.paths());
+    return events.throughId() == query.afterId() && deadline.awaitCompletion(nextWrite)
+        ? new DraftSearch(storage).readEvents(query.afterId(), query.paths())
+        : events;
+  }
+
+  ChangesetId createDraft(Caller caller, Change change) {
+    return routeDraft(caller, change, true, leader -> leader.createDraft(caller, change));
+  }
+
+  @Override
+  public ChangesetId stageDraft(Caller caller, Change change) {
+    return routeDraft(
+        caller, change, false, leader -> leader.getDrafts().stageDraft(caller, change));
+  }
+
+  private ChangesetId routeDraft(
+      Caller caller,
+      Change change,
+      boolean isListed,
+      Function<Repository, ChangesetId> remoteWrite) {
+    caller.checkCanWrite();
+    return router.routeRepeatable(
+        () -> writer.createDraft(caller, change, isListed),
+        remoteWrite,
+        Deadline.after(DraftWriter.computeTimeout(change)));
+  }
+
+  @Override
+  public void updateDrafts(Caller caller, DraftUpdate update) {
+    caller.checkCanWrite();
+    router.routeRepeatable(
+        () -> {
+          updater.updateDrafts(caller, update);
+          return update;
+        },
+        leader -> {
+          leader.getDrafts().updateDrafts(caller, update);
+          return update;
+        },
+        Deadline.after(Quorum.COMMIT_TIMEOUT));
+  }
+}

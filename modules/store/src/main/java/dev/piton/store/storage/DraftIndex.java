@@ -1,0 +1,138 @@
+package dev.piton.store.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.DraftState;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.model.PitonException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The listed drafts, their states and their events. It is a function of the log, so every replica
+ * has the same records. {@link DraftIndexWriter} writes it, and {@link DraftSearch} queries it.
+ * Thread-safe.
+ */
+public final class DraftIndex {
+  /** A listed draft. {@code eventId} is that of its listing. */
+  public record Row(
+      long number,
+      ChangesetId id,
+      ChangesetId change,
+      long eventId,
+      DraftState state,
+      @Nullable ChangesetId landedAs) {
+    byte[] encode() {
+      return new Encoder(112)
+          .writeDigest(id.digest())
+          .writeDigest(change.digest())
+          .writeVarint(eventId)
+          .writeByte(state.getCode())
+          .writeOptional(landedAs, (landed, output) -> output.writeDigest(landed.digest()))
+          .toByteArray();
+    }
+  }
+
+  /** Written last, so every draft and event that it covers is readable. */
+  record Head(long draftCount, long lastEventId) {}
+
+  /** The draft with {@code number} entered {@code state}. */
+  record Event(long id, long number, DraftState state) {
+    static Event decode(RecordStreams.KeyValue record) {
+      return Decoder.decodeAll(
+          record.value(),
+          input ->
+              new Event(
+                  DraftKeys.decodeNumber(record.key()),
+                  input.readVarint(),
+                  DraftState.fromCode(input.readByte())));
+    }
+  }
+
+  private final Database database;
+  private final AtomicReference<CompletableFuture<Void>> nextWrite =
+      new AtomicReference<>(new CompletableFuture<>());
+
+  DraftIndex(Database database) {
+    this.database = database;
+  }
+
+  /** Adds to {@code buffer} what {@code effects} does as the entry at {@code logIndex}. */
+  public void addEntry(WriteBuffer buffer, long logIndex, Consumer<DraftIndexWriter> effects) {
+    DraftIndexWriter writer = new DraftIndexWriter(this, buffer, logIndex);
+    effects.accept(writer);
+    writer.finishEntry();
+  }
+
+  /** Returns null unless {@code id} is a listed draft. */
+  public @Nullable Row findRow(ChangesetId id) {
+    byte[] number = database.readValue(Column.DRAFTS, DraftKeys.encodeId(id));
+    return number == null ? null : readRow(new Decoder(number).readVarint());
+  }
+
+  /** Throws NOT_FOUND unless {@code id} is a listed draft. */
+  public Row readRow(ChangesetId id) {
+    Row row = findRow(id);
+    if (row == null) {
+      throw PitonException.notFound(
+          "draft=" + id + " does not exist, or belongs to an unfinished rebase");
+    }
+    return row;
+  }
+
+  public boolean isAbandoned(ChangesetId id) {
+    Row row = findRow(id);
+    return row != null && row.state() == DraftState.ABANDONED;
+  }
+
+  /** Throws INVALID_REQUEST if the draft is abandoned, and NOT_FOUND unless it is listed. */
+  public void checkNotAbandoned(ChangesetId id) {
+    if (readRow(id).state() == DraftState.ABANDONED) {
+      throw PitonException.invalidRequest("draft=" + id + " is abandoned");
+    }
+  }
+
+  Row readRow(long number) {
+    byte[] value = database.readValue(Column.DRAFTS, DraftKeys.encodeRecord(number));
+    if (value == null) {
+      throw PitonException.unavailable("the draft index has no row with number=" + number);
+    }
+    return Decoder.decodeAll(
+        value,
+        input ->
+            new Row(
+                number,
+                input.readChangesetId(),
+                input.readChangesetId(),
+                input.readVarint(),
+                DraftState.fromCode(input.readByte()),
+                input.readOptional(Decoder::readChangesetId)));
+  }
+
+  Head readHead() {
+    byte[] value = database.readValue(Column.DRAFTS, DraftKeys.HEAD);
+    return value == null
+        ? new Head(0, 0)
+        : Decoder.decodeAll(value, input -> new Head(input.readVarint(), input.readVarint()));
+  }
+
+  /** Returns the state code of each draft in the block, and 0 past the last draft. */
+  byte[] readStateBlock(long blockIndex) {
+    byte[] block = database.readValue(Column.DRAFTS, DraftKeys.encodeStateBlock(blockIndex));
+    return block != null ? block : new byte[DraftKeys.STATE_BLOCK_SIZE];
+  }
+
+  /** Returns a future that completes after the next write. Get it before reading. */
+  public Future<Void> getNextWrite() {
+    return requireNonNull(nextWrite.get());
+  }
+
+  void signalWrite() {
+    requireNonNull(nextWrite.getAndSet(new CompletableFuture<>())).complete(null);
+  }
+}

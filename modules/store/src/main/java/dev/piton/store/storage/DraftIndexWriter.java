@@ -1,0 +1,163 @@
+package dev.piton.store.storage;
+
+import dev.piton.api.DraftState;
+import dev.piton.api.DraftUpdate;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Encoder;
+import dev.piton.model.FileChange;
+import dev.piton.model.ObjectId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.store.storage.DraftIndex.Row;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the effects of one log entry to the draft index, in that entry's write. Writers must not
+ * overlap: each reads what the previous one wrote. Not thread-safe.
+ */
+public final class DraftIndexWriter {
+  /** An event's id is its entry's log index times this, plus its position in the entry. */
+  private static final long EVENT_IDS_PER_ENTRY = 10_000;
+
+  /** Bounds the apply thread's work for one draft. */
+  private static final int MAX_PATH_TERM_COUNT = 1024;
+
+  private static final int MAX_PATH_TERM_BYTES = 128 << 10;
+  private static final byte[] NO_VALUE = {};
+
+  private final DraftIndex index;
+  private final WriteBuffer buffer;
+  private final Map<ChangesetId, Row> changedRows = new HashMap<>();
+  private final Map<Long, byte[]> changedBlocks = new HashMap<>();
+  private long draftCount;
+  private long lastEventId;
+  private long nextEventId;
+
+  DraftIndexWriter(DraftIndex index, WriteBuffer buffer, long logIndex) {
+    this.index = index;
+    this.buffer = buffer;
+    DraftIndex.Head head = index.readHead();
+    draftCount = head.draftCount();
+    lastEventId = head.lastEventId();
+    nextEventId = logIndex * EVENT_IDS_PER_ENTRY;
+  }
+
+  /** Lists the draft {@code id} as open, unless it is listed. */
+  public void addDraft(
+      ChangesetId id,
+      Changeset draft,
+      ChangesetId change,
+      Function<ObjectId, StoredObject> reader) {
+    if (findRow(id) != null) {
+      return;
+    }
+    long number = draftCount++;
+    List<byte[]> terms = listPathTerms(draft.files().iterateFiles(reader));
+    terms.add(DraftKeys.encodeSubjectTerm(draft.description().subject()));
+    terms.add(DraftKeys.encodeChangeTerm(change));
+    terms.forEach(
+        term -> buffer.addRecord(Column.DRAFTS, DraftKeys.encodePosting(term, number), NO_VALUE));
+    putRow(new Row(number, id, change, nextEventId, DraftState.OPEN, null));
+    buffer.addRecord(
+        Column.DRAFTS, DraftKeys.encodeId(id), new Encoder(8).writeVarint(number).toByteArray());
+  }
+
+  /** Has no effect if a source is abandoned, or on a draft that has landed. */
+  public void applyUpdate(DraftUpdate update, ObjectTable objects) {
+    switch (update) {
+      case DraftUpdate.Abandon(ChangesetId draft) -> setState(draft, DraftState.ABANDONED, null);
+      case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements) -> {
+        if (replacements.stream().noneMatch(each -> index.isAbandoned(each.source()))) {
+          for (DraftUpdate.Replacement each : replacements) {
+            addDraft(
+                each.draft(),
+                objects.readChangeset(each.draft()),
+                index.readRow(each.source()).change(),
+                objects::readObject);
+            setState(each.source(), DraftState.SUPERSEDED, null);
+          }
+        }
+      }
+    }
+  }
+
+  /** Has no effect on a draft that is in {@code state}, landed or abandoned. */
+  public void setState(ChangesetId id, DraftState state, @Nullable ChangesetId landedAs) {
+    Row row = findRow(id);
+    if (row != null
+        && row.state() != state
+        && (row.state() == DraftState.OPEN || row.state() == DraftState.SUPERSEDED)) {
+      putRow(new Row(row.number(), id, row.change(), row.eventId(), state, landedAs));
+    }
+  }
+
+  /**
+   * Records a land from before the index existed. A migration cannot know its log index, so its
+   * event directly follows the draft's listing, also on a replica that replays the entry.
+   */
+  public void addLegacyLand(ChangesetId id, ChangesetId landedAs) {
+    setNextEventId(index.readRow(id).eventId() + 1);
+    setState(id, DraftState.LANDED, landedAs);
+  }
+
+  void setNextEventId(long eventId) {
+    nextEventId = eventId;
+  }
+
+  void finishEntry() {
+    if (!changedRows.isEmpty()) {
+      changedBlocks.forEach((blockIndex, block) ->
+          buffer.addRecord(Column.DRAFTS, DraftKeys.encodeStateBlock(blockIndex), block));
+      buffer.addRecord(
+          Column.DRAFTS,
+          DraftKeys.HEAD,
+          new Encoder(20).writeVarint(draftCount).writeVarint(lastEventId).toByteArray());
+      buffer.runAfterWrite(index::signalWrite);
+    }
+  }
+
+  private @Nullable Row findRow(ChangesetId id) {
+    Row row = changedRows.get(id);
+    return row != null ? row : index.findRow(id);
+  }
+
+  private void putRow(Row row) {
+    changedRows.put(row.id(), row);
+    byte[] block =
+        changedBlocks.computeIfAbsent(
+            row.number() / DraftKeys.STATE_BLOCK_SIZE, index::readStateBlock);
+    block[(int) (row.number() % DraftKeys.STATE_BLOCK_SIZE)] = (byte) row.state().getCode();
+    buffer.addRecord(Column.DRAFTS, DraftKeys.encodeRecord(row.number()), row.encode());
+    buffer.addRecord(
+        Column.DRAFTS,
+        DraftKeys.encodeEvent(nextEventId),
+        new Encoder(12).writeVarint(row.number()).writeByte(row.state().getCode()).toByteArray());
+    lastEventId = Math.max(lastEventId, nextEventId++);
+  }
+
+  /** Returns a term for each file and each directory above one, or the term of large drafts. */
+  private static List<byte[]> listPathTerms(Iterator<FileChange> files) {
+    List<byte[]> terms = new ArrayList<>();
+    int sizeBytes = 0;
+    RepositoryPath previous = RepositoryPath.ROOT;
+    while (files.hasNext()) {
+      RepositoryPath file = files.next().path();
+      for (RepositoryPath path = file; !previous.isWithin(path); path = path.getParent()) {
+        terms.add(DraftKeys.encodePathTerm(path));
+        sizeBytes += terms.getLast().length;
+        if (terms.size() > MAX_PATH_TERM_COUNT || sizeBytes > MAX_PATH_TERM_BYTES) {
+          return new ArrayList<>(List.of(DraftKeys.LARGE_DRAFTS));
+        }
+      }
+      previous = file;
+    }
+    return terms;
+  }
+}

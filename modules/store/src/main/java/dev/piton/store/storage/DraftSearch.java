@@ -1,0 +1,269 @@
+package dev.piton.store.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftEvents;
+import dev.piton.api.DraftPage;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftState;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
+import dev.piton.model.FileChange;
+import dev.piton.model.ObjectId;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
+import dev.piton.store.storage.DraftIndex.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * One query of the draft index. A list intersects one set of draft numbers for each condition, by
+ * advancing each set to the others' greatest member. The work is bounded, so an answer may be
+ * short. Not thread-safe.
+ */
+public final class DraftSearch {
+  /** A step reads one posting, in less than a microsecond. */
+  private static final int MAX_STEP_COUNT = 60_000;
+
+  private static final int SEEK_STEP_COUNT = 20;
+  private static final int OBJECT_STEP_COUNT = 30;
+  private static final int FILE_LIST_PAGE_STEP_COUNT = 1000;
+  private static final int POSTING_BATCH_SIZE = 64;
+
+  /** An answer ends with the entry that reaches this size. */
+  public static final int TARGET_ANSWER_BYTES = 256 << 10;
+
+  private static final int ENTRY_BYTES = 200;
+
+  /** Successive calls have non-increasing arguments. */
+  private interface NumberSet {
+    /** Returns the greatest member up to {@code number}, or -1. */
+    long findFloor(long number);
+  }
+
+  private final Database database;
+  private final DraftIndex index;
+  private final ObjectTable objects;
+  private long stepCount;
+  private long answerBytes;
+
+  public DraftSearch(Storage storage) {
+    database = storage.getDatabase();
+    index = storage.getDrafts();
+    objects = storage.getObjects();
+  }
+
+  public DraftPage listDrafts(DraftQuery query) {
+    DraftIndex.Head head = index.readHead();
+    NumberSet largeDrafts = new Postings(DraftKeys.LARGE_DRAFTS);
+    List<NumberSet> conditions = createConditions(query, largeDrafts);
+    List<DraftEntry> entries = new ArrayList<>();
+    long number = query.cursor() == null ? head.draftCount() - 1 : decodeCursor(query.cursor());
+    long firstNumber = number;
+    // Every page makes progress, whatever its first step costs.
+    while (number >= 0 && (number == firstNumber || !isExhausted())) {
+      long floor = number;
+      for (int position = 0; position < conditions.size() && floor >= 0; position++) {
+        floor = conditions.get(position).findFloor(floor);
+      }
+      if (floor < number) {
+        number = floor;
+        continue;
+      }
+      if (entries.size() == query.limit()) {
+        break;
+      }
+      Row row = index.readRow(number);
+      Changeset draft = objects.readChangeset(row.id());
+      if (row.state() == query.state()
+          && (query.paths().isEmpty()
+              || largeDrafts.findFloor(number) < number
+              || touchesAny(draft, query.paths()))) {
+        entries.add(createEntry(row, draft, row.state()));
+      }
+      number--;
+    }
+    return new DraftPage(
+        entries, head.lastEventId(), number < 0 ? null : index.readRow(number).id());
+  }
+
+  /** Never waits. Throws NOT_FOUND if this replica has not reached {@code afterId}. */
+  public DraftEvents readEvents(long afterId, List<RepositoryPath> paths) {
+    long lastId = index.readHead().lastEventId();
+    if (afterId > lastId) {
+      throw PitonException.notFound(
+          "after=" + afterId + " is past the last draft event, whose id is " + lastId);
+    }
+    List<DraftEvents.Event> events = new ArrayList<>();
+    long throughId = afterId;
+    for (RecordStreams.KeyValue record :
+        RecordStreams.readPage(
+            database,
+            Column.DRAFTS,
+            DraftKeys.EVENT_PREFIX,
+            DraftKeys.encodeEvent(afterId + 1),
+            16 << 10)) {
+      DraftIndex.Event event = DraftIndex.Event.decode(record);
+      if (event.id() > lastId || isExhausted()) {
+        break;
+      }
+      Row row = index.readRow(event.number());
+      Changeset draft = objects.readChangeset(row.id());
+      if (paths.isEmpty() || touchesAny(draft, paths)) {
+        events.add(new DraftEvents.Event(event.id(), createEntry(row, draft, event.state())));
+      }
+      throughId = event.id();
+    }
+    return new DraftEvents(events, throughId);
+  }
+
+  private boolean isExhausted() {
+    return stepCount >= MAX_STEP_COUNT || answerBytes >= TARGET_ANSWER_BYTES;
+  }
+
+  /** A cursor is the first draft that the previous page did not examine. */
+  private long decodeCursor(ChangesetId cursor) {
+    Row row = index.findRow(cursor);
+    if (row == null) {
+      throw PitonException.invalidRequest(
+          "cursor=" + cursor + " does not continue a list of drafts");
+    }
+    return row.number();
+  }
+
+  private List<NumberSet> createConditions(DraftQuery query, NumberSet largeDrafts) {
+    List<NumberSet> conditions = new ArrayList<>();
+    if (query.change() != null) {
+      conditions.add(new Postings(DraftKeys.encodeChangeTerm(query.change())));
+    }
+    if (query.subject() != null) {
+      conditions.add(new Postings(DraftKeys.encodeSubjectTerm(query.subject())));
+    }
+    if (!query.paths().isEmpty()) {
+      List<NumberSet> alternatives = new ArrayList<>(List.of(largeDrafts));
+      query.paths().forEach(path -> alternatives.add(new Postings(DraftKeys.encodePathTerm(path))));
+      conditions.add(number ->
+          alternatives.stream().mapToLong(set -> set.findFloor(number)).max().orElseThrow());
+    }
+    conditions.add(new States(query.state()));
+    return conditions;
+  }
+
+  private boolean touchesAny(Changeset draft, List<RepositoryPath> paths) {
+    stepCount += OBJECT_STEP_COUNT + paths.size();
+    Function<ObjectId, StoredObject> reader =
+        id -> {
+          stepCount += FILE_LIST_PAGE_STEP_COUNT;
+          return objects.readObject(id);
+        };
+    RepositoryPath nextFile = RepositoryPath.ROOT;
+    for (RepositoryPath path : paths) {
+      if (nextFile.compareTo(path) < 0) {
+        Iterator<FileChange> files = draft.files().iterateFiles(reader, path);
+        if (!files.hasNext()) {
+          return false;
+        }
+        nextFile = files.next().path();
+      }
+      if (nextFile.isWithin(path)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private DraftEntry createEntry(Row row, Changeset draft, DraftState state) {
+    Description description = draft.description();
+    String message = objects.readText(description.message());
+    answerBytes +=
+        ENTRY_BYTES
+            + message.length()
+            + description.author().length()
+            + description.subject().length();
+    return new DraftEntry(
+        row.id(),
+        row.change(),
+        requireNonNull(draft.parent()),
+        description.subject(),
+        description.author(),
+        description.time(),
+        message,
+        state,
+        state == DraftState.LANDED ? row.landedAs() : null);
+  }
+
+  /** The drafts with one term. */
+  private final class Postings implements NumberSet {
+    private final byte[] term;
+    private final long[] batch = new long[POSTING_BATCH_SIZE];
+    private int position = POSTING_BATCH_SIZE;
+
+    Postings(byte[] term) {
+      this.term = term;
+    }
+
+    @Override
+    public long findFloor(long number) {
+      while (position < POSTING_BATCH_SIZE && batch[position] > number) {
+        position++;
+      }
+      if (position == POSTING_BATCH_SIZE) {
+        stepCount += SEEK_STEP_COUNT + readBatch(number);
+        position = 0;
+      }
+      return batch[position];
+    }
+
+    /** Pads the batch with -1, and returns the number of postings in it. */
+    private int readBatch(long number) {
+      Arrays.fill(batch, -1);
+      return database.scanColumn(
+          Column.DRAFTS,
+          iterator -> {
+            int count = 0;
+            for (iterator.seek(DraftKeys.encodePosting(term, number));
+                count < POSTING_BATCH_SIZE && iterator.isValid();
+                iterator.next()) {
+              byte[] key = iterator.key();
+              if (!DraftKeys.isPosting(key, term)) {
+                break;
+              }
+              batch[count++] = ~DraftKeys.decodeNumber(key);
+            }
+            iterator.status(); // A read error must not look like the end of the postings.
+            return count;
+          });
+    }
+  }
+
+  /** The drafts in one state. A change of state overwrites a byte, so it leaves no tombstone. */
+  private final class States implements NumberSet {
+    private final DraftState state;
+    private long blockIndex = -1;
+    private byte[] block = {};
+
+    States(DraftState state) {
+      this.state = state;
+    }
+
+    @Override
+    public long findFloor(long number) {
+      for (long candidate = number; candidate >= 0; candidate--) {
+        if (candidate / DraftKeys.STATE_BLOCK_SIZE != blockIndex) {
+          blockIndex = candidate / DraftKeys.STATE_BLOCK_SIZE;
+          block = index.readStateBlock(blockIndex);
+        }
+        if (block[(int) (candidate % DraftKeys.STATE_BLOCK_SIZE)] == state.getCode()) {
+          return candidate;
+        }
+      }
+      return -1;
+    }
+  }
+}

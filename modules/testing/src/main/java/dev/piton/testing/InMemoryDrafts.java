@@ -1,0 +1,176 @@
+package dev.piton.testing;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.api.Deadline;
+import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftEvents;
+import dev.piton.api.DraftPage;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftService;
+import dev.piton.api.DraftState;
+import dev.piton.api.DraftUpdate;
+import dev.piton.api.Repository;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The draft index of {@link InMemoryRepository}: a list of events, scanned by every query. */
+final class InMemoryDrafts implements DraftService {
+  private final Repository repository;
+  private final BiFunction<Caller, Change, ChangesetId> writer;
+  private final List<DraftEntry> events = new ArrayList<>();
+  private final SequencedMap<ChangesetId, DraftEntry> entries = new LinkedHashMap<>();
+  private CompletableFuture<Void> nextEvent = new CompletableFuture<>();
+
+  InMemoryDrafts(Repository repository, BiFunction<Caller, Change, ChangesetId> writer) {
+    this.repository = repository;
+    this.writer = writer;
+  }
+
+  @Override
+  public synchronized DraftPage listDrafts(DraftQuery query) {
+    List<DraftEntry> matches =
+        entries.sequencedValues().reversed().stream()
+            .dropWhile(entry -> query.cursor() != null && !entry.changeset().equals(query.cursor()))
+            .filter(entry ->
+                entry.state() == query.state()
+                    && (query.subject() == null || entry.subject().equals(query.subject()))
+                    && (query.change() == null || entry.change().equals(query.change()))
+                    && touchesAny(entry, query.paths()))
+            .toList();
+    return new DraftPage(
+        matches.stream().limit(query.limit()).toList(),
+        events.size(),
+        matches.size() > query.limit() ? matches.get(query.limit()).changeset() : null);
+  }
+
+  @Override
+  public DraftEvents readEvents(DraftEvents.Query query) {
+    Future<Void> next;
+    synchronized (this) {
+      if (query.afterId() > events.size()) {
+        throw PitonException.notFound("after=" + query.afterId() + " is past the last draft event");
+      }
+      if (!query.waits() || query.afterId() < events.size()) {
+        return new DraftEvents(
+            IntStream.range((int) query.afterId(), events.size())
+                .filter(index -> touchesAny(events.get(index), query.paths()))
+                .mapToObj(index -> new DraftEvents.Event(index + 1L, events.get(index)))
+                .toList(),
+            events.size());
+      }
+      next = nextEvent;
+    }
+    Deadline.after(DraftEvents.Query.MAX_WAIT).awaitCompletion(next);
+    return readEvents(new DraftEvents.Query(query.afterId(), query.paths(), false));
+  }
+
+  @Override
+  public ChangesetId stageDraft(Caller caller, Change change) {
+    return writer.apply(caller, change);
+  }
+
+  @Override
+  public synchronized void updateDrafts(Caller caller, DraftUpdate update) {
+    switch (update) {
+      case DraftUpdate.Abandon(ChangesetId draft) -> {
+        caller.checkCanActFor(getEntry(draft).subject());
+        if (getEntry(draft).state() == DraftState.LANDED) {
+          throw PitonException.invalidRequest("draft=" + draft + " has landed");
+        }
+        setState(draft, DraftState.ABANDONED, null);
+      }
+      case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements) -> {
+        replacements.forEach(each -> checkNotAbandoned(each.source()));
+        for (DraftUpdate.Replacement each : replacements) {
+          addDraft(each.draft(), getEntry(each.source()).change());
+          if (getEntry(each.source()).state() == DraftState.OPEN) {
+            setState(each.source(), DraftState.SUPERSEDED, null);
+          }
+        }
+      }
+    }
+  }
+
+  synchronized void checkNotAbandoned(ChangesetId draft) {
+    if (getEntry(draft).state() == DraftState.ABANDONED) {
+      throw PitonException.invalidRequest("draft=" + draft + " is abandoned");
+    }
+  }
+
+  synchronized void addDraft(ChangesetId id, ChangesetId change) {
+    Changeset draft = repository.readChangeset(id);
+    Description description = draft.description();
+    if (!entries.containsKey(id)) {
+      addEvent(
+          new DraftEntry(
+              id,
+              change,
+              requireNonNull(draft.parent()),
+              description.subject(),
+              description.author(),
+              description.time(),
+              Blobs.readText(repository, description.message()),
+              DraftState.OPEN,
+              null));
+    }
+  }
+
+  synchronized void setState(ChangesetId id, DraftState state, @Nullable ChangesetId landedAs) {
+    DraftEntry old = getEntry(id);
+    if (old.state() != state) {
+      addEvent(
+          new DraftEntry(
+              id,
+              old.change(),
+              old.parent(),
+              old.subject(),
+              old.author(),
+              old.time(),
+              old.message(),
+              state,
+              landedAs));
+    }
+  }
+
+  private void addEvent(DraftEntry entry) {
+    entries.put(entry.changeset(), entry);
+    events.add(entry);
+    nextEvent.complete(null);
+    nextEvent = new CompletableFuture<>();
+  }
+
+  private DraftEntry getEntry(ChangesetId id) {
+    DraftEntry entry = entries.get(id);
+    if (entry == null) {
+      throw PitonException.notFound("draft=" + id + " does not exist");
+    }
+    return entry;
+  }
+
+  private boolean touchesAny(DraftEntry entry, List<RepositoryPath> paths) {
+    List<RepositoryPath> files = new ArrayList<>();
+    repository
+        .readChangeset(entry.changeset())
+        .files()
+        .iterateFiles(repository::readObject)
+        .forEachRemaining(file -> files.add(file.path()));
+    return paths.isEmpty()
+        || files.stream().anyMatch(file -> paths.stream().anyMatch(file::isWithin));
+  }
+}
