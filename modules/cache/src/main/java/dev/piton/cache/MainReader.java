@@ -61,7 +61,7 @@ final class MainReader {
   private int inFlightCount;
   private long lastStartNanos;
   private final AtomicLong meanLatencyNanos = new AtomicLong();
-  private volatile ChangesetId upstreamLastKnown = Tip.GENESIS.changeset();
+  private volatile @Nullable ChangesetId upstreamLastKnown;
 
   /** The bundle requests of the waiting batch. */
   private final Set<TipBundle.Request> waitingRequests = new LinkedHashSet<>();
@@ -127,7 +127,7 @@ final class MainReader {
       tips.observeTip(tip);
     } catch (RuntimeException e) {
 
-      if (e instanceof MainUnavailableException above) {
+      if (e instanceof MainUnavailableException above && above.getLastKnown() != null) {
         upstreamLastKnown = above.getLastKnown();
       }
       batch.completeExceptionally(e);

@@ -135,6 +135,22 @@ class MainReaderTest {
   }
 
   @Test
+  void cachesThatStartDuringAnOutageNameNoTip() {
+    InMemoryRepository origin =
+        new InMemoryRepository() {
+          @Override
+          public Tip readMain() {
+            throw PitonException.unavailable("down");
+          }
+        };
+    CacheRepository host = openCache(origin, Tier.HOST);
+
+    assertThatThrownBy(host::readMain)
+        .isInstanceOfSatisfying(
+            MainUnavailableException.class, error -> assertThat(error.getLastKnown()).isNull());
+  }
+
+  @Test
   void failedReadNamesTheLastKnownTip() {
     AtomicBoolean isDown = new AtomicBoolean();
     InMemoryRepository origin =

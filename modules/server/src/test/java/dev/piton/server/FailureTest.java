@@ -17,6 +17,7 @@ import dev.piton.api.Want;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
@@ -138,15 +139,23 @@ class FailureTest {
 
   @Test
   void unavailableMainNamesTheLastKnownTip() throws Exception {
+    String lastKnown = "1".repeat(64);
     repository.beforeMain =
         () -> {
-          throw new MainUnavailableException("injected", Changeset.GENESIS_ID, null);
+          throw new MainUnavailableException("injected", ChangesetId.parse(lastKnown), null);
         };
     assertThat(
             expectError(server.sendGet("/v1/archive"), ErrorCode.UNAVAILABLE)
                 .get("last_known")
                 .asString())
-        .isEqualTo(Changeset.GENESIS_ID.toString());
+        .isEqualTo(lastKnown);
+
+    repository.beforeMain =
+        () -> {
+          throw new MainUnavailableException("injected", Changeset.GENESIS_ID, null);
+        };
+    assertThat(expectError(server.sendGet("/v1/main"), ErrorCode.UNAVAILABLE).has("last_known"))
+        .isFalse();
   }
 
   @Test
