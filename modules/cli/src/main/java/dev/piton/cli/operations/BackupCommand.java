@@ -43,7 +43,7 @@ public final class BackupCommand implements Subcommand {
               ? "Checking files"
               : "Transferred " + (backup.getTransferredBytes() >> 20) + " MiB");
       BackupManifest manifest =
-          isVerifyOnly ? backup.verifyBackup() : backup.updateBackup(invocation.getClient());
+          isVerifyOnly ? backup.verifyDatabase() : backup.updateBackup(invocation.getClient());
       summary =
           new Summary(
               manifest.changeset(),

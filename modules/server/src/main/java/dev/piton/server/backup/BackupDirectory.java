@@ -16,19 +16,23 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup on disk, locked against other writers until it is closed. Files are named by their
  * SHA-256, because two stores give the same name to different content. The manifest is replaced
- * last, so an interrupted backup leaves the previous one whole. Not thread-safe.
+ * last, so an interrupted or damaged backup leaves the previous one whole. Not thread-safe.
  */
 public final class BackupDirectory implements AutoCloseable {
   private static final String MANIFEST_NAME = "manifest";
   private static final String LOCK_NAME = "backup.lock";
   private static final String FILES_NAME = "files";
   private static final String PARTIAL_NAME = "partial";
+
+  private static final String WORK_PREFIX = "piton-verification";
 
   private final Path directory;
   private final FileChannel lockChannel;
@@ -80,8 +84,7 @@ public final class BackupDirectory implements AutoCloseable {
    */
   public BackupManifest updateBackup(PitonClient client) throws IOException {
     Path manifestFile = directory.resolve(MANIFEST_NAME);
-    String previousEpoch =
-        Files.exists(manifestFile) ? BackupManifest.read(manifestFile).epoch() : null;
+    BackupManifest previous = Files.exists(manifestFile) ? BackupManifest.read(manifestFile) : null;
     Path filesDirectory =
         Files.createDirectories(
             directory.resolve(FILES_NAME),
@@ -97,11 +100,11 @@ public final class BackupDirectory implements AutoCloseable {
     try (DataInputStream input =
         new DataInputStream(client.openStream(client.getCaller(), BackupProtocol.PATH, request))) {
       String epoch = BackupProtocol.readHeader(input);
-      if (previousEpoch != null && !previousEpoch.equals(epoch)) {
+      if (previous != null && !previous.epoch().equals(epoch)) {
         throw new ConfigException(
             directory,
             "holds a backup of epoch=%s, but the cluster has epoch=%s; use a new directory"
-                .formatted(previousEpoch, epoch));
+                .formatted(previous.epoch(), epoch));
       }
       manifest =
           BackupProtocol.readCheckpoint(
@@ -120,6 +123,17 @@ public final class BackupDirectory implements AutoCloseable {
     if (!intactFiles.containsAll(referencedFiles)) {
       throw new IOException("the store omitted a file that directory=" + directory + " lacks");
     }
+    for (Path entry : FileOperations.listDirectory(directory)) {
+      if (entry.getFileName().toString().startsWith(WORK_PREFIX)) {
+        FileOperations.deleteRecursively(entry); // Left by a killed command.
+      }
+    }
+    String problem = findProblem(manifest, previous);
+    if (problem != null && previous != null) {
+      throw new IOException(
+          "the store's data is damaged, so directory=%s keeps the previous backup; run piton verify: %s"
+              .formatted(directory, problem));
+    }
     FileOperations.syncPath(filesDirectory);
     manifest.write(manifestFile);
     for (String sha256 : listStoredFiles()) {
@@ -127,7 +141,44 @@ public final class BackupDirectory implements AutoCloseable {
         Files.delete(getPath(sha256));
       }
     }
+    requireNoProblem(problem); // A first backup is kept, since it may be the only other copy.
     return manifest;
+  }
+
+  /** As {@link #verifyBackup}, and also checks every record of the database. */
+  public BackupManifest verifyDatabase() throws IOException {
+    BackupManifest manifest = verifyBackup();
+    requireNoProblem(findProblem(manifest, null));
+    return manifest;
+  }
+
+  private void requireNoProblem(@Nullable String problem) throws IOException {
+    if (problem != null) {
+      throw new IOException(
+          "the backup in directory=%s is damaged, as its store was; run piton verify: %s"
+              .formatted(directory, problem));
+    }
+  }
+
+  private @Nullable String findProblem(BackupManifest manifest, @Nullable BackupManifest previous)
+      throws IOException {
+    Path workDirectory =
+        supportsNewSymlinks()
+            ? Files.createTempDirectory(directory, WORK_PREFIX)
+            : Files.createTempDirectory(WORK_PREFIX);
+    return BackupVerifier.findProblem(
+        manifest, previous, directory.resolve(FILES_NAME), workDirectory);
+  }
+
+  /** A backup may be read-only, or on a network file system without symlinks. */
+  private boolean supportsNewSymlinks() {
+    try {
+      Files.delete(
+          Files.createSymbolicLink(directory.resolve(WORK_PREFIX + UUID.randomUUID()), directory));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Returns the manifest, after checking every file against it. */
