@@ -447,7 +447,7 @@ paths:
   /v1/stores/handover:
     post:
       operationId: handOverLeadership
-      summary: Makes `name`, or the most up-to-date follower, the leader. Needs the admin scope.
+      summary: Makes `name`, or an up-to-date follower, the leader. Needs the admin scope.
       requestBody:
         required: true
         content:

@@ -1,6 +1,7 @@
 package dev.piton.cache;
 
 import dev.piton.api.Deadline;
+import dev.piton.io.DiskReads;
 import dev.piton.io.FileOperations;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.ObjectId;
@@ -10,8 +11,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +23,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The disk behind a memory cache. It never fails or delays a request: a write is queued, or dropped
- * if the queue is full, and any fault is a miss, after which the writer thread deletes the
- * directory and starts again. Thread-safe.
+ * The disk behind a memory cache. It never fails a request: a read that times out is a miss, a
+ * write is queued, or dropped if the queue is full, and any fault is a miss, after which the writer
+ * thread deletes the directory and starts again. Thread-safe.
  */
 final class DiskCache implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCache.class);
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final int QUEUE_OVERHEAD_BYTES = 128;
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RESET_INTERVAL = Duration.ofSeconds(30);
 
+  private final DiskReads reads = new DiskReads(READ_TIMEOUT);
   private final Path directory;
   private final long capacityBytes;
   private final Queue<StoredObject> queue = new ConcurrentLinkedQueue<>();
@@ -50,8 +55,12 @@ final class DiskCache implements AutoCloseable {
 
   @Nullable CachedObject readObject(ObjectId id) {
     DiskGenerations current = generations;
+    if (current == null || isDamaged || (reads.isOffloading() && current.isKnownAbsent(id))) {
+      return null;
+    }
     try {
-      DiskGenerations.Hit hit = current == null || isDamaged ? null : current.readObject(id);
+      DiskGenerations.Hit hit =
+          reads.runRead(() -> Optional.ofNullable(current.readObject(id))).orElse(null);
       if (hit == null) {
         return null;
       }
@@ -60,6 +69,8 @@ final class DiskCache implements AutoCloseable {
         writeObject(cached.object());
       }
       return cached;
+    } catch (TimeoutException _) {
+      return null;
     } catch (RocksDBException | CorruptDataException e) {
       reportDamage(e);
       return null;
@@ -164,5 +175,6 @@ final class DiskCache implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+    reads.close();
   }
 }

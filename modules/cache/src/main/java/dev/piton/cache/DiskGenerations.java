@@ -24,6 +24,8 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -46,6 +48,8 @@ final class DiskGenerations implements AutoCloseable {
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final ColumnFamilyOptions familyOptions;
   private final WriteOptions writeOptions;
+  private final ReadOptions diskReadOptions;
+  private final ReadOptions memoryReadOptions;
   private final RocksDB database;
 
   /** Guards {@link #generations}, and keeps a native handle open while it is read. */
@@ -74,6 +78,8 @@ final class DiskGenerations implements AutoCloseable {
               .setEnableBlobFiles(true)
               .setMinBlobSize(256);
       writeOptions = addResource(new WriteOptions()).setDisableWAL(true);
+      diskReadOptions = addResource(new ReadOptions());
+      memoryReadOptions = addResource(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
       DBOptions options =
           addResource(new DBOptions())
               .setCreateIfMissing(true)
@@ -112,21 +118,41 @@ final class DiskGenerations implements AutoCloseable {
   }
 
   @Nullable Hit readObject(ObjectId id) throws RocksDBException {
-    byte[] key = id.toKey();
     lock.readLock().lock();
     try {
-      int age = 0;
-      for (ColumnFamilyHandle generation : generations) {
-        byte[] encoded = database.get(generation, key);
-        age++;
-        if (encoded != null) {
-          return new Hit(encoded, age == GENERATION_COUNT);
-        }
-      }
-      return null;
+      return searchGenerations(id, diskReadOptions);
     } finally {
       lock.readLock().unlock();
     }
+  }
+
+  /** Returns true if the filters in memory exclude {@code id}. It never waits for the disk. */
+  boolean isKnownAbsent(ObjectId id) {
+    // A rotation may be waiting for a stalled read, and tryLock does not queue behind it.
+    if (!lock.readLock().tryLock()) {
+      return false;
+    }
+    try {
+      return searchGenerations(id, memoryReadOptions) == null;
+    } catch (RocksDBException _) {
+      return false; // Incomplete, or damage that readObject reports.
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  private @Nullable Hit searchGenerations(ObjectId id, ReadOptions options)
+      throws RocksDBException {
+    byte[] key = id.toKey();
+    int age = 0;
+    for (ColumnFamilyHandle generation : generations) {
+      byte[] encoded = database.get(generation, options, key);
+      age++;
+      if (encoded != null) {
+        return new Hit(encoded, age == GENERATION_COUNT);
+      }
+    }
+    return null;
   }
 
   void writeObject(StoredObject object) throws RocksDBException {

@@ -14,9 +14,10 @@ import java.util.Optional;
 enum HandoverReason {
   DISK_RESERVE("the disk is below its reserve"),
   CLOCK_SKEW("the clock disagrees with a majority of the stores"),
+  DISK_STALL("disk reads are stalled"),
   COMMIT_LAG("log writes or applies are stalled");
 
-  private static final Duration MAX_LEADER_LAG = Duration.ofSeconds(2);
+  static final Duration MAX_LEADER_LAG = Duration.ofSeconds(2);
 
   /** Below the leader's limit, so that stores that are about equally slow keep their leader. */
   private static final Duration MAX_HEALTHY_PEAK_LAG = Duration.ofSeconds(1);
@@ -37,6 +38,8 @@ enum HandoverReason {
       return Optional.of(DISK_RESERVE);
     } else if (log.clockSkewMillis() != null && log.clockSkewMillis() != 0) {
       return Optional.of(CLOCK_SKEW);
+    } else if (store.leader() && !store.ready()) {
+      return Optional.of(DISK_STALL);
     }
     return log.lagMillis() >= MAX_LEADER_LAG.toMillis()
         ? Optional.of(COMMIT_LAG)

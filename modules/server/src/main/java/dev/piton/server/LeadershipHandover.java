@@ -1,8 +1,9 @@
 package dev.piton.server;
 
 import dev.piton.api.Deadline;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.model.PitonException;
 import dev.piton.server.endpoint.NodeStatus;
-import dev.piton.store.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -25,31 +26,33 @@ final class LeadershipHandover implements AutoCloseable {
   /** Limits the rotation if the work of leading is what makes each store lag. */
   private static final Duration MIN_LAG_HANDOVER_INTERVAL = Duration.ofSeconds(30);
 
-  private final Store store;
+  private final ReplicatedLog log;
+  private final Supplier<NodeStatus> statusSource;
   private final StorePeers peers;
   private final Thread monitor;
 
   /** Only {@link #monitor} uses it. */
   private Deadline nextLagHandover = Deadline.after(Duration.ZERO);
 
-  LeadershipHandover(Store store, StorePeers peers, Supplier<NodeStatus> statusSource) {
-    this.store = store;
+  LeadershipHandover(ReplicatedLog log, StorePeers peers, Supplier<NodeStatus> statusSource) {
+    this.log = log;
+    this.statusSource = statusSource;
     this.peers = peers;
-    monitor = Thread.startVirtualThread(() -> monitorStatus(statusSource));
+    monitor = Thread.ofPlatform().name("piton-handover").daemon().start(this::monitorStatus);
   }
 
   /** Does nothing unless this store leads. A null {@code storeName} lets Raft choose. */
   void transferLeadership(@Nullable String storeName) throws InterruptedException {
-    if (store.getStatus().isLeader() && !peers.getNames().isEmpty()) {
+    if (statusSource.get().leader() && !peers.getNames().isEmpty()) {
       try {
-        store.getLog().transferLeadership(storeName).get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        log.transferLeadership(storeName).get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       } catch (ExecutionException | TimeoutException e) {
         LOG.warn("no other store took over leadership: {}", e.toString());
       }
     }
   }
 
-  private void monitorStatus(Supplier<NodeStatus> statusSource) {
+  private void monitorStatus() {
     try {
       while (true) {
         Thread.sleep(CHECK_INTERVAL);
@@ -59,7 +62,7 @@ final class LeadershipHandover implements AutoCloseable {
           transferToSuccessor(status, reason);
         }
       }
-    } catch (InterruptedException e) {
+    } catch (InterruptedException | PitonException e) { // A status read reports an interrupt too.
       LOG.debug("the store is closing");
     }
   }
@@ -73,13 +76,14 @@ final class LeadershipHandover implements AutoCloseable {
     List<NodeStatus> peerStatuses = peers.readStatuses(peers.getNames());
     if (reason == HandoverReason.CLOCK_SKEW && peerStatuses.isEmpty()) {
       // By such a clock the peers' certificates may be invalid, so only open connections work.
-      LOG.warn("{}; handing leadership to any store", reason.getDescription());
       transferLeadership(null);
+      LOG.warn("{}; handing leadership to any store", reason.getDescription());
     }
     for (String name : reason.selectSuccessors(status, peerStatuses)) {
-      if (store.getStatus().isLeader()) {
-        LOG.warn("{}; handing leadership to store={}", reason.getDescription(), name);
+      if (statusSource.get().leader()) {
+        // Logged afterwards, because the log file may be on the stalled disk.
         transferLeadership(name);
+        LOG.warn("{}; handing leadership to store={}", reason.getDescription(), name);
         if (isLagging) {
           nextLagHandover = Deadline.after(MIN_LAG_HANDOVER_INTERVAL);
         }

@@ -39,6 +39,7 @@ final class StoreBackend implements Backend {
   private final Store store;
   private final StorePeers peers;
   private final Path checkpointsDirectory;
+  private final StoreStatusReader status;
   private final LeadershipHandover handover;
 
   private StoreBackend(
@@ -47,7 +48,8 @@ final class StoreBackend implements Backend {
     this.config = config;
     this.store = store;
     this.peers = peers;
-    handover = new LeadershipHandover(store, peers, this::getStatus);
+    status = new StoreStatusReader(config, store);
+    handover = new LeadershipHandover(store.getLog(), peers, status::readNodeStatus);
   }
 
   static StoreBackend open(
@@ -110,16 +112,7 @@ final class StoreBackend implements Backend {
 
   @Override
   public NodeStatus getStatus() {
-    StoreStatus status = store.getStatus();
-    return NodeStatus.of(
-        config,
-        status.isReady(),
-        status.isLeader(),
-        isBelowDiskReserve(),
-        status.sequence(),
-        0,
-        0,
-        store.getLog().getStatus());
+    return status.readNodeStatus();
   }
 
   @Override
@@ -145,11 +138,11 @@ final class StoreBackend implements Backend {
     meters.addGauge(
         "land.queue.depth",
         "Lands that wait for the sequencer or for their commit",
-        () -> store.getStatus().queueDepth());
+        () -> status.readStoreStatus().queueDepth());
     meters.addGauge(
         "blame.sequence",
         "The sequence through which blame is derived",
-        () -> store.getStatus().blameSequence());
+        () -> status.readStoreStatus().blameSequence());
     addCounter(meters, "land.batches", "Batches that moved main", StoreStatus::batchCount);
     addCounter(
         meters,
@@ -178,23 +171,27 @@ final class StoreBackend implements Backend {
       meters.addGauge(
           "raft.state",
           "1 for the replica's current state",
-          () -> log.getStatus().role() == role ? 1 : 0,
+          () -> status.readLogStatus().role() == role ? 1 : 0,
           "state",
           role.name().toLowerCase(Locale.ROOT));
     }
-    meters.addGauge("raft.term", "The replica's Raft term", () -> log.getStatus().term());
+    meters.addGauge("raft.term", "The replica's Raft term", () -> status.readLogStatus().term());
     meters.addGauge(
-        "raft.commit.index", "The last committed log index", () -> log.getStatus().commitIndex());
+        "raft.commit.index",
+        "The last committed log index",
+        () -> status.readLogStatus().commitIndex());
     meters.addGauge(
-        "raft.applied.index", "The last applied log index", () -> log.getStatus().appliedIndex());
+        "raft.applied.index",
+        "The last applied log index",
+        () -> status.readLogStatus().appliedIndex());
     meters.addGauge(
         "raft.voters",
         "Voters in the replica's configuration",
-        () -> log.getStatus().voters().size());
+        () -> status.readLogStatus().voters().size());
     meters.addGauge(
         "raft.lag.seconds",
         "The longest that a committed entry waited for the local log write or apply, in the last 10 s",
-        () -> log.getStatus().peakLagMillis() / 1e3);
+        () -> status.readLogStatus().peakLagMillis() / 1e3);
     meters.addGauge(
         "clock.skew.seconds",
         "How far the clock is ahead of a majority of the stores; 0 if they agree, NaN if unknown",
@@ -208,7 +205,8 @@ final class StoreBackend implements Backend {
 
   private void addCounter(
       Meters meters, String name, String description, ToLongFunction<StoreStatus> field) {
-    meters.addCounter(name, description, () -> (double) field.applyAsLong(store.getStatus()));
+    meters.addCounter(
+        name, description, () -> (double) field.applyAsLong(status.readStoreStatus()));
   }
 
   @Override
@@ -220,10 +218,6 @@ final class StoreBackend implements Backend {
   @Override
   public void prepareShutdown() throws InterruptedException {
     handover.transferLeadership(null);
-  }
-
-  private boolean isBelowDiskReserve() {
-    return config.dataDirectory().toFile().getUsableSpace() < config.getDiskReserveBytes();
   }
 
   @Override

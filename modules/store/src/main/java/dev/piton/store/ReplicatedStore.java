@@ -262,6 +262,11 @@ final class ReplicatedStore implements Store {
   }
 
   @Override
+  public Duration getReadStallTime() {
+    return storage.getReadStallTime();
+  }
+
+  @Override
   public ReplicatedLog getLog() {
     return log;
   }

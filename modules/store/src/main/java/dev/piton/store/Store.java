@@ -11,6 +11,7 @@ import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -60,6 +61,9 @@ public interface Store extends Repository, AutoCloseable {
   Tip saveCheckpoint(Path directory) throws IOException;
 
   StoreStatus getStatus();
+
+  /** Returns the age of the oldest database read in progress. It never blocks. */
+  Duration getReadStallTime();
 
   /** Returns the log, for membership changes and leadership transfer. The store closes it. */
   ReplicatedLog getLog();

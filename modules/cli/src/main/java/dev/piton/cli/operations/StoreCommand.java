@@ -84,7 +84,7 @@ public final class StoreCommand {
     @Parameters(
         arity = "0..1",
         paramLabel = "NAME",
-        description = "The new leader (default: the most up-to-date follower).")
+        description = "The new leader (default: an up-to-date follower).")
     private @Nullable String name;
 
     @Mixin private JsonOption json;

@@ -1,6 +1,7 @@
 package dev.piton.server.backup;
 
 import dev.piton.api.Tip;
+import dev.piton.io.BlockingCalls;
 import dev.piton.io.FileOperations;
 import dev.piton.model.ChangesetId;
 import java.io.DataInputStream;
@@ -60,7 +61,7 @@ final class BackupProtocol {
     output.writeLong(tip.sequence());
     output.writeInt(paths.size());
     for (Path path : paths) {
-      String sha256 = BackupFile.hashFile(path);
+      String sha256 = BlockingCalls.runCall(() -> BackupFile.hashFile(path));
       boolean hasContent = knownFiles.add(sha256);
       output.writeUTF(path.getFileName().toString());
       output.writeLong(Files.size(path));

@@ -3,13 +3,18 @@ package dev.piton.store.storage;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.io.BlockingCalls;
+import dev.piton.io.DiskReads;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
@@ -35,7 +40,7 @@ import org.rocksdb.WriteBatch;
  */
 final class Database implements AutoCloseable {
   @FunctionalInterface
-  private interface Operation<T extends @Nullable Object> {
+  private interface Operation<T> {
     T run(RocksDB rocks) throws RocksDBException;
   }
 
@@ -52,6 +57,10 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Below the time for which a cache waits, so that it can still ask another store. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+
+  private final DiskReads reads = new DiskReads(READ_TIMEOUT);
   private final DatabaseDirectory directory;
   private final Consumer<Throwable> fatalErrorHandler;
   private final DatabaseOptions options;
@@ -71,25 +80,57 @@ final class Database implements AutoCloseable {
     try {
       openRocks();
     } catch (IOException e) {
+      reads.close();
       options.close();
       throw e;
     }
   }
 
   byte @Nullable [] readValue(Column column, byte[] key) {
-    return this.<byte @Nullable []>runOperation(rocks -> rocks.get(getHandle(column), key));
+    if (reads.isOffloading()) {
+      Optional<byte[]> cached = runOperation(rocks -> findCachedValue(rocks, column, key));
+      if (cached.isPresent()) {
+        return cached.get();
+      }
+    }
+    return runRead(rocks -> Optional.ofNullable(rocks.get(getHandle(column), key))).orElse(null);
   }
 
-  <T> T scanColumn(Column column, Scan<T> scan) {
-    return runOperation(rocks -> {
-      try (RocksIterator iterator = rocks.newIterator(getHandle(column))) {
-        return scan.readRecords(iterator);
+  /** Returns nothing unless the write buffers or the block cache have the value. */
+  private Optional<byte[]> findCachedValue(RocksDB rocks, Column column, byte[] key)
+      throws RocksDBException {
+    try {
+      return Optional.ofNullable(rocks.get(getHandle(column), options.getMemoryReadOptions(), key));
+    } catch (RocksDBException e) {
+      if (hasCode(e, Status.Code.Incomplete)) {
+        return Optional.empty();
       }
-    });
+      throw e;
+    }
+  }
+
+  Duration getReadStallTime() {
+    return reads.getStallTime();
+  }
+
+  /** {@code scan} must be short: a long one counts as a stall of the disk. */
+  <T> T scanColumn(Column column, Scan<T> scan) {
+    return runRead(rocks -> runScan(rocks, column, scan));
+  }
+
+  /** For a scan whose length a request decides. The caller limits how many run at once. */
+  <T> T scanWithoutTimeout(Column column, Scan<T> scan) {
+    return BlockingCalls.runCall(() -> runOperation(rocks -> runScan(rocks, column, scan)));
+  }
+
+  private <T> T runScan(RocksDB rocks, Column column, Scan<T> scan) throws RocksDBException {
+    try (RocksIterator iterator = rocks.newIterator(getHandle(column))) {
+      return scan.readRecords(iterator);
+    }
   }
 
   void writeAtomically(List<Put> puts) {
-    runOperation(rocks -> {
+    runWrite(rocks -> {
       try (WriteBatch batch = new WriteBatch()) {
         for (Put put : puts) {
           if (put.value() == null) {
@@ -107,7 +148,7 @@ final class Database implements AutoCloseable {
   }
 
   void flushWrites() {
-    runOperation(rocks -> {
+    runWrite(rocks -> {
       try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
         rocks.flush(flushOptions, List.copyOf(handles.values()));
         return rocks;
@@ -117,7 +158,7 @@ final class Database implements AutoCloseable {
 
   /** Flushes every write and links the resulting files into the new directory {@code target}. */
   void saveCheckpoint(Path target) {
-    runOperation(rocks -> {
+    runWrite(rocks -> {
       try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
         checkpoint.createCheckpoint(target.toString());
         return target;
@@ -136,7 +177,7 @@ final class Database implements AutoCloseable {
   }
 
   void updateBlobCompaction() {
-    runOperation(rocks -> {
+    runWrite(rocks -> {
       DatabaseOptions.updateBlobCompaction(rocks, getHandle(Column.OBJECTS));
       return rocks;
     });
@@ -155,13 +196,25 @@ final class Database implements AutoCloseable {
     return PitonException.unavailable(message, cause);
   }
 
-  private <T extends @Nullable Object> T runOperation(Operation<T> operation) {
+  private <T> T runRead(Operation<T> operation) {
+    try {
+      return reads.<T, RuntimeException>runRead(() -> runOperation(operation));
+    } catch (TimeoutException e) {
+      throw PitonException.unavailable("the store's disk is stalled: " + e.getMessage(), e);
+    }
+  }
+
+  private <T> void runWrite(Operation<T> operation) {
+    BlockingCalls.runCall(() -> runOperation(operation));
+  }
+
+  private <T> T runOperation(Operation<T> operation) {
     requireOpen();
     long stamp = lock.readLock();
     try {
       return operation.run(requireOpen());
     } catch (RocksDBException e) {
-      throw isCorruption(e)
+      throw hasCode(e, Status.Code.Corruption)
           ? reportCorruption(e)
           : PitonException.unavailable("the database failed: " + e.getMessage(), e);
     } finally {
@@ -196,7 +249,7 @@ final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       String message = "cannot open the database in directory=" + path + ": " + e.getMessage();
       boolean isFileMissing = message.contains("No such file");
-      throw isCorruption(e) || isFileMissing
+      throw hasCode(e, Status.Code.Corruption) || isFileMissing
           ? new CorruptLogException(message, e)
           : new IOException(message, e);
     }
@@ -219,13 +272,14 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private static boolean isCorruption(RocksDBException error) {
-    return error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption;
+  private static boolean hasCode(RocksDBException error, Status.Code code) {
+    return error.getStatus() != null && error.getStatus().getCode() == code;
   }
 
   @Override
   public synchronized void close() {
     closeRocks();
+    reads.close();
     options.close();
   }
 }

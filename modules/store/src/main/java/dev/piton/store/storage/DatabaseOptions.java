@@ -17,6 +17,8 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -50,6 +52,8 @@ final class DatabaseOptions implements AutoCloseable {
           .setMaxOpenFiles(4096)
           .setMaxLogFileSize(8 << 20)
           .setKeepLogFileNum(4);
+  private final ReadOptions memoryReadOptions =
+      addResource(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
   private final WriteOptions writeOptions = addResource(new WriteOptions()).setDisableWAL(true);
 
   /**
@@ -89,6 +93,11 @@ final class DatabaseOptions implements AutoCloseable {
   /** Returns the column families in the order of {@link Column}. */
   List<ColumnFamilyDescriptor> getFamilies() {
     return families;
+  }
+
+  /** A read with these fails with {@code Incomplete} if it needs a file. */
+  ReadOptions getMemoryReadOptions() {
+    return memoryReadOptions;
   }
 
   WriteOptions getWriteOptions() {

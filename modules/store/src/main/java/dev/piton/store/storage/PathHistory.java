@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * the {@link HistoryBacklog} are written afterwards. Thread-safe.
  */
 public final class PathHistory {
+  private static final int PATHS_PER_SCAN = 64;
   private static final byte[] DIRECTORY_TOUCH = {};
   private static final byte[] FILE_TOUCH = {1};
 
@@ -145,20 +146,25 @@ public final class PathHistory {
 
   private List<RepositoryPath> searchConflicts(
       List<RepositoryPath> paths, long afterSequence, long throughSequence) {
-    Set<RepositoryPath> touchedPaths =
-        database.scanColumn(
-            Column.HISTORY,
-            iterator -> {
-              Set<RepositoryPath> touched = new HashSet<>();
-              for (RepositoryPath path : paths) {
-                byte[] key = Keys.encodePathAtSequence(path, throughSequence);
-                iterator.seek(key);
-                if (readSequence(iterator, key) > afterSequence) {
-                  touched.add(path);
+    Set<RepositoryPath> touchedPaths = new HashSet<>();
+    for (int start = 0; start < paths.size(); start += PATHS_PER_SCAN) {
+      List<RepositoryPath> page =
+          paths.subList(start, Math.min(start + PATHS_PER_SCAN, paths.size()));
+      touchedPaths.addAll(
+          database.scanColumn(
+              Column.HISTORY,
+              iterator -> {
+                Set<RepositoryPath> touched = new HashSet<>();
+                for (RepositoryPath path : page) {
+                  byte[] key = Keys.encodePathAtSequence(path, throughSequence);
+                  iterator.seek(key);
+                  if (readSequence(iterator, key) > afterSequence) {
+                    touched.add(path);
+                  }
                 }
-              }
-              return touched;
-            });
+                return touched;
+              }));
+    }
     List<RepositoryPath> conflicts = new ArrayList<>();
     RepositoryPath previous = RepositoryPath.ROOT;
     RepositoryPath touchedFile = null;
@@ -240,7 +246,7 @@ public final class PathHistory {
 
   private LongStream findSequences(HistoryQuery query, List<HistoryBacklog.Item> items) {
     LongStream indexed =
-        database.scanColumn(
+        database.scanWithoutTimeout(
             Column.HISTORY, iterator -> HistoryScan.mergeSequences(iterator, query));
     LongStream unindexed =
         items.stream()

@@ -6,6 +6,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.Tree;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -132,6 +133,10 @@ public final class Storage implements AutoCloseable {
         LOGGER.warn("indexing the history backlog has paused", e);
       }
     });
+  }
+
+  public Duration getReadStallTime() {
+    return database.getReadStallTime();
   }
 
   public void flushWrites() {

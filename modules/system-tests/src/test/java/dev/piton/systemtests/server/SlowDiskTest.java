@@ -1,67 +1,152 @@
 package dev.piton.systemtests.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
-import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
+import dev.piton.systemtests.server.FaultyDisk.Fault;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A leader whose syncs block, injected with a preloaded library. */
+/** Nodes with 4 cores whose reads or syncs block. */
 class SlowDiskTest {
-  private static final String LIBRARY_SOURCE =
-      """
-      #include <stdlib.h>
-      #include <sys/syscall.h>
-      #include <unistd.h>
+  private static final int FILE_COUNT = 16;
+  private static final byte[] NO_BODY = {};
 
-      int fsync(int descriptor) {
-        while (access(getenv("STALL_FILE"), F_OK) == 0) usleep(10000);
-        return syscall(SYS_fsync, descriptor);
-      }
-
-      int fdatasync(int descriptor) { return fsync(descriptor); }
-      """;
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
 
   @Test
   void leaderWithStalledSyncsHandsOverAndCatchesUpAfterwards() throws IOException {
-    try (TestCluster cluster = TestCluster.startSmall()) {
-      Path library = cluster.allocatePath();
-      TestCommand.of("cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-")
-          .withInput(LIBRARY_SOURCE)
-          .runSuccessfully();
-      Path stallFile = cluster.allocatePath();
-      TestNode store = cluster.getNodes("store").getFirst();
-      cluster.stopNode(store, Signal.TERM);
-      cluster.startNode(
-          store, Map.of("LD_PRELOAD", library.toString(), "STALL_FILE", stallFile.toString()));
-      cluster.waitUntilReady(store);
-      cluster.createCommand("store", "handover", store.name()).runSuccessfully();
+    TestNode store = CLUSTER.getNodes("store").getFirst();
+    FaultyDisk disk = startLeader(store);
 
-      try (var load = new CheckedLoad(cluster)) {
-        assertThat(cluster.findLeader()).isEqualTo(store);
-        Files.createFile(stallFile);
-        cluster.waitForLogMessage(store, "stalled; handing leadership");
-        Polling.waitUntil(
-            "another leader",
-            () ->
-                cluster.getNodes("store").stream()
-                    .filter(other -> !other.equals(store))
-                    .anyMatch(other ->
-                        cluster.getApi(other).getJson("/v1/status").get("leader").asBoolean()));
-        load.waitForLands();
+    try (var load = new CheckedLoad(CLUSTER)) {
+      assertThat(CLUSTER.findLeader()).isEqualTo(store);
+      disk.startFault(Fault.HUNG_SYNCS, "");
+      CLUSTER.waitForLogMessage(store, "stalled; handing leadership");
+      waitForSuccessor(store, Polling.DEFAULT_TIMEOUT);
+      load.waitForLands();
 
-        Files.delete(stallFile);
-        Polling.waitUntil(
-            "the end of the lag",
-            () -> cluster.getApi(store).getJson("/v1/status").at("/raft/lag_millis").asLong() == 0);
-      }
+      disk.stopFault(Fault.HUNG_SYNCS);
+      Polling.waitUntil(
+          "the end of the lag",
+          () -> CLUSTER.getApi(store).getJson("/v1/status").at("/raft/lag_millis").asLong() == 0);
     }
+  }
+
+  @Test
+  void leaderWithHungReadsHandsOverAndAnswersHealthChecks() throws Exception {
+    List<String> targets = landFiles("store");
+    TestNode store = CLUSTER.getNodes("store").getLast();
+    FaultyDisk disk = startLeader(store);
+    HttpApi api = CLUSTER.getApi(store);
+
+    disk.startFault(Fault.HUNG_READS, "");
+    disk.startFault(Fault.HUNG_SYNCS, "");
+    try {
+      var _ = targets.stream().map(target -> startRead(api, target)).toList();
+
+      waitForSuccessor(store, Duration.ofSeconds(5));
+      assertThat(startRead(api, "/healthz").get(5, SECONDS).statusCode()).isEqualTo(503);
+      assertThat(startRead(api, "/metrics").get(5, SECONDS).statusCode()).isEqualTo(200);
+      CompletableFuture.runAsync(() -> landFiles("successor")).get(10, SECONDS);
+    } finally {
+      disk.stopFault(Fault.HUNG_READS);
+      disk.stopFault(Fault.HUNG_SYNCS);
+    }
+    CLUSTER.waitUntilReady(store);
+    assertThat(CheckedLoad.sendUntilAnswered(api, "GET", targets.getFirst(), NO_BODY).body())
+        .asString(UTF_8)
+        .isEqualTo(createContent("store", 0));
+  }
+
+  @Test
+  void cacheWithHungReadsFetchesFromUpstream() throws Exception {
+    List<String> targets = landFiles("cache");
+    TestNode host = CLUSTER.getFirstHost();
+    HttpApi api = CLUSTER.getApi(host);
+    targets.forEach(target -> startRead(api, target).join());
+    FaultyDisk disk = new FaultyDisk(CLUSTER, host);
+    disk.restartNode(Signal.TERM);
+
+    disk.startFault(Fault.HUNG_READS, "");
+    try {
+      var _ = targets.stream().map(target -> startRead(api, target)).toList();
+      Polling.waitUntil("hung reads", () -> disk.countEvents("hang") > 0);
+
+      assertThat(startRead(api, "/healthz").get(5, SECONDS).statusCode()).isEqualTo(200);
+      for (int index = 0; index < FILE_COUNT; index++) {
+        assertThat(startRead(api, targets.get(index)).get(5, SECONDS).body())
+            .asString(UTF_8)
+            .isEqualTo(createContent("cache", index));
+      }
+    } finally {
+      disk.stopFault(Fault.HUNG_READS);
+    }
+  }
+
+  private static FaultyDisk startLeader(TestNode store) throws IOException {
+    FaultyDisk disk = new FaultyDisk(CLUSTER, store);
+    disk.restartNode(Signal.TERM);
+    CLUSTER.createCommand("store", "handover", store.name()).runSuccessfully();
+    return disk;
+  }
+
+  private static void waitForSuccessor(TestNode store, Duration timeout) {
+    Polling.waitForValue(
+        "another leader",
+        timeout,
+        () ->
+            CLUSTER.getNodes("store").stream()
+                .filter(other -> !other.equals(store))
+                .filter(
+                    other -> CLUSTER.getApi(other).getJson("/v1/status").get("leader").asBoolean())
+                .findAny());
+  }
+
+  /** Returns a request target for each file. */
+  private static List<String> landFiles(String directory) {
+    Map<String, String> files = new HashMap<>();
+    for (int index = 0; index < FILE_COUNT; index++) {
+      files.put(directory + "/" + index, createContent(directory, index));
+    }
+    Map<String, Object> change =
+        Changes.createChange(
+            readTip(),
+            files.entrySet().stream()
+                .map(file -> Map.of("path", file.getKey(), "content", file.getValue()))
+                .toList());
+    String revision = CheckedLoad.landUntilAnswered(CLUSTER.getApi(), change);
+    return IntStream.range(0, FILE_COUNT)
+        .mapToObj(index -> "/v1/file?rev=" + revision + "&path=" + directory + "/" + index)
+        .toList();
+  }
+
+  private static String readTip() {
+    CheckedLoad.sendUntilAnswered(CLUSTER.getApi(), "GET", "/v1/main", NO_BODY);
+    return CLUSTER.getApi().readTip();
+  }
+
+  /** Large enough for a blob file, which RocksDB does not cache. */
+  private static String createContent(String directory, int index) {
+    return new Random(directory.hashCode() + index).longs(100).boxed().toList().toString();
+  }
+
+  private static CompletableFuture<HttpResponse<byte[]>> startRead(HttpApi api, String target) {
+    return api.startRequest("GET", target, NO_BODY);
   }
 }
