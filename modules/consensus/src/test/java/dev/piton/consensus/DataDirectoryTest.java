@@ -2,7 +2,7 @@ package dev.piton.consensus;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piton.consensus.replica.Replica;
+import dev.piton.consensus.jraft.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.ConsensusException.Reason;
 import dev.piton.consensus.LogStatus.Role;
-import dev.piton.consensus.replica.Replica;
+import dev.piton.consensus.jraft.Replica;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;

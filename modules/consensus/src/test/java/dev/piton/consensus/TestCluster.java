@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.config.Role;
-import dev.piton.consensus.replica.Replica;
+import dev.piton.consensus.jraft.Replica;
 import dev.piton.security.CertificateAuthority;
 import dev.piton.security.KeyStores;
 import dev.piton.security.NodeIdentity;

@@ -8,7 +8,7 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
-import dev.piton.consensus.replica.Replica;
+import dev.piton.consensus.jraft.Replica;
 import dev.piton.io.FileOperations;
 import dev.piton.security.KeyStores;
 import dev.piton.server.backup.BackupEndpoint;

@@ -5,7 +5,7 @@ import dev.piton.api.Tip;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
-import dev.piton.consensus.replica.Replica;
+import dev.piton.consensus.jraft.Replica;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.Storage;

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
-import dev.piton.consensus.replica.Replica;
+import dev.piton.consensus.jraft.Replica;
 import dev.piton.model.PitonException;
 import dev.piton.security.CertificateAuthority;
 import dev.piton.security.KeyStores;

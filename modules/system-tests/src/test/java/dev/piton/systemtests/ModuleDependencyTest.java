@@ -55,7 +55,11 @@ class ModuleDependencyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"com.alipay.., consensus", "picocli.., cli", "org.eclipse.jetty.server.., server"})
+  @CsvSource({
+    "com.alipay.., consensus.jraft",
+    "picocli.., cli",
+    "org.eclipse.jetty.server.., server"
+  })
   void libraryStaysBehindItsModule(String libraryPackage, String module) {
     noClasses()
         .that()

@@ -1,7 +1,5 @@
 package dev.piton.consensus.storage;
 
-import com.alipay.sofa.jraft.entity.PeerId;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,15 +11,6 @@ import java.util.TreeSet;
  */
 public record Membership(List<String> voterIds, List<String> oldVoterIds) {
   public static final Membership EMPTY = new Membership(List.of(), List.of());
-
-  /** SOFAJRaft's peer id is an address. Here its host is the node id, and its port a constant. */
-  public static PeerId toPeerId(String nodeId) {
-    return new PeerId(nodeId, 1);
-  }
-
-  public static List<String> toNodeIds(Collection<PeerId> peerIds) {
-    return peerIds.stream().map(PeerId::getIp).toList();
-  }
 
   public Set<String> getAllVoterIds() {
     Set<String> nodeIds = new TreeSet<>(voterIds);

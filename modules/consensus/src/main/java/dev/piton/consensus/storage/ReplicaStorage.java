@@ -27,7 +27,8 @@ public final class ReplicaStorage implements AutoCloseable {
    *
    * @param failureHandler receives later I/O errors, none of which can be retried
    */
-  public ReplicaStorage(ReplicatedLogOptions options, Consumer<Throwable> failureHandler)
+  public ReplicaStorage(
+      ReplicatedLogOptions options, StoredEntry.Decoder decoder, Consumer<Throwable> failureHandler)
       throws IOException {
     Path directory = options.dataDirectory();
     FileOperations.createDirectory(directory);
@@ -37,7 +38,7 @@ public final class ReplicaStorage implements AutoCloseable {
       term = new TermStorage(directory.resolve("term"), failureHandler);
       snapshots = new SnapshotStore(directory.resolve("snapshots"));
       long segmentBytes = Math.clamp(options.snapshotThresholdBytes() / 4, 1, MAX_SEGMENT_BYTES);
-      log = new SegmentedLog(directory.resolve("log"), segmentBytes, failureHandler);
+      log = new SegmentedLog(directory.resolve("log"), segmentBytes, decoder, failureHandler);
     } catch (IOException e) {
       lockFile.close();
       throw e;
@@ -86,13 +87,14 @@ public final class ReplicaStorage implements AutoCloseable {
   }
 
   /** Starts an empty log from the existing state of {@code machine}. */
-  public static void bootstrap(ReplicatedLogOptions options, ReplicatedStateMachine machine)
+  public static void bootstrap(
+      ReplicatedLogOptions options, StoredEntry.Decoder decoder, ReplicatedStateMachine machine)
       throws IOException {
     long index = machine.getAppliedIndex();
     if (index < 1) {
       throw new IllegalArgumentException("appliedIndex=" + index + " is not positive");
     }
-    try (var storage = new ReplicaStorage(options, machine::onFatalError)) {
+    try (var storage = new ReplicaStorage(options, decoder, machine::onFatalError)) {
       if (storage.getLastPosition().index() > 0) {
         throw new IOException("dataDirectory=" + options.dataDirectory() + " already has a log");
       }

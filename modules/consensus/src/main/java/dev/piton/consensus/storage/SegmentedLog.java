@@ -1,13 +1,5 @@
 package dev.piton.consensus.storage;
 
-import com.alipay.sofa.jraft.conf.Configuration;
-import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
-import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
-import com.alipay.sofa.jraft.option.LogStorageOptions;
-import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
 import java.io.IOException;
@@ -15,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -25,34 +16,39 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * SOFAJRaft's log storage as append-only segment files: each byte is written once, compaction
- * deletes files, and corruption is distinguished from I/O errors.
+ * The Raft log as append-only segment files: each byte is written once, compaction deletes files,
+ * and corruption is distinguished from I/O errors.
  *
- * <p>Only SOFAJRaft's disk thread modifies the log. Any thread may read it. The monitor guards the
- * removal of entries against readers, and is never held during a sync.
+ * <p>One thread modifies the log. A failure goes to the failure handler, and the method returns
+ * false, 0 or null. Any thread may read it. The monitor guards the removal of entries against
+ * readers, and is never held during a sync.
  */
-public final class SegmentedLog implements LogStorage, AutoCloseable {
-  public static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
-
+public final class SegmentedLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
   private static final long SLOW_APPEND_MILLIS = 250;
 
   private final Path directory;
   private final long segmentBytes;
+  private final StoredEntry.Decoder decoder;
   private final Consumer<Throwable> failureHandler;
   private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
-  private final NavigableMap<Long, LogEntry> configurations = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, StoredEntry> configurations = new ConcurrentSkipListMap<>();
 
   /** SOFAJRaft reads a whole recent entry for its term on every append and heartbeat. */
-  private final AtomicReferenceArray<@Nullable LogEntry> recentEntries =
+  private final AtomicReferenceArray<@Nullable StoredEntry> recentEntries =
       new AtomicReferenceArray<>(8);
 
   private volatile LogPosition lastPosition = LogPosition.EMPTY;
 
-  SegmentedLog(Path directory, long segmentBytes, Consumer<Throwable> failureHandler)
+  SegmentedLog(
+      Path directory,
+      long segmentBytes,
+      StoredEntry.Decoder decoder,
+      Consumer<Throwable> failureHandler)
       throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
+    this.decoder = decoder;
     this.failureHandler = failureHandler;
     FileOperations.createDirectory(directory);
     try {
@@ -73,31 +69,21 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
         throw new CorruptLogException("file=" + file + " does not start at index=" + expectedIndex);
       }
       segment.recoverRecords(
-          file.equals(files.getLast()), payload -> indexEntry(CODEC.decoder().decode(payload)));
+          file.equals(files.getLast()), payload -> indexEntry(decoder.decode(payload)));
     }
   }
 
-  private void indexEntry(LogEntry entry) {
-    long index = entry.getId().getIndex();
-    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+  private void indexEntry(StoredEntry entry) {
+    long index = entry.getPosition().index();
+    if (entry.findMembership() != null) {
       configurations.put(index, entry);
     }
     recentEntries.set((int) (index % recentEntries.length()), entry);
-    lastPosition = new LogPosition(entry.getId().getTerm(), index);
+    lastPosition = entry.getPosition();
   }
 
-  @Override
-  public boolean init(LogStorageOptions options) {
-    for (LogEntry entry : configurations.values()) {
-      options
-          .getConfigurationManager()
-          .add(
-              new ConfigurationEntry(
-                  entry.getId(),
-                  new Configuration(entry.getPeers()),
-                  new Configuration(Objects.requireNonNullElse(entry.getOldPeers(), List.of()))));
-    }
-    return true;
+  public List<StoredEntry> listConfigurations() {
+    return List.copyOf(configurations.values());
   }
 
   /** Returns the position of the last synced entry. */
@@ -107,70 +93,56 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
 
   /** Returns the last synced configuration, unless it precedes {@code minIndex}. */
   @Nullable Membership findMembership(long minIndex) {
-    Map.Entry<Long, LogEntry> last = configurations.lastEntry();
+    Map.Entry<Long, StoredEntry> last = configurations.lastEntry();
     if (last == null || last.getKey() < minIndex) {
       return null;
     }
-    LogEntry entry = last.getValue();
-    return new Membership(
-        Membership.toNodeIds(entry.getPeers()),
-        Membership.toNodeIds(Objects.requireNonNullElse(entry.getOldPeers(), List.of())));
+    return last.getValue().findMembership();
   }
 
-  @Override
   public long getFirstLogIndex() {
     Map.Entry<Long, LogSegment> first = segments.firstEntry();
     return first == null ? 1 : first.getKey();
   }
 
-  @Override
   public long getLastLogIndex() {
     return lastPosition.index();
   }
 
-  @Override
-  public synchronized @Nullable LogEntry getEntry(long index) {
+  public synchronized @Nullable StoredEntry getEntry(long index) {
     Map.Entry<Long, LogSegment> segment = segments.floorEntry(index);
     if (segment == null || index > getLastLogIndex()) {
       return null;
     }
-    LogEntry recent = recentEntries.get((int) (index % recentEntries.length()));
-    if (recent != null && recent.getId().getIndex() == index) {
+    StoredEntry recent = recentEntries.get((int) (index % recentEntries.length()));
+    if (recent != null && recent.getPosition().index() == index) {
       return recent;
     }
     try {
-      return CODEC.decoder().decode(segment.getValue().readPayload(index));
+      return decoder.decode(segment.getValue().readPayload(index));
     } catch (IOException e) {
       failureHandler.accept(e);
       return null;
     }
   }
 
-  @Override
-  @Deprecated
-  public long getTerm(long index) {
-    return readPosition(index).term();
+  public LogPosition readPosition(long index) {
+    StoredEntry entry = getEntry(index);
+    return entry == null ? LogPosition.EMPTY : entry.getPosition();
   }
 
-  private LogPosition readPosition(long index) {
-    LogEntry entry = getEntry(index);
-    return entry == null ? LogPosition.EMPTY : new LogPosition(entry.getId().getTerm(), index);
-  }
-
-  @Override
-  public boolean appendEntry(LogEntry entry) {
+  public boolean appendEntry(StoredEntry entry) {
     return appendEntries(List.of(entry)) == 1;
   }
 
-  @Override
-  public int appendEntries(List<LogEntry> entries) {
+  public int appendEntries(List<? extends StoredEntry> entries) {
     if (entries.isEmpty()) {
       return 0;
     }
     long startNanos = System.nanoTime();
     try {
-      getWritableSegment(entries.getFirst().getId().getIndex())
-          .appendRecords(entries.stream().map(CODEC.encoder()::encode).toList());
+      getWritableSegment(entries.getFirst().getPosition().index())
+          .appendRecords(entries.stream().map(StoredEntry::encode).toList());
     } catch (IOException e) {
       failureHandler.accept(e);
       return 0;
@@ -200,10 +172,9 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
   }
 
   /** Deletes whole segments only, so some entries before {@code firstIndexKept} may remain. */
-  @Override
   public boolean truncatePrefix(long firstIndexKept) {
     if (firstIndexKept > getLastLogIndex()) {
-      return reset(firstIndexKept);
+      return truncateSuffix(0);
     }
     try {
       for (LogSegment segment : segments.values()) {
@@ -219,7 +190,6 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
     }
   }
 
-  @Override
   public boolean truncateSuffix(long lastIndexKept) {
     synchronized (this) {
       lastPosition = readPosition(Math.min(lastIndexKept, getLastLogIndex()));
@@ -242,21 +212,11 @@ public final class SegmentedLog implements LogStorage, AutoCloseable {
     }
   }
 
-  @Override
-  public boolean reset(long nextLogIndex) {
-    return truncateSuffix(0);
-  }
-
   private void deleteSegment(LogSegment segment) throws IOException {
     synchronized (this) {
       segments.remove(segment.firstIndex);
     }
     segment.deleteFile();
-  }
-
-  @Override
-  public void shutdown() {
-    // ReplicaStorage owns the files, and closes them after SOFAJRaft's threads have stopped.
   }
 
   @Override

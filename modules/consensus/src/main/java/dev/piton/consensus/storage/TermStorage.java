@@ -1,8 +1,5 @@
 package dev.piton.consensus.storage;
 
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
-import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -13,7 +10,7 @@ import java.util.function.Consumer;
  * The current term and vote, in one checksummed disk sector that is overwritten in place: an
  * election waits for these writes, and a rename would double their syncs. Thread-safe.
  */
-public final class TermStorage implements RaftMetaStorage {
+public final class TermStorage {
   private static final int CONTENT_BYTES = 512 - Integer.BYTES;
 
   private record Vote(long term, String candidateId) {
@@ -52,10 +49,10 @@ public final class TermStorage implements RaftMetaStorage {
     vote = newVote;
   }
 
-  @Override
-  public boolean setTermAndVotedFor(long term, PeerId peerId) {
+  /** Reports a failure to the failure handler, and returns false. */
+  public boolean tryWriteVote(long term, String candidateId) {
     try {
-      writeVote(term, peerId.isEmpty() ? "" : peerId.getIp());
+      writeVote(term, candidateId);
       return true;
     } catch (IOException e) {
       failureHandler.accept(e);
@@ -63,34 +60,12 @@ public final class TermStorage implements RaftMetaStorage {
     }
   }
 
-  @Override
-  public boolean setTerm(long term) {
-    return setTermAndVotedFor(term, getVotedFor());
-  }
-
-  @Override
-  public boolean setVotedFor(PeerId peerId) {
-    return setTermAndVotedFor(getTerm(), peerId);
-  }
-
-  @Override
   public long getTerm() {
     return vote.term();
   }
 
-  @Override
-  public PeerId getVotedFor() {
-    String candidateId = vote.candidateId();
-    return candidateId.isEmpty() ? PeerId.emptyPeer() : Membership.toPeerId(candidateId);
-  }
-
-  @Override
-  public boolean init(RaftMetaStorageOptions options) {
-    return true;
-  }
-
-  @Override
-  public void shutdown() {
-    // The file is open only during a write.
+  /** Returns the node id, or an empty string if this term's vote is not cast. */
+  public String getVotedFor() {
+    return vote.candidateId();
   }
 }

@@ -3,9 +3,6 @@ package dev.piton.consensus.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
 import java.io.IOException;
@@ -29,21 +26,40 @@ class SegmentedLogTest {
   private final List<Throwable> failures = new ArrayList<>();
 
   private SegmentedLog openLog(Path directory, long segmentBytes) throws IOException {
-    return new SegmentedLog(directory, segmentBytes, failures::add);
+    return new SegmentedLog(directory, segmentBytes, TestEntry::decode, failures::add);
   }
 
-  private static LogEntry createEntry(long term, long index) {
-    var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-    entry.setId(new LogId(index, term));
-    entry.setData(ByteBuffer.allocate(16).putLong(0, term).putLong(8, index));
-    return entry;
+  private static StoredEntry createEntry(long term, long index) {
+    return new TestEntry(term, index, 32);
+  }
+
+  private record TestEntry(long term, long index, int sizeBytes) implements StoredEntry {
+    static TestEntry decode(byte[] payload) {
+      ByteBuffer buffer = ByteBuffer.wrap(payload);
+      return new TestEntry(buffer.getLong(), buffer.getLong(), payload.length);
+    }
+
+    @Override
+    public LogPosition getPosition() {
+      return new LogPosition(term, index);
+    }
+
+    @Override
+    public Membership findMembership() {
+      return null;
+    }
+
+    @Override
+    public byte[] encode() {
+      return ByteBuffer.allocate(sizeBytes).putLong(term).putLong(index).array();
+    }
   }
 
   @Property(seed = "1", tries = 20)
   void matchesModelAcrossTruncationsAndRestarts(@ForAll long seed) throws IOException {
     var random = new Random(seed);
     Path directory = Files.createTempDirectory("segmented-log");
-    var expected = new TreeMap<Long, LogEntry>();
+    var expected = new TreeMap<Long, StoredEntry>();
     long firstIndex = 1;
     SegmentedLog log = openLog(directory, 300);
     for (long term = 1; term <= 40; term++) {
@@ -64,7 +80,7 @@ class SegmentedLogTest {
           log = openLog(directory, 300);
         }
         default -> {
-          List<LogEntry> entries = new ArrayList<>();
+          List<StoredEntry> entries = new ArrayList<>();
           for (int count = 1 + random.nextInt(5); count > 0; count--, nextIndex++) {
             entries.add(createEntry(term, nextIndex));
             expected.put(nextIndex, entries.getLast());
@@ -153,9 +169,7 @@ class SegmentedLogTest {
     Path link = directory.resolve("link");
     try (SegmentedLog log = openLog(logDirectory, 1)) {
       for (long index = 1; index <= 2; index++) {
-        LogEntry entry = createEntry(1, index);
-        entry.setData(ByteBuffer.allocate(3 << 20));
-        log.appendEntry(entry);
+        log.appendEntry(new TestEntry(1, index, 3 << 20));
       }
       Files.createLink(link, logDirectory.resolve(IndexedFiles.formatIndex(1)));
       assertThat(log.truncatePrefix(3)).isTrue();

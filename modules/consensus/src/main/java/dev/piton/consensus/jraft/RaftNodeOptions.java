@@ -1,0 +1,116 @@
+package dev.piton.consensus.jraft;
+
+import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.ElectionPriority;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.jraft.workaround.CommitNotifier;
+import dev.piton.consensus.jraft.workaround.ElectionTimeout;
+import dev.piton.consensus.jraft.workaround.Elections;
+import dev.piton.consensus.storage.ReplicaStorage;
+import dev.piton.consensus.transport.TransportClient;
+import java.util.Map;
+
+/** SOFAJRaft's settings. They also carry the transport to its process-wide RPC factory. */
+final class RaftNodeOptions extends NodeOptions {
+  private static final long MIN_MEMORY_LOG_BYTES = 2L * Proposals.MAX_PENDING_BYTES;
+
+  final TransportClient client;
+  final CommitNotifier commitNotifier;
+  final Elections elections;
+  final ElectionTimeout electionTimeout;
+
+  RaftNodeOptions(
+      ReplicatedLogOptions options,
+      ReplicaStorage storage,
+      TransportClient client,
+      CommitNotifier commitNotifier,
+      Elections elections) {
+    this.elections = elections;
+    electionTimeout = new ElectionTimeout(options.electionTimeout());
+    this.client = client;
+    this.commitNotifier = commitNotifier;
+    setInitialConf(
+        new Configuration(
+            options.voters().stream().map(voter -> PeerIds.toPeerId(voter.nodeId())).toList()));
+    setServiceFactory(new StorageFactory(storage, client));
+    setSnapshotUri(options.dataDirectory().toString());
+    setSnapshotIntervalSecs(0); // RaftStateMachine triggers snapshots by log bytes.
+    setRpcInstallSnapshotTimeout(Integer.MAX_VALUE); // Heartbeats on its connection detect failure.
+    setElectionPriority(ElectionPriority.NotElected); // Until the recovery gate opens.
+    setCatchupMargin(64);
+    setDisableCli(true);
+    setTimerPoolSize(2);
+    setRpcProcessorThreadPoolSize(3);
+
+    RaftOptions raft = getRaftOptions();
+    raft.setMaxElectionDelayMs(getElectionTimeoutMs());
+    raft.setApplyBatch(256);
+    raft.setMaxAppendBufferSize(4 << 20);
+    raft.setMaxReplicatorInflightMsgs(16);
+    // Entries stay in memory until they are applied. A new leader commits nothing until a majority
+    // has its whole log since its snapshot, so this must exceed snapshotThresholdBytes.
+    raft.setMaxLogsInMemoryBytes(
+        Math.max(2 * options.snapshotThresholdBytes(), MIN_MEMORY_LOG_BYTES));
+  }
+
+  /** SOFAJRaft reads it at each check for silence. Its timers keep the period of the start. */
+  @Override
+  public int getElectionTimeoutMs() {
+    return electionTimeout.getMillis();
+  }
+
+  /**
+   * How long a leader tolerates silence from a majority before it steps down. No read uses a lease,
+   * so this can exceed the election timeout: late responses on a loaded machine then cause no
+   * election.
+   */
+  @Override
+  public int getLeaderLeaseTimeoutMs() {
+    return 2 * getElectionTimeoutMs();
+  }
+
+  /** Sets the properties that SOFAJRaft reads once, when its classes load. */
+  static void setLibraryDefaults() {
+    Map.of(
+            // Sizes the pools' cores. One Raft group needs few threads.
+            "jraft.available_processors", "2",
+            "jraft.append.entries.threads.send", "2",
+            // These pools reject tasks when full, which would stall replication.
+            "jraft.closure.threadpool.size.max", "1024",
+            "jraft.internal.closure.threadpool.size.max", "1024",
+            "jraft.rpc.closure.threadpool.size.max", "1024",
+            // Each thread would retain up to 256 buffers of 4 MiB.
+            "jraft.max_collector_size_per_thread", "0")
+        .forEach(System.getProperties()::putIfAbsent);
+  }
+
+  private record StorageFactory(ReplicaStorage storage, TransportClient client)
+      implements JRaftServiceFactory {
+    @Override
+    public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+      return new RaftLogStorage(storage.log);
+    }
+
+    @Override
+    public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
+      return new RaftSnapshotStorage(storage.snapshots, client);
+    }
+
+    @Override
+    public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
+      return new RaftTermStorage(storage.term);
+    }
+
+    @Override
+    public LogEntryCodecFactory createLogEntryCodecFactory() {
+      return RaftEntry.CODEC;
+    }
+  }
+}

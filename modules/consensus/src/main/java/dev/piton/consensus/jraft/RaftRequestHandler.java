@@ -1,0 +1,207 @@
+package dev.piton.consensus.jraft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.google.protobuf.Message;
+import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.jraft.workaround.FlowControl;
+import dev.piton.consensus.jraft.workaround.VoteRules;
+import dev.piton.consensus.recovery.RecoveryGate;
+import dev.piton.consensus.storage.ReplicaStorage;
+import dev.piton.consensus.storage.SnapshotRequest;
+import dev.piton.consensus.transport.MessageType;
+import dev.piton.consensus.transport.RequestHandler;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Passes peers' requests through the recovery gate to the Raft node. Thread-safe. */
+final class RaftRequestHandler implements RequestHandler {
+  private final RaftNode raftNode;
+  private final NodeImpl node;
+  private final RecoveryGate gate;
+  private final ReplicaStorage storage;
+  private final Lifecycle lifecycle;
+  private final FlowControl flowControl;
+
+  /** A vote either precedes a probe's answer, which then shows its term, or obeys its fence. */
+  private final Object voteLock = new Object();
+
+  RaftRequestHandler(
+      RaftNode raftNode, RecoveryGate gate, ReplicaStorage storage, Lifecycle lifecycle) {
+    this.raftNode = raftNode;
+    this.node = raftNode.node;
+    this.gate = gate;
+    this.storage = storage;
+    this.lifecycle = lifecycle;
+    this.flowControl = new FlowControl(node);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handleRequest(MessageType type, byte[] body) throws IOException {
+    checkAvailable(!lifecycle.isStopped(), "has stopped");
+    checkAvailable(type == MessageType.PROBE || gate.acceptsMessages(), "is probing its peers");
+    return switch (type) {
+      case PROBE -> CompletableFuture.completedFuture(answerProbe(body));
+      case HEARTBEAT, APPEND_ENTRIES -> {
+        var request = AppendEntriesRequest.parseFrom(body);
+        yield flowControl.delayResponse(
+            request, callNode(done -> node.handleAppendEntriesRequest(request, done)));
+      }
+      case REQUEST_VOTE -> {
+        var request = RequestVoteRequest.parseFrom(body);
+        yield callNode(_ -> handleVote(request));
+      }
+      case TIMEOUT_NOW -> {
+        checkAvailable(gate.isOpen(), "is catching up");
+        var request = TimeoutNowRequest.parseFrom(body);
+        yield callNode(done -> node.handleTimeoutNowRequest(request, done));
+      }
+      case READ_INDEX -> handleReadIndex(ReadIndexRequest.parseFrom(body));
+      case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequest.parseFrom(body));
+      case READ_SNAPSHOT -> CompletableFuture.completedFuture(readSnapshot(body));
+      case HANDSHAKE, RESPONSE, ERROR -> throw new IOException("type=" + type + " is no request");
+    };
+  }
+
+  private void checkAvailable(boolean available, String state) throws IOException {
+    if (!available) {
+      throw new IOException("nodeId=" + raftNode.nodeId + " " + state);
+    }
+  }
+
+  private byte[] answerProbe(byte[] body) throws IOException {
+    synchronized (voteLock) {
+      return gate.answerProbe(body);
+    }
+  }
+
+  private Message handleVote(RequestVoteRequest request) {
+    String candidateId = PeerId.parsePeer(request.getServerId()).getIp();
+    synchronized (voteLock) {
+      if (!gate.allowsVote(candidateId, request.getTerm(), VoteRules.getCandidatePosition(request))
+          || VoteRules.mustDeny(request, storage.getSnapshotPosition(), raftNode.isLeader())) {
+        return RequestVoteResponse.newBuilder()
+            .setTerm(storage.term.getTerm())
+            .setGranted(false)
+            .build();
+      }
+      return request.getPreVote() ? answerPreVote(candidateId, request) : castVote(request);
+    }
+  }
+
+  private Message answerPreVote(String candidateId, RequestVoteRequest request) {
+    Message response =
+        node.handlePreVoteRequest(
+            VoteRules.admitCandidate(request, storage.getLastPosition(), node.getCurrentConf()));
+    if (isGranted(response)) {
+      raftNode.elections.recordGrantedPreVote(candidateId);
+    }
+    return response;
+  }
+
+  private Message castVote(RequestVoteRequest request) {
+    boolean granted = false;
+    raftNode.elections.startVote();
+    try {
+      Message response = node.handleRequestVoteRequest(request);
+      granted = isGranted(response);
+      return response;
+    } finally {
+      raftNode.elections.endVote(granted);
+    }
+  }
+
+  private static boolean isGranted(Message response) {
+    return response instanceof RequestVoteResponse vote && vote.getGranted();
+  }
+
+  private CompletableFuture<byte[]> handleReadIndex(ReadIndexRequest request) throws IOException {
+    // A follower would forward the request, possibly in a cycle.
+    checkAvailable(node.isLeader(false) && !raftNode.isOutgoingLeader(), "is not the leader");
+    return callNode(done -> {
+      node.handleReadIndexRequest(
+          request,
+          new RpcResponseClosureAdapter<ReadIndexResponse>() {
+            @Override
+            public void run(Status status) {
+              if (status.isOk()) {
+                done.sendResponse(getResponse());
+              } else {
+                done.run(status);
+              }
+            }
+          });
+      return null;
+    });
+  }
+
+  /** SOFAJRaft blocks the calling thread for the whole download. */
+  private CompletableFuture<byte[]> installSnapshot(InstallSnapshotRequest request) {
+    InstallSnapshotRequest addressed =
+        request.toBuilder()
+            .setUri(RaftSnapshotStorage.createDownloadUri(request.getServerId(), request.getUri()))
+            .build();
+    return CompletableFuture.completedFuture(addressed)
+        .thenComposeAsync(
+            install -> callNode(done -> node.handleInstallSnapshot(install, done)),
+            task -> Thread.ofPlatform().daemon().name("raft-snapshot-install").start(task));
+  }
+
+  private byte[] readSnapshot(byte[] body) throws IOException {
+    try {
+      return SnapshotRequest.decode(body).readResponse(storage.snapshots);
+    } catch (CorruptLogException e) {
+      lifecycle.reportFatalError(e);
+      throw e;
+    }
+  }
+
+  /** Runs a handler that either returns its response, or returns null and completes the closure. */
+  private static CompletableFuture<byte[]> callNode(
+      Function<RpcRequestClosure, @Nullable Message> handler) {
+    var context = new ResponseContext(new CompletableFuture<>());
+    var done = new RpcRequestClosure(context);
+    Message response = handler.apply(done);
+    if (response != null) {
+      done.sendResponse(response);
+    }
+    return context.response();
+  }
+
+  private record ResponseContext(CompletableFuture<byte[]> response) implements RpcContext {
+    @Override
+    public void sendResponse(Object message) {
+      if (message instanceof ErrorResponse error) {
+        response.completeExceptionally(
+            new IOException("code=" + error.getErrorCode() + ": " + error.getErrorMsg()));
+      } else {
+        response.complete(((Message) message).toByteArray());
+      }
+    }
+
+    @Override
+    public Connection getConnection() {
+      throw new UnsupportedOperationException("only SOFAJRaft's request processors use it");
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return "peer";
+    }
+  }
+}

@@ -1,0 +1,343 @@
+package dev.piton.consensus.jraft;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import dev.piton.consensus.ConsensusException;
+import dev.piton.consensus.ConsensusException.Reason;
+import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.LogStatus;
+import dev.piton.consensus.LogStatus.Role;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.ReplicatedStateMachine;
+import dev.piton.consensus.Voter;
+import dev.piton.consensus.jraft.workaround.CommitNotifier;
+import dev.piton.consensus.jraft.workaround.StalledReplicators;
+import dev.piton.consensus.jraft.workaround.SuspendSignal;
+import dev.piton.consensus.recovery.KnownStores;
+import dev.piton.consensus.recovery.RecoveryGate;
+import dev.piton.consensus.storage.ReplicaStorage;
+import dev.piton.consensus.transport.AddressBook;
+import dev.piton.consensus.transport.MutualTls;
+import dev.piton.consensus.transport.TransportClient;
+import dev.piton.consensus.transport.TransportServer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link ReplicatedLog} on SOFAJRaft: wires its parts together and owns their threads. */
+public final class Replica implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(2);
+
+  private final ReplicatedLogOptions options;
+  private final Lifecycle lifecycle;
+  private final ReplicaStorage storage;
+  private final AddressBook addressBook;
+  private final KnownStores knownStores;
+  private final TransportClient client;
+  private final TransportServer server;
+  private final RaftNode raftNode;
+  private final RaftStateMachine stateMachine;
+  private final RaftNodeOptions nodeOptions;
+  private final RecoveryGate gate;
+  private final ApplyBacklog backlog;
+  private final CommitLag lag = new CommitLag();
+  private final Proposals proposals;
+  private final Reads reads;
+  private final Administration administration;
+  private final Thread gateThread;
+  private final ScheduledExecutorService maintenance =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("raft-maintenance").factory());
+
+  private volatile boolean savingSnapshot;
+  private volatile long nextSnapshotNanos = System.nanoTime();
+  private boolean closed;
+
+  /**
+   * Starts a replica. It returns without waiting for peers, while the recovery gate is closed.
+   *
+   * @throws CorruptLogException if the data directory is damaged
+   */
+  public static Replica open(ReplicatedLogOptions options, ReplicatedStateMachine machine)
+      throws IOException {
+    RaftNodeOptions.setLibraryDefaults();
+    SuspendSignal.initializeLibrary();
+    var lifecycle = new Lifecycle();
+    var storage = new ReplicaStorage(options, RaftEntry::decode, lifecycle::reportFatalError);
+    Replica replica;
+    try {
+      checkSingleVoter(options, storage, machine);
+      replica = new Replica(options, machine, storage, lifecycle);
+    } catch (IOException | RuntimeException e) {
+      storage.close();
+      throw e;
+    }
+    try {
+      replica.start(machine);
+    } catch (IOException | RuntimeException e) {
+      replica.close();
+      throw e;
+    }
+    return replica;
+  }
+
+  /**
+   * Starts a new cluster's log from existing state, such as a restored backup, whose applied index
+   * is positive. Call it before {@link #open}, on an empty data directory. Every other voter starts
+   * either from the same state, or empty, and then receives it as a snapshot.
+   */
+  public static void bootstrap(ReplicatedLogOptions options, ReplicatedStateMachine machine)
+      throws IOException {
+    ReplicaStorage.bootstrap(options, RaftEntry::decode, machine);
+  }
+
+  /** A single voter elects itself without asking anybody, so the gate cannot protect it. */
+  private static void checkSingleVoter(
+      ReplicatedLogOptions options, ReplicaStorage storage, ReplicatedStateMachine machine)
+      throws IOException {
+    Set<String> loggedVoterIds = storage.getMembership().getAllVoterIds();
+    boolean soleLoggedVoter = loggedVoterIds.equals(Set.of(options.nodeId()));
+    if (soleLoggedVoter && options.voters().size() > 1) {
+      throw new IOException(
+          ("the log in dataDirectory=%s has nodeId=%s as its only voter, but voters=%s. Configure"
+                  + " this node alone; or, if the cluster has grown and this disk is an old copy,"
+                  + " discard it")
+              .formatted(options.dataDirectory(), options.nodeId(), options.voters()));
+    }
+    long lastIndex = storage.getLastPosition().index();
+    if (options.voters().size() == 1
+        && loggedVoterIds.size() <= 1
+        && machine.getAppliedIndex() > lastIndex) {
+      throw new CorruptLogException(
+          "the log in dataDirectory=%s ends at index=%d, before appliedIndex=%d"
+              .formatted(options.dataDirectory(), lastIndex, machine.getAppliedIndex()));
+    }
+  }
+
+  private Replica(
+      ReplicatedLogOptions options,
+      ReplicatedStateMachine machine,
+      ReplicaStorage storage,
+      Lifecycle lifecycle)
+      throws IOException {
+    this.options = options;
+    this.storage = storage;
+    this.lifecycle = lifecycle;
+    var tls = new MutualTls(options.tls());
+    addressBook = new AddressBook(options.dataDirectory().resolve("addresses"), options.voters());
+    client = new TransportClient(options.nodeId(), tls, addressBook);
+    knownStores = new KnownStores(options.dataDirectory().resolve("past-voters"), options.voters());
+    raftNode = new RaftNode(options.nodeId(), storage, knownStores, options.electionTimeout());
+    proposals = new Proposals(lifecycle);
+    reads = new Reads(lifecycle);
+    gate = new RecoveryGate(options, knownStores, raftNode, client);
+    administration = new Administration(raftNode, addressBook, lifecycle, gate::probePeer);
+    gateThread = Thread.ofPlatform().daemon().name("raft-recovery-gate").unstarted(this::runGate);
+    var commitNotifier = new CommitNotifier(client);
+    stateMachine =
+        new RaftStateMachine(
+            machine, raftNode, storage.snapshots, commitNotifier, reads, lifecycle);
+    backlog = new ApplyBacklog(raftNode, stateMachine, gate, reads, client);
+    nodeOptions = new RaftNodeOptions(options, storage, client, commitNotifier, raftNode.elections);
+    nodeOptions.setFsm(stateMachine);
+    server = new TransportServer(options.nodeId(), options.bindAddress(), tls, addressBook);
+  }
+
+  private void start(ReplicatedStateMachine machine) throws IOException {
+    if (!raftNode.start(nodeOptions)) {
+      Throwable cause = lifecycle.getFatalError();
+      throw cause instanceof IOException e
+          ? e
+          : new IOException("cannot start Raft in dataDirectory=" + options.dataDirectory(), cause);
+    }
+    server.start(new RaftRequestHandler(raftNode, gate, storage, lifecycle));
+    gateThread.start();
+    var _ =
+        maintenance.scheduleWithFixedDelay(
+            this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    lifecycle.setFatalErrorHandler(cause -> {
+      LOG.error("the Raft replica of nodeId={} stops", options.nodeId(), cause);
+      stopNode();
+      machine.onFatalError(cause);
+    });
+  }
+
+  private void runGate() {
+    try {
+      gate.run();
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      lifecycle.reportFatalError(e);
+    }
+  }
+
+  private void runMaintenance() {
+    try {
+      client.expireCalls();
+      reads.expireReads();
+      if (!lifecycle.isStopped()) {
+        startSnapshotIfDue();
+        backlog.checkBacklog();
+        raftNode.recordProgress(lag);
+        nodeOptions.electionTimeout.recordTerm(storage.term.getTerm(), System.nanoTime());
+        StalledReplicators.resumeReplicators(raftNode.node);
+      }
+    } catch (RuntimeException | Error e) {
+      lifecycle.reportFatalError(e);
+    }
+  }
+
+  private void startSnapshotIfDue() {
+    if (savingSnapshot
+        || stateMachine.getBytesSinceSnapshot() < options.snapshotThresholdBytes()
+        || System.nanoTime() - nextSnapshotNanos < 0) {
+      return;
+    }
+    savingSnapshot = true;
+    raftNode.node.snapshot(status -> {
+      if (!status.isOk()) {
+        nextSnapshotNanos = System.nanoTime() + SNAPSHOT_RETRY_DELAY.toNanos();
+      }
+      savingSnapshot = false;
+    });
+  }
+
+  @Override
+  public CompletableFuture<Long> propose(
+      long expectedTerm, byte[] data, @Nullable Object attachment) {
+    return proposals.submitProposal(raftNode.node, expectedTerm, data, attachment);
+  }
+
+  @Override
+  public CompletableFuture<Long> readIndex() {
+    // A leader's gate is open, except in the first moments of a single voter, which needs none.
+    if (raftNode.isLeader() ? raftNode.isOutgoingLeader() : isRecovering(getLeaderId())) {
+      return CompletableFuture.failedFuture(
+          new ConsensusException(
+              Reason.UNAVAILABLE,
+              "nodeId=" + options.nodeId() + " is recovering or is being removed"));
+    }
+    return reads.startRead(raftNode.node);
+  }
+
+  @Override
+  public Optional<String> getLeaderId() {
+    return raftNode.getLeaderId();
+  }
+
+  @Override
+  public LogStatus getStatus() {
+    NodeImpl node = raftNode.node;
+    long commitIndex = 0;
+    long appliedIndex = 0;
+    Optional<String> leaderId = getLeaderId();
+    Role role = getRole(leaderId);
+    try {
+      appliedIndex = node.getLastAppliedLogIndex();
+      commitIndex = node.getLastCommittedIndex();
+    } catch (IllegalStateException e) {
+      role = Role.STOPPED;
+    }
+    List<Voter> voters =
+        raftNode.listVoterIds().stream()
+            .sorted()
+            .flatMap(nodeId -> addressBook.findAddress(nodeId).stream())
+            .toList();
+    return new LogStatus(
+        role,
+        storage.term.getTerm(),
+        leaderId.orElse(null),
+        storage.getLastPosition().index(),
+        commitIndex,
+        appliedIndex,
+        storage.getSnapshotPosition().index(),
+        voters,
+        gate.getAwaitedPeerIds(),
+        findClockSkew().map(Duration::toMillis).orElse(null),
+        lag.getLagMillis(),
+        lag.getPeakLagMillis());
+  }
+
+  @Override
+  public Optional<Duration> findClockSkew() {
+    return gate.findClockSkew(storage.getMembership().voterIds());
+  }
+
+  /** Without a leader nothing can be applied, so a replica with an open gate is not behind. */
+  private boolean isRecovering(Optional<String> leaderId) {
+    return !gate.isOpen() || (!backlog.hasCaughtUp() && leaderId.isPresent());
+  }
+
+  private Role getRole(Optional<String> leaderId) {
+    if (lifecycle.isStopped()) {
+      return Role.STOPPED;
+    } else if (raftNode.isLeader()) {
+      return Role.LEADER;
+    } else if (isRecovering(leaderId)) {
+      return Role.RECOVERING;
+    }
+    return raftNode.node.getNodeState() == State.STATE_CANDIDATE ? Role.CANDIDATE : Role.FOLLOWER;
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(@Nullable String nodeId) {
+    return administration.transferLeadership(nodeId);
+  }
+
+  @Override
+  public void updateAddresses(List<Voter> addresses) {
+    addressBook.setConfiguredAddresses(addresses);
+    knownStores.setConfiguredStores(addresses);
+  }
+
+  @Override
+  public CompletableFuture<Void> addVoter(Voter voter) {
+    return administration.addVoter(voter);
+  }
+
+  @Override
+  public CompletableFuture<Void> removeVoter(String nodeId) {
+    return administration.removeVoter(nodeId);
+  }
+
+  /** Stops taking part in Raft without waiting for its threads. Idempotent. */
+  private void stopNode() {
+    gate.stop();
+    raftNode.node.shutdown();
+    proposals.failPendingProposals();
+    reads.failPendingReads("the replica has stopped");
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    lifecycle.markClosed();
+    try (storage;
+        maintenance) {
+      server.close();
+      stopNode();
+      raftNode.node.join();
+      client.close();
+      gateThread.join();
+    } catch (IOException e) {
+      LOG.warn("closing the Raft replica of nodeId={} failed", options.nodeId(), e);
+    } catch (InterruptedException e) {
+      client.close();
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.piton.consensus.jraft.workaround;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import dev.piton.consensus.storage.LogPosition;
+
+/** Corrects the conditions under which SOFAJRaft grants votes and pre-votes. */
+public final class VoteRules {
+  private VoteRules() {}
+
+  public static LogPosition getCandidatePosition(RequestVoteRequest request) {
+    return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+  }
+
+  /**
+   * SOFAJRaft's own comparison ignores a snapshot that is stored but not yet loaded, which may be
+   * what opened the recovery gate. Its leader would grant a pre-vote to a follower that returns
+   * from a pause.
+   */
+  public static boolean mustDeny(
+      RequestVoteRequest request, LogPosition snapshotPosition, boolean leader) {
+    return !getCandidatePosition(request).isAtLeast(snapshotPosition)
+        || (request.getPreVote() && leader);
+  }
+
+  /**
+   * SOFAJRaft denies the pre-vote of a candidate outside {@code voters}, although a log more recent
+   * than {@code lastPosition} may have added it. Such a request gets a voter's id, which has no
+   * other effect on a follower's answer.
+   */
+  public static RequestVoteRequest admitCandidate(
+      RequestVoteRequest preVote, LogPosition lastPosition, Configuration voters) {
+    return lastPosition.isAtLeast(getCandidatePosition(preVote))
+        ? preVote
+        : preVote.toBuilder().setServerId(voters.getPeers().getFirst().toString()).build();
+  }
+}

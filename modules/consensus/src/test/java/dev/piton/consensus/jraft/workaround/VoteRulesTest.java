@@ -1,0 +1,48 @@
+package dev.piton.consensus.jraft.workaround;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import dev.piton.consensus.storage.LogPosition;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class VoteRulesTest {
+  private static final LogPosition POSITION = new LogPosition(2, 10);
+
+  private static RequestVoteRequest createRequest(boolean preVote, long lastIndex) {
+    return RequestVoteRequest.newBuilder()
+        .setGroupId("group")
+        .setServerId("outsider:1")
+        .setPeerId("voter:1")
+        .setPreVote(preVote)
+        .setTerm(3)
+        .setLastLogTerm(2)
+        .setLastLogIndex(lastIndex)
+        .build();
+  }
+
+  @Test
+  void deniesCandidateBehindStoredSnapshot() {
+    assertThat(VoteRules.mustDeny(createRequest(false, 9), POSITION, false)).isTrue();
+    assertThat(VoteRules.mustDeny(createRequest(false, 10), POSITION, false)).isFalse();
+  }
+
+  @Test
+  void leaderDeniesOnlyPreVotes() {
+    assertThat(VoteRules.mustDeny(createRequest(true, 10), POSITION, true)).isTrue();
+    assertThat(VoteRules.mustDeny(createRequest(false, 10), POSITION, true)).isFalse();
+  }
+
+  @Test
+  void admitsOutsideCandidateOnlyWithMoreRecentLog() {
+    var voters = new Configuration(List.of(new PeerId("voter", 1)));
+
+    assertThat(VoteRules.admitCandidate(createRequest(true, 11), POSITION, voters).getServerId())
+        .isEqualTo("voter:1");
+    assertThat(VoteRules.admitCandidate(createRequest(true, 10), POSITION, voters).getServerId())
+        .isEqualTo("outsider:1");
+  }
+}
