@@ -6,11 +6,11 @@
  * Checked:
  * - Safety: a term has at most one leader, and it has the entries that earlier terms committed.
  * - With CHECK_ELECTION: every set of open nodes that is a quorum of its most recent log can elect
- *   a leader, unless that log is of a node that it removes.
+ *   a leader. Until the end of a change is committed, it must be a joint quorum.
  * - With CHECK_RESTART: if every node restarts and all answer, they can elect a leader.
  *
  * Assumed: the nodes that have lost state and are not yet recovered are a minority of each
- * configuration in force. With FORMER_VOTERS, removed nodes count towards that minority too.
+ * configuration in force.
  *
  * Abstractions:
  * - The voters change from FIRST through SECOND to THIRD. Steps 0, 2 and 4 are these sets, and
@@ -21,11 +21,13 @@
  * - An entry commits, and a gate opens, as early as possible.
  * - FORMER_VOTERS were removed before step 0, and every node records that. Adding them again needs
  *   the documented deployment: the file of each node that stores the change names the added node.
+ *   It also needs that no removed node runs on an older copy of its disk.
  *
  * Parameters: NODES, MAX_TERM, MAX_RESTARTS, and the bit sets FIRST, SECOND and THIRD. The
  * condition CAN_RESTART restricts the runs. Each of
  * NO_CONFIGURED_STORES, NO_PEER_CONFIGURATIONS, NO_REMOVAL_CHECK, NO_REMOVAL_LIMIT,
- * NO_DEPLOYMENT, NO_OUTSIDE_PRE_VOTE and NO_VOTER_BOUND removes one rule.
+ * NO_EMPTY_CHECK, NO_DEPLOYMENT, NO_OUTSIDE_PRE_VOTE, NO_REMOVED_VOTE and NO_VOTER_BOUND removes one
+ * rule.
  */
 
 #ifndef CAN_RESTART
@@ -49,11 +51,9 @@
 #define IS_QUORUM(set, step) \
   (IS_MAJORITY(set, NEW_VOTERS(step)) && IS_MAJORITY(set, OLD_VOTERS(step)))
 
-#ifdef FORMER_VOTERS
-#define IS_MINORITY(set, voters) (2 * COUNT(set) < COUNT(voters))
-#else
-#define FORMER_VOTERS 0
 #define IS_MINORITY(set, voters) (2 * COUNT((set) & (voters)) < COUNT(voters))
+#ifndef FORMER_VOTERS
+#define FORMER_VOTERS 0
 #endif
 
 mtype = { probing, catching_up, open };
@@ -86,7 +86,7 @@ byte i;
 byte subset;
 
 hidden byte peer, k, set, running, highest_term, last_step, named, former, recovered, missing, granted;
-hidden byte has_leader, result, can_elect;
+hidden byte logged, has_leader, result, can_elect;
 hidden int highest_log, new_bound;
 
 #define self nodes[i]
@@ -135,13 +135,21 @@ inline find_most_recent_log(node_set) {
 #define ACCEPTS_CANDIDATE(voter, candidate) true
 #endif
 
+/* VoteRules: a voter whose last entry removes it compares logs only up to the joint entry. */
+#ifdef NO_REMOVED_VOTE
+#define REQUIRED_LOG(voter) nodes[voter].log
+#else
+#define REQUIRED_LOG(voter) (nodes[voter].step == 4 && !HAS(THIRD, voter) -> \
+  nodes[voter].log & ~(ENTRY(1, 4) | ENTRY(2, 4) | ENTRY(3, 4)) : nodes[voter].log)
+#endif
+
 /* Sets granted to the nodes of node_set that would vote for candidate, and result if it wins. */
 inline count_votes(candidate, node_set) {
   granted = 0;
   FOR_NODES(k) {
     if
     :: HAS(node_set & VOTERS(nodes[candidate].step), k) && nodes[k].phase != probing &&
-           nodes[candidate].log >= MAX(nodes[k].log, nodes[k].bound) &&
+           nodes[candidate].log >= MAX(REQUIRED_LOG(k), nodes[k].bound) &&
            ACCEPTS_CANDIDATE(k, candidate) ->
        granted = granted | BIT(k)
     :: else
@@ -155,10 +163,11 @@ inline count_votes(candidate, node_set) {
 inline evaluate_round(responders) {
   find_most_recent_log(responders);
   highest_term = 0; named = 0; former = FORMER_VOTERS; recovered = 0; has_leader = false;
-  new_bound = 0;
+  new_bound = 0; logged = 0;
   FOR_NODES(k) {
     if
     :: HAS(responders, k) ->
+       logged = logged | (nodes[k].log -> BIT(k) : 0);
        highest_term = MAX(highest_term, nodes[k].term);
        recovered = recovered | (nodes[k].phase == open -> BIT(k) : 0);
        named = named | nodes[k].configured;
@@ -188,6 +197,9 @@ inline evaluate_round(responders) {
   named = named | set;
   missing = named & ~(responders);
   result = highest_log != 0 && (missing & (set | ~former)) == 0;
+#ifndef NO_EMPTY_CHECK
+  result = result && (set & ~logged) == 0;
+#endif
 #ifndef NO_REMOVAL_LIMIT
   set = MIN(COUNT(NEW_VOTERS(last_step)), COUNT(OLD_VOTERS(last_step)));
   result = result && 2 * (set / 2 + 1) >= COUNT(named);
@@ -198,13 +210,13 @@ inline evaluate_round(responders) {
 inline check_election() {
   for (running : 1 .. ALL) {
     find_most_recent_log(running);
-    can_elect = highest_log == 0 || !IS_QUORUM(running, last_step);
+    can_elect = highest_log == 0 || !IS_QUORUM(running, last_step) ||
+        last_step % 2 == 0 && last_step > committed_step && !IS_QUORUM(running, last_step - 1);
     FOR_NODES(peer) {
       if
       :: HAS(running, peer) && !can_elect ->
          count_votes(peer, running);
-         can_elect = result || nodes[peer].phase != open ||
-             nodes[peer].log == highest_log && !HAS(VOTERS(last_step), peer)
+         can_elect = result || nodes[peer].phase != open
       :: else
       fi
     };
@@ -226,7 +238,7 @@ inline check_restart() {
   can_elect = false;
   FOR_NODES(peer) {
     granted = 0;
-    FOR_NODES(k) { granted = granted | (nodes[peer].log >= nodes[k].log -> BIT(k) : 0) };
+    FOR_NODES(k) { granted = granted | (nodes[peer].log >= REQUIRED_LOG(k) -> BIT(k) : 0) };
     can_elect = can_elect || nodes[peer].log >= new_bound && HAS(VOTERS(nodes[peer].step), peer) &&
         IS_QUORUM(granted, nodes[peer].step)
   };
@@ -265,7 +277,7 @@ inline open_gate_at_bound() {
 inline probe_peers() {
   evaluate_round(subset);
   if
-  :: result ->
+  :: result && !(FORMER_VOTERS && committed_step == 4 && (damaged & logged & ~THIRD)) ->
      assert(highest_log != 0); /* The node would start a new cluster. */
      self.term = highest_term; self.phase = catching_up; self.bound = new_bound;
      open_gate_at_bound()
