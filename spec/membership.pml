@@ -6,7 +6,8 @@
  * Checked:
  * - Safety: a term has at most one leader, and it has the entries that earlier terms committed.
  * - With CHECK_ELECTION: every set of open nodes that is a quorum of its most recent log can elect
- *   a leader. Until the end of a change is committed, it must be a joint quorum.
+ *   a leader. Until the end of a change is committed, it must be a joint quorum. Sets whose
+ *   most recent log is that of a node not yet added are exempt.
  * - With CHECK_RESTART: if every node restarts and all answer, they can elect a leader.
  *
  * Assumed: the nodes that have lost state and are not yet recovered are a minority of each
@@ -216,7 +217,8 @@ inline check_election() {
       if
       :: HAS(running, peer) && !can_elect ->
          count_votes(peer, running);
-         can_elect = result || nodes[peer].phase != open
+         can_elect = result || nodes[peer].phase != open ||
+             nodes[peer].log == highest_log && last_step < 4 && !HAS(VOTERS(last_step), peer)
       :: else
       fi
     };

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.consensus.ConsensusException.Reason;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,7 @@ class MembershipTest {
       List<TestNode> voters = cluster.listOthers(dead);
       voters.forEach(cluster::stopNode);
       for (TestNode node : voters) {
+        Files.deleteIfExists(node.directory.resolve("past-voters")); // The log restores it.
         cluster.startNode(node);
       }
       voters.forEach(TestCluster::readValues);

@@ -100,14 +100,19 @@ final class RaftRequestHandler implements RequestHandler {
             .setGranted(false)
             .build();
       }
-      return request.getPreVote() ? answerPreVote(candidateId, request) : castVote(request);
+      RequestVoteRequest admitted =
+          request.getPreVote()
+              ? VoteRules.admitCandidate(request, storage.getLastPosition(), node.getCurrentConf())
+              : request;
+      admitted =
+          VoteRules.waiveEntriesAfterRemoval(
+              admitted, raftNode.nodeId, storage.log.listConfigurations());
+      return request.getPreVote() ? answerPreVote(candidateId, admitted) : castVote(admitted);
     }
   }
 
   private Message answerPreVote(String candidateId, RequestVoteRequest request) {
-    Message response =
-        node.handlePreVoteRequest(
-            VoteRules.admitCandidate(request, storage.getLastPosition(), node.getCurrentConf()));
+    Message response = node.handlePreVoteRequest(request);
     if (isGranted(response)) {
       raftNode.elections.recordGrantedPreVote(candidateId);
     }

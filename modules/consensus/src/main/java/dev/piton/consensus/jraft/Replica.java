@@ -139,6 +139,7 @@ public final class Replica implements ReplicatedLog {
     addressBook = new AddressBook(options.dataDirectory().resolve("addresses"), options.voters());
     client = new TransportClient(options.nodeId(), tls, addressBook);
     knownStores = new KnownStores(options.dataDirectory().resolve("past-voters"), options.voters());
+    knownStores.recordVoters(storage.listLoggedVoterIds());
     raftNode = new RaftNode(options.nodeId(), storage, knownStores, options.electionTimeout());
     proposals = new Proposals(lifecycle);
     reads = new Reads(lifecycle);

@@ -50,7 +50,7 @@ public final class KnownStores {
   }
 
   /** A failed write is tolerated: a past voter that is not recorded is only awaited more often. */
-  synchronized void recordVoters(Set<String> voterIds) {
+  public synchronized void recordVoters(Set<String> voterIds) {
     Set<String> merged = new TreeSet<>(pastVoterIds);
     if (merged.addAll(voterIds)) {
       pastVoterIds = List.copyOf(merged);

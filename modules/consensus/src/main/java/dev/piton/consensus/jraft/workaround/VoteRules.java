@@ -1,8 +1,14 @@
 package dev.piton.consensus.jraft.workaround;
 
+import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.piton.consensus.storage.LogPosition;
+import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.StoredEntry;
+import java.util.List;
+import java.util.Set;
 
 /** Corrects the conditions under which SOFAJRaft grants votes and pre-votes. */
 public final class VoteRules {
@@ -33,5 +39,28 @@ public final class VoteRules {
     return lastPosition.isAtLeast(getCandidatePosition(preVote))
         ? preVote
         : preVote.toBuilder().setServerId(voters.getPeers().getFirst().toString()).build();
+  }
+
+  /**
+   * SOFAJRaft lets no node run whose log removes it. If no other voter stored that entry, they
+   * still need its vote, so it accepts every log that has the preceding joint configuration. That
+   * is committed, and makes the candidate ask a majority of the new voters.
+   *
+   * @param configurations those in this node's log, oldest first
+   */
+  public static RequestVoteRequest waiveEntriesAfterRemoval(
+      RequestVoteRequest request, String nodeId, List<StoredEntry> configurations) {
+    if (configurations.size() < 2) {
+      return request;
+    }
+    StoredEntry joint = configurations.get(configurations.size() - 2);
+    Membership before = requireNonNull(joint.findMembership());
+    Membership after = requireNonNull(configurations.getLast().findMembership());
+    return before.oldVoterIds().contains(nodeId)
+            && !after.getAllVoterIds().contains(nodeId)
+            && Set.copyOf(before.voterIds()).equals(after.getAllVoterIds())
+            && getCandidatePosition(request).isAtLeast(joint.getPosition())
+        ? request.toBuilder().setLastLogTerm(Long.MAX_VALUE).build()
+        : request;
   }
 }

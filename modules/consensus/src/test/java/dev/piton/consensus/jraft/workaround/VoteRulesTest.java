@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import dev.piton.consensus.jraft.TestLogs;
 import dev.piton.consensus.storage.LogPosition;
+import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.StoredEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +37,22 @@ class VoteRulesTest {
   void leaderDeniesOnlyPreVotes() {
     assertThat(VoteRules.mustDeny(createRequest(true, 10), POSITION, true)).isTrue();
     assertThat(VoteRules.mustDeny(createRequest(false, 10), POSITION, true)).isFalse();
+  }
+
+  @Test
+  void removedVoterWaivesOnlyEntriesAfterJointConfiguration() {
+    var joint = new Membership(List.of("outsider"), List.of("outsider", "voter"));
+    List<StoredEntry> log =
+        List.of(
+            TestLogs.createConfiguration(10, joint),
+            TestLogs.createConfiguration(11, new Membership(List.of("outsider"), List.of())));
+    RequestVoteRequest atJoint = createRequest(false, 10).toBuilder().setLastLogTerm(1).build();
+    RequestVoteRequest beforeJoint = atJoint.toBuilder().setLastLogIndex(9).build();
+
+    assertThat(VoteRules.waiveEntriesAfterRemoval(atJoint, "voter", log).getLastLogTerm())
+        .isEqualTo(Long.MAX_VALUE);
+    assertThat(VoteRules.waiveEntriesAfterRemoval(beforeJoint, "voter", log)).isSameAs(beforeJoint);
+    assertThat(VoteRules.waiveEntriesAfterRemoval(atJoint, "outsider", log)).isSameAs(atJoint);
   }
 
   @Test
