@@ -27,8 +27,9 @@ findings in this table come from the source; the stock parts were not measured a
 | `LocalSnapshotCopier` | Compares declared checksums but never verifies content. Restarts a partial file. An I/O error on the leader is fatal to the follower | Verified, resumable download |
 | Peer ids are addresses | A store cannot move, and a proxy cannot sit between two stores | Node ids, and an address book |
 
-The cost is code that we maintain. All of it plugs into the library's service interfaces, except the
-one workaround below.
+The cost is code that we maintain. The replacements plug into the library's service interfaces. This entry
+first claimed a single workaround besides them, and was not updated while they grew to fourteen: see
+[the last section](#isolating-the-workarounds).
 
 ## Results
 
@@ -86,7 +87,7 @@ its in-flight requests but stays in the state `Snapshot`, and ignores the instal
 
 Turning such a rejection into an error in our RPC client was rejected: the replicator reorders
 responses under its own lock, so a race would remain. Restarting the replicator needs the node's
-private lock. `StalledReplicators` instead sits in the library's package, detects exactly that state,
+private lock. `StalledReplicators` instead detects exactly that state,
 and restarts probing. The first regression test passed without the fix, because the two rejections
 must arrive in one order. The present one forces that order, and fails without the fix.
 
@@ -99,3 +100,20 @@ must arrive in one order. The present one forces that order, and fails without t
 - After a long download, the leader may have compacted the next entries, and the follower downloads
   another snapshot. That converges only if changed files transfer faster than they are written. It was
   not measured at hundreds of GB, or under sustained writes.
+
+## Isolating the workarounds
+
+A design review found 23 of the module's 64 files importing the library, ten interventions in its
+behavior, and no list of them. One that nobody had listed as missing, the pre-vote from outside a stale
+configuration, cost a cluster its leader ([membership changes](membership-changes.md)).
+
+| Option | Verdict |
+|---|---|
+| Write our own Raft | Rejected: all the fault evidence belongs to this one |
+| Patched copies of `NodeImpl` and `Replicator` | Would replace four workarounds, but means owning the library's two central classes. Not tried |
+| One package tree for the library, one package for the workarounds | Chosen. `docs/consensus.md` has the table |
+
+`storage` now has its own entry type, and two adapters implement the library's storage interfaces. The bytes on disk
+are unchanged. The two classes that sat in the library's package use reflection instead, which also removed the capture of
+the replicator group from an unrelated callback. The price is that a renamed member fails at run time rather than at compile
+time; each has a test that reaches it. The review expected about 150 lines fewer. The adapters made the module longer instead.

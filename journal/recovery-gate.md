@@ -91,8 +91,8 @@ not enabled. One process per voter cut the transitions per state from 17 to 4. A
 with three terms was an error in the property: it required a leader to hold entries that committed only
 in a later term.
 
-Not modelled: membership changes, snapshots, the override and liveness. They have tests and the
-arguments above only.
+Not modelled: snapshots and the override. They have tests and the arguments above only. Membership
+changes were not modelled either, and the argument above was wrong: see [membership changes](membership-changes.md).
 
 ## Tests with real replicas
 
