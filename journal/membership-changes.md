@@ -33,19 +33,21 @@ Three stores with old disks cannot tell themselves from the old cluster. Somethi
 
 The cost is availability. After a restart of all voters, or of one of two, a store that is configured and down is awaited.
 For a store that was never added this is unavoidable. For a removed one it would turn a postponed edit of the topology into
-an outage at the next power failure, so a removed store is exempt. That exemption was wrong three times:
+an outage at the next power failure, so I first exempted stores that the log had removed, with a file of past voters.
+That exemption was wrong four times:
 
 | Exempt if | Counterexample | Found by |
 |---|---|---|
 | The log has removed it | Five voters shrink to three and grow back, which one misses | Reasoning |
 | Also, a majority of the logged voters is no minority of all named stores | The store that was added again leads the next addition, and only its file names the fifth | Spin, after 7.7 million states |
 | The same, with files copied as documented | It is added again, another voter is removed and restarts empty, and one disk of three is lost | An independent review, with real processes |
+| Also, every voter answers with a log | The same, with old disks in place of empty ones | The same review |
 
-The model had hidden the last one, because I had changed its assumption to count removed stores among the lost minority.
-That is not the guarantee that the docs give. With the documented assumption Spin finds it in 137,000 states. The exemption
-now also needs every voter to answer with a log. The reviewer proposed deleting the exemption, which is simpler and needs no
-assumption. I kept it: what remains needs a name that is added again, a voter that misses it, and either skipped deployments
-or a removed store started from an old copy of its disk. `docs/consensus.md` states both.
+The model had hidden the third, because I had changed its assumption to count removed stores among the lost minority.
+That is not the guarantee that the docs give. With the documented assumption Spin finds it in 137,000 states. For the
+fourth I wrote another assumption into the docs. But a store with an old disk is exactly what the gate promises to survive, and
+the answers of that scenario are identical to those of a plain restart, so no exemption can be right. I deleted it, with its file and
+three conditions. The waiting store names the removed one in its log, and opens once the topology is copied, without a restart.
 
 ## Other faults of the kind
 
@@ -74,10 +76,8 @@ Three voters add a fourth, and then add a fifth ("grow") or remove one.
 | Remove | 2 | 2 | Elections | 1.4 million | safe |
 | Remove | 3 | 1 | Elections | 3.1 million | safe |
 | Remove the first leader | 3 | 1 | Elections | 2.8 million | safe |
-| Remove | 2 | 2 | The fourth was removed before | 1.4 million | safe |
 | Grow | 2 | 1 | Elections | 1.8 million | safe |
 | Grow | 2 | 2 | Restarts follow both changes | 9.4 million | safe |
-| Grow | 2 | 2 | The same; both were removed before | 9.5 million | safe |
 | Grow, awaiting only logged voters | 2 | 2 | Nodes 0 and 1 restart last | 26,000 | two leaders in a term |
 | Remove, with the library's pre-vote | 2 | 0 | Elections | 26 | no election |
 

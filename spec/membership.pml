@@ -20,15 +20,11 @@
  * - Configuration files are as stale as the product allows: that of a leader names the node that it
  *   adds, and no other file ever changes. A file is never rolled back.
  * - An entry commits, and a gate opens, as early as possible.
- * - FORMER_VOTERS were removed before step 0, and every node records that. Adding them again needs
- *   the documented deployment: the file of each node that stores the change names the added node.
- *   It also needs that no removed node runs on an older copy of its disk.
  *
  * Parameters: NODES, MAX_TERM, MAX_RESTARTS, and the bit sets FIRST, SECOND and THIRD. The
  * condition CAN_RESTART restricts the runs. Each of
- * NO_CONFIGURED_STORES, NO_PEER_CONFIGURATIONS, NO_REMOVAL_CHECK, NO_REMOVAL_LIMIT,
- * NO_EMPTY_CHECK, NO_DEPLOYMENT, NO_OUTSIDE_PRE_VOTE, NO_REMOVED_VOTE and NO_VOTER_BOUND removes one
- * rule.
+ * NO_CONFIGURED_STORES, NO_PEER_CONFIGURATIONS, NO_OUTSIDE_PRE_VOTE, NO_REMOVED_VOTE and
+ * NO_VOTER_BOUND removes one rule.
  */
 
 #ifndef CAN_RESTART
@@ -40,7 +36,6 @@
 #define HAS(set, node) (((set) >> (node)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define FOR_NODES(node) for (node : 0 .. NODES - 1)
 
 #define STEPS 5
@@ -53,9 +48,6 @@
   (IS_MAJORITY(set, NEW_VOTERS(step)) && IS_MAJORITY(set, OLD_VOTERS(step)))
 
 #define IS_MINORITY(set, voters) (2 * COUNT((set) & (voters)) < COUNT(voters))
-#ifndef FORMER_VOTERS
-#define FORMER_VOTERS 0
-#endif
 
 mtype = { probing, catching_up, open };
 
@@ -86,8 +78,8 @@ byte restart_count;
 byte i;
 byte subset;
 
-hidden byte peer, k, set, running, highest_term, last_step, named, former, recovered, missing, granted;
-hidden byte logged, has_leader, result, can_elect;
+hidden byte peer, k, set, running, highest_term, last_step, named, recovered, granted;
+hidden byte has_leader, result, can_elect;
 hidden int highest_log, new_bound;
 
 #define self nodes[i]
@@ -163,16 +155,14 @@ inline count_votes(candidate, node_set) {
 /* ProbeRound: sets result to whether the answers of responders suffice, and new_bound. */
 inline evaluate_round(responders) {
   find_most_recent_log(responders);
-  highest_term = 0; named = 0; former = FORMER_VOTERS; recovered = 0; has_leader = false;
-  new_bound = 0; logged = 0;
+  highest_term = 0; named = 0; recovered = 0; has_leader = false;
+  new_bound = 0;
   FOR_NODES(k) {
     if
     :: HAS(responders, k) ->
-       logged = logged | (nodes[k].log -> BIT(k) : 0);
        highest_term = MAX(highest_term, nodes[k].term);
        recovered = recovered | (nodes[k].phase == open -> BIT(k) : 0);
        named = named | nodes[k].configured;
-       former = former | (nodes[k].log -> FIRST | (nodes[k].step -> SECOND : 0) : 0);
 #ifdef NO_VOTER_BOUND
        new_bound = highest_log
 #else
@@ -191,21 +181,8 @@ inline evaluate_round(responders) {
 #elif defined(NO_PEER_CONFIGURATIONS)
   named = self.configured;
 #endif
-#ifdef NO_REMOVAL_CHECK
-  former = ALL;
-#endif
-  set = (highest_log -> VOTERS(last_step) : named);
-  named = named | set;
-  missing = named & ~(responders);
-  result = highest_log != 0 && (missing & (set | ~former)) == 0;
-#ifndef NO_EMPTY_CHECK
-  result = result && (set & ~logged) == 0;
-#endif
-#ifndef NO_REMOVAL_LIMIT
-  set = MIN(COUNT(NEW_VOTERS(last_step)), COUNT(OLD_VOTERS(last_step)));
-  result = result && 2 * (set / 2 + 1) >= COUNT(named);
-#endif
-  result = result || missing == 0 || has_leader && IS_QUORUM(recovered, last_step)
+  named = named | (highest_log -> VOTERS(last_step) : 0);
+  result = (named & ~(responders)) == 0 || has_leader && IS_QUORUM(recovered, last_step)
 }
 
 inline check_election() {
@@ -279,7 +256,7 @@ inline open_gate_at_bound() {
 inline probe_peers() {
   evaluate_round(subset);
   if
-  :: result && !(FORMER_VOTERS && committed_step == 4 && (damaged & logged & ~THIRD)) ->
+  :: result ->
      assert(highest_log != 0); /* The node would start a new cluster. */
      self.term = highest_term; self.phase = catching_up; self.bound = new_bound;
      open_gate_at_bound()
@@ -309,9 +286,6 @@ inline receive_log(leader_node) {
     CAN_SEND(leader_node) ->
     highest_term = nodes[leader_node].term; follow_term(i, highest_term);
     self.log = nodes[leader_node].log; self.step = nodes[leader_node].step;
-#if FORMER_VOTERS && !defined(NO_DEPLOYMENT)
-    self.configured = self.configured | NEW_VOTERS(self.step);
-#endif
     open_gate_at_bound();
     set = nodes[leader_node].tally | BIT(i);
     if

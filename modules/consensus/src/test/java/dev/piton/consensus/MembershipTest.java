@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.consensus.ConsensusException.Reason;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,14 +80,7 @@ class MembershipTest {
       assertThat(awaitFailure(leader.log.removeVoter(leader.id))).isEqualTo(Reason.INVALID_REQUEST);
 
       List<TestNode> voters = cluster.listOthers(dead);
-      voters.forEach(cluster::stopNode);
-      for (TestNode node : voters) {
-        Files.deleteIfExists(node.directory.resolve("past-voters")); // The log restores it.
-        cluster.startNode(node);
-      }
-      voters.forEach(TestCluster::readValues);
-
-      // An empty disk may hide that the dead voter was added again.
+      // A lost log may hide that the dead voter was added again.
       voters.forEach(cluster::stopNode);
       follower.wipeDisk();
       for (TestNode node : voters) {

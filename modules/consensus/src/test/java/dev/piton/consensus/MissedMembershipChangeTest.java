@@ -63,16 +63,18 @@ class MissedMembershipChangeTest {
   }
 
   @Test
-  void removedVoterWithEmptyDiskDoesNotCompleteOldMembership() throws Exception {
+  void removedVoterWithOldDiskDoesNotCompleteOldMembership() throws Exception {
     TestNode added = cluster.addVoter(leader, "store-3");
     leader.log.removeVoter(added.id).join();
     readValues(stale);
     cluster.stopNode(stale);
+    Path leaderDisk = leader.copyDisk();
+    Path followerDisk = follower.copyDisk();
     leader.log.addVoter(cluster.getAddress(leader, added)).join();
     leader.log.removeVoter(follower.id).join();
     commitAndStopAll();
-    leader.wipeDisk();
-    follower.wipeDisk();
+    leader.restoreDisk(leaderDisk);
+    follower.restoreDisk(followerDisk);
 
     assertOldVotersAwait("store-3");
     assertAllRecover(cluster.listOthers(follower));

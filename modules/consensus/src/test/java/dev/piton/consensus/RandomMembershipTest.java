@@ -117,7 +117,7 @@ class RandomMembershipTest {
       cluster.startNode(node);
     }
     TestCluster.assertNoLeader(early.toArray(TestNode[]::new));
-    // A removed store that is still configured may be awaited.
+    // A removed store that is still configured is awaited.
     for (TestNode node : cluster.nodes) {
       if (voters.stream().anyMatch(voter -> voter.voterIds.contains(node.id))) {
         cluster.startNode(node);

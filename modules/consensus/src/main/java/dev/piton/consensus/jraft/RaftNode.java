@@ -6,11 +6,11 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import dev.piton.consensus.Voter;
 import dev.piton.consensus.jraft.workaround.Elections;
 import dev.piton.consensus.jraft.workaround.ForgedRequests;
 import dev.piton.consensus.jraft.workaround.RaftTimers;
 import dev.piton.consensus.recovery.GatedReplica;
-import dev.piton.consensus.recovery.KnownStores;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.ReplicaStorage;
@@ -29,13 +29,11 @@ final class RaftNode implements GatedReplica {
   final NodeImpl node;
   final Elections elections;
   private final ReplicaStorage storage;
-  private final KnownStores knownStores;
+  private volatile List<String> configuredIds = List.of();
 
-  RaftNode(
-      String nodeId, ReplicaStorage storage, KnownStores knownStores, Duration electionTimeout) {
+  RaftNode(String nodeId, ReplicaStorage storage, Duration electionTimeout) {
     this.nodeId = nodeId;
     this.storage = storage;
-    this.knownStores = knownStores;
     elections = new Elections(nodeId, electionTimeout, System::nanoTime);
     node = new NodeImpl("piton-" + GROUP_COUNT.incrementAndGet(), PeerIds.toPeerId(nodeId));
   }
@@ -43,6 +41,10 @@ final class RaftNode implements GatedReplica {
   boolean start(NodeOptions options) {
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     return ScopedValue.where(RaftTimers.ELECTIONS, elections).call(() -> node.init(options));
+  }
+
+  void setConfiguredStores(List<Voter> stores) {
+    configuredIds = stores.stream().map(Voter::nodeId).toList();
   }
 
   Optional<String> getLeaderId() {
@@ -85,8 +87,7 @@ final class RaftNode implements GatedReplica {
             leader,
             System.currentTimeMillis(),
             synced,
-            knownStores.getConfiguredIds(),
-            knownStores.getPastVoterIds());
+            configuredIds);
       }
     }
   }

@@ -14,7 +14,6 @@ import dev.piton.consensus.Voter;
 import dev.piton.consensus.jraft.workaround.CommitNotifier;
 import dev.piton.consensus.jraft.workaround.StalledReplicators;
 import dev.piton.consensus.jraft.workaround.SuspendSignal;
-import dev.piton.consensus.recovery.KnownStores;
 import dev.piton.consensus.recovery.RecoveryGate;
 import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.consensus.transport.AddressBook;
@@ -44,7 +43,6 @@ public final class Replica implements ReplicatedLog {
   private final Lifecycle lifecycle;
   private final ReplicaStorage storage;
   private final AddressBook addressBook;
-  private final KnownStores knownStores;
   private final TransportClient client;
   private final TransportServer server;
   private final RaftNode raftNode;
@@ -138,12 +136,11 @@ public final class Replica implements ReplicatedLog {
     var tls = new MutualTls(options.tls());
     addressBook = new AddressBook(options.dataDirectory().resolve("addresses"), options.voters());
     client = new TransportClient(options.nodeId(), tls, addressBook);
-    knownStores = new KnownStores(options.dataDirectory().resolve("past-voters"), options.voters());
-    knownStores.recordVoters(storage.listLoggedVoterIds());
-    raftNode = new RaftNode(options.nodeId(), storage, knownStores, options.electionTimeout());
+    raftNode = new RaftNode(options.nodeId(), storage, options.electionTimeout());
+    raftNode.setConfiguredStores(options.voters());
     proposals = new Proposals(lifecycle);
     reads = new Reads(lifecycle);
-    gate = new RecoveryGate(options, knownStores, raftNode, client);
+    gate = new RecoveryGate(options, raftNode, client);
     administration = new Administration(raftNode, addressBook, lifecycle, gate::probePeer);
     gateThread = Thread.ofPlatform().daemon().name("raft-recovery-gate").unstarted(this::runGate);
     var commitNotifier = new CommitNotifier(client);
@@ -299,7 +296,7 @@ public final class Replica implements ReplicatedLog {
   @Override
   public void updateAddresses(List<Voter> addresses) {
     addressBook.setConfiguredAddresses(addresses);
-    knownStores.setConfiguredStores(addresses);
+    raftNode.setConfiguredStores(addresses);
   }
 
   @Override

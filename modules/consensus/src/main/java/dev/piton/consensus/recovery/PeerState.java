@@ -14,8 +14,7 @@ import java.util.List;
  * @param recovered whether the replica's gate is open
  * @param leader whether the replica leads {@code term}
  * @param timeMillis the replica's wall clock
- * @param configuredIds see {@link KnownStores}
- * @param pastVoterIds see {@link KnownStores}
+ * @param configuredIds the stores in the replica's configuration
  */
 public record PeerState(
     long term,
@@ -26,8 +25,7 @@ public record PeerState(
     boolean leader,
     long timeMillis,
     LogPosition syncedPosition,
-    List<String> configuredIds,
-    List<String> pastVoterIds) {
+    List<String> configuredIds) {
   public byte[] encode() {
     return Binary.encode(output -> {
       output.writeLong(term);
@@ -42,7 +40,6 @@ public record PeerState(
       output.writeLong(syncedPosition.term());
       output.writeLong(syncedPosition.index());
       Binary.writeList(output, configuredIds, output::writeUTF);
-      Binary.writeList(output, pastVoterIds, output::writeUTF);
     });
   }
 
@@ -68,7 +65,6 @@ public record PeerState(
         leader,
         timeMillis,
         extended ? new LogPosition(input.readLong(), input.readLong()) : lastPosition,
-        extended ? Binary.readList(input, input::readUTF) : List.of(),
         extended ? Binary.readList(input, input::readUTF) : List.of());
   }
 }

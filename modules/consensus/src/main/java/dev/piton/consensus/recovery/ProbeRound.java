@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
@@ -36,7 +35,8 @@ record ProbeRound(
   /**
    * Returns every store that may be a voter. Even the most recent log is stale if the voters that
    * stored a later membership have lost it. The leader that left this log's membership was one of
-   * its voters, and its configuration names the store that it added.
+   * its voters, and its configuration names the store that it added. A store that this log has
+   * removed is no exception: it may have been added again.
    */
   Set<String> getPossibleVoterIds() {
     Set<String> nodeIds = getMembership().getAllVoterIds();
@@ -44,37 +44,12 @@ record ProbeRound(
     return nodeIds;
   }
 
-  /** Returns the possible voters that have not answered, and are neither lost nor removed. */
+  /** Returns the possible voters that have not answered and are not declared lost. */
   List<String> getMissingPeerIds() {
     Set<String> nodeIds = getPossibleVoterIds();
-    nodeIds.removeAll(getRemovedIds(nodeIds.size()));
     nodeIds.removeAll(states.keySet());
     nodeIds.removeAll(lostPeerIds);
     return List.copyOf(nodeIds);
-  }
-
-  /**
-   * Returns the past voters that the most recent log has removed, unless they may have been added
-   * again. That needs a majority of its voters to have lost the later membership. They could be a
-   * minority of {@code possibleVoterCount}, or include a store that was removed since and whose
-   * data was deleted.
-   */
-  private Set<String> getRemovedIds(int possibleVoterCount) {
-    Membership membership = findLoggedMembership().orElse(Membership.EMPTY);
-    int voterCount = membership.voterIds().size();
-    if (!membership.oldVoterIds().isEmpty()) {
-      voterCount = Math.min(voterCount, membership.oldVoterIds().size());
-    }
-    Set<String> nodeIds = new TreeSet<>();
-    boolean everyVoterHasLog =
-        membership.getAllVoterIds().stream()
-            .map(states::get)
-            .allMatch(state -> state != null && !state.membership().voterIds().isEmpty());
-    if (voterCount > 0 && everyVoterHasLog && 2 * (voterCount / 2 + 1) >= possibleVoterCount) {
-      states.values().forEach(state -> nodeIds.addAll(state.pastVoterIds()));
-      nodeIds.removeAll(membership.getAllVoterIds());
-    }
-    return nodeIds;
   }
 
   long getHighestTerm() {

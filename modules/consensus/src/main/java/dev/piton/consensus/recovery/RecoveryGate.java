@@ -1,6 +1,7 @@
 package dev.piton.consensus.recovery;
 
 import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.Voter;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.transport.TransportClient;
 import java.io.IOException;
@@ -44,7 +45,6 @@ public final class RecoveryGate {
 
   private final ReplicatedLogOptions options;
   private final List<String> initialVoterIds;
-  private final KnownStores knownStores;
   private final GatedReplica replica;
   private final PeerClocks clocks;
   private final Prober prober;
@@ -59,14 +59,9 @@ public final class RecoveryGate {
   private volatile boolean open;
   private volatile List<String> awaitedPeerIds = List.of();
 
-  public RecoveryGate(
-      ReplicatedLogOptions options,
-      KnownStores knownStores,
-      GatedReplica replica,
-      TransportClient client) {
+  public RecoveryGate(ReplicatedLogOptions options, GatedReplica replica, TransportClient client) {
     this.options = options;
-    this.initialVoterIds = KnownStores.listNodeIds(options.voters());
-    this.knownStores = knownStores;
+    this.initialVoterIds = options.voters().stream().map(Voter::nodeId).toList();
     this.replica = replica;
     this.clocks = new PeerClocks(options.nodeId());
     this.prober = new Prober(client, clocks);
@@ -122,7 +117,6 @@ public final class RecoveryGate {
     }
     long intervalCount = 0;
     do {
-      recordVoters();
       if (!open) {
         advanceRecovery();
       }
@@ -131,15 +125,10 @@ public final class RecoveryGate {
       }
     } while (!stopSignal.await(
         (open ? OPEN_INTERVAL : CLOSED_INTERVAL).toMillis(), TimeUnit.MILLISECONDS));
-    recordVoters();
   }
 
   public void stop() {
     stopSignal.countDown();
-  }
-
-  private void recordVoters() {
-    knownStores.recordVoters(replica.readState(open).membership().getAllVoterIds());
   }
 
   private void advanceRecovery() throws IOException {

@@ -1,7 +1,5 @@
 package dev.piton.consensus.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
@@ -12,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** A replica's data directory: its identity, term, log and snapshots. Thread-safe. */
@@ -126,17 +123,6 @@ public final class ReplicaStorage implements AutoCloseable {
       return logged;
     }
     return snapshot == null ? Membership.EMPTY : snapshot.getMembership();
-  }
-
-  /** Returns the voters of every configuration in the snapshot and the log. */
-  public Set<String> listLoggedVoterIds() {
-    StoredSnapshot snapshot = snapshots.peekLatest();
-    Set<String> nodeIds =
-        (snapshot == null ? Membership.EMPTY : snapshot.getMembership()).getAllVoterIds();
-    for (StoredEntry entry : log.listConfigurations()) {
-      nodeIds.addAll(requireNonNull(entry.findMembership()).getAllVoterIds());
-    }
-    return nodeIds;
   }
 
   @Override

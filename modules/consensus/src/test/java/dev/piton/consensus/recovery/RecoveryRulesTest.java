@@ -15,21 +15,11 @@ class RecoveryRulesTest {
   private static final Membership MEMBERSHIP = new Membership(VOTER_IDS, List.of());
   private static final PeerState WIPED =
       new PeerState(
-          0,
-          LogPosition.EMPTY,
-          0,
-          Membership.EMPTY,
-          false,
-          false,
-          0,
-          LogPosition.EMPTY,
-          VOTER_IDS,
-          List.of());
+          0, LogPosition.EMPTY, 0, Membership.EMPTY, false, false, 0, LogPosition.EMPTY, VOTER_IDS);
 
   private static PeerState createRecoveredState(long term, boolean leader) {
     var position = new LogPosition(2, 10);
-    return new PeerState(
-        term, position, 0, MEMBERSHIP, true, leader, 0, position, List.of(), List.of());
+    return new PeerState(term, position, 0, MEMBERSHIP, true, leader, 0, position, List.of());
   }
 
   private static ProbeRound createRound(PeerState... states) {
@@ -57,8 +47,7 @@ class RecoveryRulesTest {
   void awaitsOldAndNewVotersOfMostRecentLog() {
     var joint = new Membership(List.of("a", "b", "f"), List.of("a", "b", "c"));
     var position = new LogPosition(3, 5);
-    var recent =
-        new PeerState(3, position, 0, joint, true, false, 0, position, List.of(), List.of());
+    var recent = new PeerState(3, position, 0, joint, true, false, 0, position, List.of());
 
     assertThat(createRound(createRecoveredState(2, false), recent).getMissingPeerIds())
         .containsExactly("c", "f");
