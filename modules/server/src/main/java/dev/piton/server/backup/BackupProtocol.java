@@ -22,6 +22,7 @@ import java.util.Set;
  */
 final class BackupProtocol {
   static final String PATH = "/v1/backup";
+  private static final int COPY_BUFFER_BYTES = 1 << 20;
 
   /**
    * @param knownFiles the SHA-256 values of the files whose content is to be omitted
@@ -68,9 +69,20 @@ final class BackupProtocol {
       output.writeUTF(sha256);
       output.writeBoolean(hasContent);
       if (hasContent) {
-        Files.copy(path, output);
+        copyFile(path, output);
       }
       output.flush();
+    }
+  }
+
+  /** Reads on a platform thread, so that a slow disk does not pin the request's carrier. */
+  private static void copyFile(Path path, DataOutputStream output) throws IOException {
+    byte[] buffer = new byte[COPY_BUFFER_BYTES];
+    try (InputStream input = Files.newInputStream(path)) {
+      int byteCount;
+      while ((byteCount = BlockingCalls.runCall(() -> input.read(buffer))) >= 0) {
+        output.write(buffer, 0, byteCount);
+      }
     }
   }
 

@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with 4 cores whose reads or syncs block. */
 class SlowDiskTest {
@@ -48,9 +50,11 @@ class SlowDiskTest {
     }
   }
 
-  @Test
-  void leaderWithHungReadsHandsOverAndAnswersHealthChecks() throws Exception {
-    List<String> targets = landFiles("store");
+  @ParameterizedTest
+  @ValueSource(ints = {0, FILE_COUNT})
+  void leaderWithHungReadsHandsOverAndAnswersHealthChecks(int coldReadCount) throws Exception {
+    String directory = "store" + coldReadCount;
+    List<String> targets = landFiles(directory);
     TestNode store = CLUSTER.getNodes("store").getLast();
     FaultyDisk disk = startLeader(store);
     HttpApi api = CLUSTER.getApi(store);
@@ -58,12 +62,16 @@ class SlowDiskTest {
     disk.startFault(Fault.HUNG_READS, "");
     disk.startFault(Fault.HUNG_SYNCS, "");
     try {
-      var _ = targets.stream().map(target -> startRead(api, target)).toList();
+      var _ = targets.stream().limit(coldReadCount).map(target -> startRead(api, target)).toList();
+      if (coldReadCount == 0) {
+        var _ = CompletableFuture.runAsync(() -> landFiles("pending"), Thread::startVirtualThread);
+      }
 
       waitForSuccessor(store, Duration.ofSeconds(5));
+      assertThat(disk.countEvents("hang")).isGreaterThanOrEqualTo(coldReadCount / 2);
       assertThat(startRead(api, "/healthz").get(5, SECONDS).statusCode()).isEqualTo(503);
       assertThat(startRead(api, "/metrics").get(5, SECONDS).statusCode()).isEqualTo(200);
-      CompletableFuture.runAsync(() -> landFiles("successor")).get(10, SECONDS);
+      CompletableFuture.runAsync(() -> landFiles(directory + "/after")).get(10, SECONDS);
     } finally {
       disk.stopFault(Fault.HUNG_READS);
       disk.stopFault(Fault.HUNG_SYNCS);
@@ -71,7 +79,7 @@ class SlowDiskTest {
     CLUSTER.waitUntilReady(store);
     assertThat(CheckedLoad.sendUntilAnswered(api, "GET", targets.getFirst(), NO_BODY).body())
         .asString(UTF_8)
-        .isEqualTo(createContent("store", 0));
+        .isEqualTo(createContent(directory, 0));
   }
 
   @Test
