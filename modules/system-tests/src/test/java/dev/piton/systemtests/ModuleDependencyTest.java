@@ -35,7 +35,7 @@ class ModuleDependencyTest {
     "store, io model api history consensus",
     "cache, io model api history",
     "workspace, model api history",
-    "git, model api",
+    "git, model api history",
     "server, io model api history client consensus store cache security config",
     "cluster, io model api client security config",
     "sim, io model api history client cache workspace git cluster security config",
