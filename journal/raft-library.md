@@ -104,7 +104,7 @@ must arrive in one order. The present one forces that order, and fails without t
 ## Isolating the workarounds
 
 A design review found 23 of the module's 64 files importing the library, ten interventions in its
-behavior, and no list of them. One that nobody had listed as missing, the pre-vote from outside a stale
+behavior, and no list of them. One that was missing, for the pre-vote from outside a stale
 configuration, cost a cluster its leader ([membership changes](membership-changes.md)).
 
 | Option | Verdict |

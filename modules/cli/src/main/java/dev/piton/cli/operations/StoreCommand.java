@@ -76,6 +76,12 @@ public final class StoreCommand {
     @Override
     public void run(Invocation invocation) throws IOException {
       runOperation(invocation, Membership.Operation.REMOVE, name, json);
+      invocation
+          .getStderr()
+          .printLine(
+              "Unless it will be added again, delete "
+                  + TerminalText.escapeLine(name)
+                  + " from the topology and deploy. Until then, a restart of all stores waits for it.");
     }
   }
 

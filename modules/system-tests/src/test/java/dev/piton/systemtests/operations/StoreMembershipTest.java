@@ -105,7 +105,9 @@ class StoreMembershipTest {
 
     assertThat(runStoreCommand("remove", "store-1").assertExitCode(1).stderr())
         .contains("without a healthy majority", "store-2");
-    assertThat(changeMembership("remove", "store-2").get("voters")).hasSize(2);
+    CommandResult removal = runStoreCommand("remove", "store-2").assertExitCode(0);
+    assertThat(removal.parseJson().get("voters")).hasSize(2);
+    assertThat(removal.stderr()).contains("delete store-2 from the topology");
   }
 
   private long landUntilStopped(AtomicBoolean isStopping) {
