@@ -1,15 +1,11 @@
 package dev.piton.api;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import java.time.OffsetDateTime;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     changeset until the path is touched again
  * @param ranges consecutive, from the first line; adjacent ranges have different origins
  */
-public record Blame(HistoryPoint lastChange, List<Range> ranges) {
+public record Blame(HistoryPoint lastChange, BlameRanges ranges) {
   /** A changeset and its sequence, which is null for a draft. */
   public record HistoryPoint(ChangesetId changeset, @Nullable Long sequence) {
     private void writeTo(Encoder encoder) {
@@ -42,46 +38,28 @@ public record Blame(HistoryPoint lastChange, List<Range> ranges) {
           changeset.description().time());
     }
 
-    private void writeTo(Encoder encoder) {
+    void writeTo(Encoder encoder) {
       point.writeTo(encoder);
       encoder.writeString(author).writeTime(time);
     }
 
-    private static Origin readFrom(Decoder decoder) {
+    static Origin readFrom(Decoder decoder) {
       return new Origin(HistoryPoint.readFrom(decoder), decoder.readString(), decoder.readTime());
     }
   }
 
   public record Range(int lineCount, Origin origin) {}
 
-  public Blame {
-    ranges = List.copyOf(ranges);
+  public Blame(HistoryPoint lastChange, List<Range> ranges) {
+    this(lastChange, BlameRanges.create(ranges.size(), ranges::get));
   }
 
-  /** Writes each distinct origin once. */
   public void writeTo(Encoder encoder) {
-    Map<Origin, Integer> indexes = new LinkedHashMap<>();
-    ranges.forEach(range -> indexes.putIfAbsent(range.origin(), indexes.size()));
     lastChange.writeTo(encoder);
-    encoder.writeList(indexes.keySet(), Origin::writeTo);
-    encoder.writeList(
-        ranges,
-        (range, output) ->
-            output
-                .writeVarint(range.lineCount())
-                .writeVarint(requireNonNull(indexes.get(range.origin()))));
+    ranges.writeTo(encoder);
   }
 
   public static Blame readFrom(Decoder decoder) {
-    HistoryPoint lastChange = HistoryPoint.readFrom(decoder);
-    List<Origin> origins = decoder.readList(Origin::readFrom);
-    return new Blame(
-        lastChange,
-        decoder.readList(input -> {
-          int lineCount = input.readInt();
-          int index = input.readInt();
-          Decoder.check(index < origins.size(), "a blame range refers to an unknown origin");
-          return new Range(lineCount, origins.get(index));
-        }));
+    return new Blame(HistoryPoint.readFrom(decoder), BlameRanges.readFrom(decoder));
   }
 }

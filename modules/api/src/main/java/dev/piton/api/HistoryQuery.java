@@ -57,7 +57,7 @@ public record HistoryQuery(
 
   public static HistoryQuery readFrom(Decoder decoder) {
     return new HistoryQuery(
-        decoder.readList(Decoder::readPath),
+        decoder.readList(new ChargedPathReader("history path count")),
         decoder.readVarint(),
         decoder.readVarint(),
         decoder.readBoolean(),

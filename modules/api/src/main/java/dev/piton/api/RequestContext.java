@@ -2,6 +2,7 @@ package dev.piton.api;
 
 import java.time.Duration;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /**
  * What a node's admission control knows of the request on the calling thread. A {@link Repository}
@@ -36,6 +37,31 @@ public interface RequestContext {
    * so that small ones do not wait behind it.
    */
   default void expectResponseBytes(long sizeBytes) {}
+
+  /**
+   * Throws UNAVAILABLE if the request is past its deadline or its client has gone. Work that
+   * neither waits nor writes calls it between steps.
+   */
+  default void checkDeadline() {}
+
+  /**
+   * Charges the request for data whose size depends on its input or on the repository, before or
+   * right after allocating it. The charge is the greatest {@code sizeBytes} so far, and a small one
+   * is free. It never waits: it throws OVERLOADED if the memory is in use, and TOO_LARGE past the
+   * node's limit for one request.
+   */
+  default void holdMemory(long sizeBytes) {}
+
+  /**
+   * Returns the result of {@code read}. If {@link #holdMemory} finds the memory in use, this waits
+   * for it while holding nothing and runs {@code read} again, so that must be repeatable.
+   */
+  default <T> T computeWithMemory(Supplier<T> read) {
+    return read.get();
+  }
+
+  /** Ends the charge of {@link #holdMemory} before the request ends. */
+  default void releaseMemory() {}
 
   /**
    * As {@link Deadline#awaitResult}, for a wait during which the request holds no data. It may lend

@@ -3,14 +3,12 @@ package dev.piton.api;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
-import dev.piton.model.Limits;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** One part of a fetch. A client lists what it wants, and never the objects that it has. */
@@ -79,18 +77,9 @@ public sealed interface Want {
     }
   }
 
-  /**
-   * Reads the wants of one fetch. Their paths are counted together, because a short path takes 30
-   * times its encoded size in memory.
-   */
+  /** Reads the wants of one fetch. Their paths are counted together. */
   static List<Want> readWants(Decoder decoder) {
-    AtomicInteger pathCount = new AtomicInteger();
-    Function<Decoder, RepositoryPath> pathReader =
-        input -> {
-          Limits.checkLimit(
-              "fetch path count", pathCount.incrementAndGet(), Limits.MAX_FETCH_PATH_COUNT);
-          return input.readPath();
-        };
+    ChargedPathReader pathReader = new ChargedPathReader("fetch path count");
     return decoder.readList(input -> readWant(input, pathReader));
   }
 

@@ -75,7 +75,8 @@ final class BlameTracker {
   }
 
   static int estimateHeapBytes(Blame blame) {
-    return 500 + 150 * blame.ranges().size();
+    return (int)
+        Math.min(Integer.MAX_VALUE / MAX_VERSION_COUNT, 500 + blame.ranges().estimateHeapBytes());
   }
 
   Blame readBlame(ChangesetId changeset, long sequence, RepositoryPath path) {

@@ -10,6 +10,7 @@ import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -23,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  * passes. Runs on the calling thread.
  */
 final class Dispatch {
+  private static final int FIRST_READ_BYTES = 16 << 10;
+
+  /** A body, and the blame or the history that is decoded from it. */
+  private static final int DECODED_SIZE_FACTOR = 5;
+
   /** The silence within an answer after which another node is asked. */
   static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -282,8 +288,23 @@ final class Dispatch {
       boolean canFailOver = call.kind().isHedged && (hasUntriedEndpoint() || !pending.isEmpty());
       attempt.setReadTimeout(
           canFailOver && remaining.compareTo(STALL_TIMEOUT) > 0 ? STALL_TIMEOUT : remaining);
-      return attempt.readAllBytes();
+      return call.kind() == Call.Kind.QUERY ? readChargedBody(attempt) : attempt.readAllBytes();
     }
+  }
+
+  /** The size of a blame or a history is not known before it arrives. */
+  private static byte[] readChargedBody(Attempt attempt) throws IOException {
+    byte[] body = attempt.readNBytes(FIRST_READ_BYTES);
+    for (int length = FIRST_READ_BYTES; body.length == length; length *= 2) {
+      // The body, and its copy of twice the length.
+      RequestContext.getCurrent().holdMemory(3L * length);
+      body = Arrays.copyOf(body, 2 * length);
+      int readBytes = attempt.readNBytes(body, length, length);
+      body = readBytes == length ? body : Arrays.copyOf(body, length + readBytes);
+    }
+    // Charged here, since a decoder reports any failure as corrupt data.
+    RequestContext.getCurrent().holdMemory((long) DECODED_SIZE_FACTOR * body.length);
+    return body;
   }
 
   private @Nullable PitonException getError() {

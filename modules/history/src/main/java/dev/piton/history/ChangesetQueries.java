@@ -1,8 +1,10 @@
 package dev.piton.history;
 
 import dev.piton.api.Blobs;
+import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.LogEntry;
@@ -29,6 +31,11 @@ import java.util.stream.Collectors;
 
 /** The paged queries that read changesets: show and log. Thread-safe. */
 final class ChangesetQueries {
+  /** What each takes in an answer, beside its text. */
+  private static final long FILE_BYTES = 256;
+
+  private static final long PATH_BYTES = 80;
+
   private final Repository repository;
   private final CursorCodec<RepositoryPath> showCursors;
 
@@ -52,13 +59,20 @@ final class ChangesetQueries {
     Changeset changeset = repository.readChangeset(id);
     Description description = changeset.description();
     List<FileChange> changes =
-        FileLists.readFiles(
+        FileLists.readPage(
             repository,
             changeset.files(),
             cursor == null ? RepositoryPath.ROOT : cursor.position(),
-            page.limit() + 1);
-    List<ShowPage.File> files =
-        changes.stream().limit(page.limit()).map(ChangesetQueries::toShowFile).toList();
+            page.limit());
+    List<ShowPage.File> files = changes.stream().map(ChangesetQueries::toShowFile).toList();
+    long heldBytes =
+        holdText(
+            description.message(),
+            changes.stream().mapToLong(ChangesetQueries::estimateBytes).sum());
+    heldBytes = holdText(description.requireUnchanged(), heldBytes);
+    String guardedPaths = Blobs.readText(repository, description.requireUnchanged());
+    RequestContext.getCurrent()
+        .holdMemory(heldBytes + PATH_BYTES * guardedPaths.chars().filter(c -> c == 0).count());
     return new ShowPage(
         id,
         changeset.sequence(),
@@ -70,10 +84,10 @@ final class ChangesetQueries {
         Blobs.readText(repository, description.message()),
         description.gitCommit() == null ? null : description.gitCommit().hex(),
         description.draft(),
-        Text.parsePaths(Blobs.readText(repository, description.requireUnchanged())),
+        Text.parsePaths(guardedPaths),
         changeset.files().getFileCount(),
         files,
-        changes.size() > page.limit()
+        !files.isEmpty() && !FileLists.endsWith(changeset.files(), files.getLast().path())
             ? showCursors.encodeCursor(id, files.getLast().path())
             : null);
   }
@@ -94,18 +108,35 @@ final class ChangesetQueries {
             .filter(draft -> FileLists.touchesPaths(repository, draft.changeset().files(), paths))
             .limit(count)
             .collect(Collectors.toCollection(ArrayList::new));
+    List<ChangesetId> ids =
+        headers.stream().map(Header::id).collect(Collectors.toCollection(ArrayList::new));
     if (headers.size() < count) {
       HistoryQuery query =
           new HistoryQuery(paths, 0, stack.getBaseSequence(), true, count - headers.size());
-      headers.addAll(LogEntries.readHeaders(repository, repository.readHistory(query)));
+      List<HistoryEntry> history = repository.readHistory(query);
+      history.forEach(entry -> ids.add(entry.changeset()));
+      headers.addAll(LogEntries.readHeaders(repository, history));
     }
     List<LogEntry> entries =
         LogEntries.readEntries(repository, headers.subList(0, Math.min(headers.size(), count - 1)));
     String next =
-        entries.size() < headers.size()
-            ? logCursors.encodeCursor(snapshot.changeset(), headers.get(entries.size()).id())
+        entries.size() < ids.size()
+            ? logCursors.encodeCursor(snapshot.changeset(), ids.get(entries.size()))
             : null;
     return new LogPage(snapshot.changeset(), snapshot.sequence(), entries, next);
+  }
+
+  /** Charges {@code text} on top of {@code heldBytes}, and returns the sum. */
+  private static long holdText(Text text, long heldBytes) {
+    long totalBytes = heldBytes + LogEntries.TEXT_FACTOR * LogEntries.getTextBytes(text);
+    RequestContext.getCurrent().holdMemory(totalBytes);
+    return totalBytes;
+  }
+
+  private static long estimateBytes(FileChange change) {
+    return FILE_BYTES
+        + change.path().toString().length()
+        + (change.copySource() == null ? 0 : change.copySource().path().toString().length());
   }
 
   private static ShowPage.File toShowFile(FileChange change) {

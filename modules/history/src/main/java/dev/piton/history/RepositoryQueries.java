@@ -1,10 +1,11 @@
 package dev.piton.history;
 
-import dev.piton.api.Blame;
+import dev.piton.api.BlameRanges;
 import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
 import dev.piton.api.ReadHint;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.BlameResult;
 import dev.piton.api.query.DiffPage;
@@ -22,7 +23,6 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,21 +65,9 @@ public final class RepositoryQueries implements Queries {
   @Override
   public BlameResult blameFile(Revision revision, RepositoryPath path) {
     Snapshot snapshot = Snapshot.resolveRevision(repository, revision, new ReadHint.BlameOf(path));
-    List<BlameResult.Range> ranges = new ArrayList<>();
-    int startLine = 1;
-    for (Blame.Range range : repository.readBlame(snapshot.changeset(), path).ranges()) {
-      Blame.Origin origin = range.origin();
-      ranges.add(
-          new BlameResult.Range(
-              startLine,
-              range.lineCount(),
-              origin.point().changeset(),
-              origin.point().sequence(),
-              origin.author(),
-              origin.time()));
-      startLine += range.lineCount();
-    }
-    return new BlameResult(snapshot.changeset(), snapshot.sequence(), ranges);
+    BlameRanges ranges = repository.readBlame(snapshot.changeset(), path).ranges();
+    RequestContext.getCurrent().holdMemory(ranges.estimateHeapBytes());
+    return BlameResult.of(snapshot.changeset(), snapshot.sequence(), ranges);
   }
 
   @Override

@@ -54,20 +54,19 @@ final class TreeQueries {
     Cursor<RepositoryPath> cursor = listCursors.decodeCursor(page);
     Snapshot snapshot = resolveSnapshot(revision, cursor, List.of(path));
     RepositoryPath after = cursor == null ? RepositoryPath.ROOT : cursor.position();
-    List<Difference> files =
+    TreeScanner.Page files =
         TreeScanner.listRoot(repository, snapshot.root(), List.of(path), after, isRecursive)
-            .readDifferences(page.limit() + 1);
+            .readPage(page.limit());
     // Only the root can be an empty directory.
-    if (files.isEmpty() && cursor == null && !path.isRoot()) {
+    if (files.differences().isEmpty() && cursor == null && !path.isRoot()) {
       throw PrefetchedTrees.createAbsentPathError(snapshot.changeset(), path);
     }
     List<ListPage.Entry> entries =
-        files.stream()
-            .limit(page.limit())
+        files.differences().stream()
             .map(file -> ListPage.Entry.of(file.path(), requireNonNull(file.newValue())))
             .toList();
     String next =
-        files.size() > page.limit()
+        files.hasMore()
             ? listCursors.encodeCursor(snapshot.changeset(), entries.getLast().path())
             : null;
     return new ListPage(snapshot.changeset(), snapshot.sequence(), entries, next);
@@ -81,13 +80,13 @@ final class TreeQueries {
             ? Snapshot.readSnapshot(repository, cursor.position().from)
             : resolveOldSide(from, to, newSnapshot);
     RepositoryPath after = cursor == null ? RepositoryPath.ROOT : cursor.position().after;
-    List<Difference> differences =
+    TreeScanner.Page differences =
         TreeScanner.compareRevisions(repository, oldSnapshot, newSnapshot, paths, after)
-            .readDifferences(page.limit() + 1);
+            .readPage(page.limit());
     List<DiffPage.File> files =
-        differences.stream().limit(page.limit()).map(TreeQueries::toDiffFile).toList();
+        differences.differences().stream().map(TreeQueries::toDiffFile).toList();
     String next =
-        differences.size() > page.limit()
+        differences.hasMore()
             ? diffCursors.encodeCursor(
                 newSnapshot.changeset(),
                 new DiffPosition(oldSnapshot.changeset(), files.getLast().path()))

@@ -15,6 +15,7 @@ import dev.piton.server.endpoint.RpcEndpoints;
 import dev.piton.server.endpoint.WriteEndpoints;
 import dev.piton.server.http.ApiHandler;
 import dev.piton.server.http.Authenticator;
+import dev.piton.server.http.ConnectionBudget;
 import dev.piton.server.http.HttpServer;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
@@ -57,13 +58,15 @@ final class ApiServer implements AutoCloseable {
     admission = AdmissionController.start(limits);
     NodeMetrics.addProcessMetrics(registry, meters);
     NodeMetrics.addNodeMetrics(meters, config, backend::getStatus);
-    NodeMetrics.addAdmissionMetrics(meters, admission);
+    ConnectionBudget connections = new ConnectionBudget(limits.getConnectionMemoryBytes());
+    NodeMetrics.addAdmissionMetrics(meters, admission, connections);
     backend.addMetrics(meters);
     handler =
         new ApiHandler(
             routes,
             authenticator,
             admission,
+            connections,
             () -> {
               NodeStatus status = backend.getStatus();
               return new ApiHandler.Health(status.ready(), status.leader());

@@ -1,7 +1,10 @@
 package dev.piton.api.query;
 
+import dev.piton.api.Blame;
+import dev.piton.api.BlameRanges;
 import dev.piton.model.ChangesetId;
 import java.time.OffsetDateTime;
+import java.util.AbstractList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +19,30 @@ public record BlameResult(ChangesetId changeset, @Nullable Long sequence, List<R
       @Nullable Long sequence,
       String author,
       OffsetDateTime time) {}
+
+  /** Returns a view of {@code ranges}, which is not larger than they are. */
+  public static BlameResult of(ChangesetId changeset, @Nullable Long sequence, BlameRanges ranges) {
+    return new BlameResult(
+        changeset,
+        sequence,
+        new AbstractList<>() {
+          @Override
+          public int size() {
+            return ranges.size();
+          }
+
+          @Override
+          public Range get(int index) {
+            Blame.Range range = ranges.get(index);
+            Blame.Origin origin = range.origin();
+            return new Range(
+                ranges.getStartLine(index),
+                range.lineCount(),
+                origin.point().changeset(),
+                origin.point().sequence(),
+                origin.author(),
+                origin.time());
+          }
+        });
+  }
 }

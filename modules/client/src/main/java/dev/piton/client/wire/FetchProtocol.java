@@ -1,6 +1,7 @@
 package dev.piton.client.wire;
 
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Want;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Digest;
@@ -49,13 +50,20 @@ public final class FetchProtocol {
   public static void serveRequest(Repository repository, Request request, OutputStream output)
       throws IOException {
     AtomicLong objectCount = new AtomicLong();
+    RequestContext context = RequestContext.getCurrent();
     byte[] header = new byte[FRAME_HEADER_BYTES];
     try {
       repository.fetch(
           request.wants(),
           object -> {
+            if (objectCount.get() == request.skipCount()) {
+              // An answer of one object has no other reservation.
+              context.holdMemory(object.encoded().length);
+            }
             if (objectCount.incrementAndGet() > request.skipCount()) {
               writeObject(object, header, output);
+            } else {
+              context.checkDeadline();
             }
           });
       output.write(END_TAG);

@@ -3,6 +3,7 @@ package dev.piton.history.blame;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blame;
+import dev.piton.api.BlameRanges;
 import dev.piton.history.text.Lines;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
@@ -55,12 +56,12 @@ public final class BlameDerivation {
 
   static Blame toBlame(
       Blame.HistoryPoint lastChange, Attribution attribution, LongFunction<Blame.Origin> origins) {
-    List<Blame.Range> ranges = new ArrayList<>(attribution.getRunCount());
-    for (int index = 0; index < attribution.getRunCount(); index++) {
-      ranges.add(
-          new Blame.Range(
-              attribution.getLineCount(index), origins.apply(attribution.getOrigin(index))));
-    }
-    return new Blame(lastChange, ranges);
+    return new Blame(
+        lastChange,
+        BlameRanges.create(
+            attribution.getRunCount(),
+            index ->
+                new Blame.Range(
+                    attribution.getLineCount(index), origins.apply(attribution.getOrigin(index)))));
   }
 }

@@ -1,5 +1,6 @@
 package dev.piton.history.blame;
 
+import dev.piton.api.RequestContext;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
@@ -18,6 +19,9 @@ final class BlameRecords {
 
   /** Snapshots take at most this multiple of the space that deltas would. */
   private static final int SNAPSHOT_RATIO = 8;
+
+  /** A run in its record, in the combined attribution, and in the blame that is built of it. */
+  private static final long RUN_BYTES = 32;
 
   /**
    * A complete blame whose origins are sequences.
@@ -45,6 +49,8 @@ final class BlameRecords {
           record != null;
           record = readRecord(record.base)) {
         chain.add(record.attribution);
+        RequestContext.getCurrent()
+            .holdMemory(RUN_BYTES * (deltaRunCount + record.attribution.getRunCount()));
         if (record.base == null) {
           return new State(version, record.isText, Attribution.combineChain(chain), deltaRunCount);
         }

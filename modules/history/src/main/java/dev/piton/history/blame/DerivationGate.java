@@ -1,10 +1,11 @@
 package dev.piton.history.blame;
 
+import dev.piton.api.Deadline;
+import dev.piton.api.RequestContext;
 import dev.piton.history.read.Interruptions;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits one derivation per path, and bounds the processors and memory of all. Thread-safe. */
 final class DerivationGate {
-  private static final Duration TIMEOUT = Duration.ofSeconds(8);
   private static final int BUDGET_BYTES = 2 * Limits.MAX_BLAME_BYTES;
   private static final int MIN_COST_BYTES =
       BUDGET_BYTES / Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
@@ -28,7 +28,7 @@ final class DerivationGate {
    * of {@code lookup} as soon as it has one.
    */
   <T> T runExclusively(RepositoryPath path, Supplier<@Nullable T> lookup, Supplier<T> derivation) {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    Deadline deadline = RequestContext.getCurrent().getDeadline();
     CountDownLatch flight = new CountDownLatch(1);
     while (true) {
       T result = lookup.get();
@@ -40,7 +40,7 @@ final class DerivationGate {
         break;
       }
       try {
-        if (!otherFlight.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        if (!otherFlight.await(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS)) {
           throw PitonException.overloaded(
               "the blame of path="
                   + PitonException.quoteValue(path.toString())
@@ -62,17 +62,9 @@ final class DerivationGate {
   <T> T runStep(long sizeBytes, Supplier<T> step) {
     Interruptions.yieldOrCancel("blame");
     int costBytes = Math.clamp(sizeBytes, MIN_COST_BYTES, BUDGET_BYTES);
-    try {
-      if (!budget.tryAcquire(costBytes, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
-        throw PitonException.overloaded(
-            "blame of size_bytes="
-                + sizeBytes
-                + " waited "
-                + TIMEOUT.toSeconds()
-                + " s for other derivations");
-      }
-    } catch (InterruptedException e) {
-      throw Interruptions.createError("blame", e);
+    if (!RequestContext.getCurrent().getDeadline().acquirePermits(budget, costBytes)) {
+      throw PitonException.overloaded(
+          "blame of size_bytes=" + sizeBytes + " waited for other derivations until its deadline");
     }
     try {
       return step.get();

@@ -3,6 +3,7 @@ package dev.piton.history.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.history.read.LogEntries.Header;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -17,6 +18,9 @@ import java.util.function.Function;
  * @param drafts oldest first; none if the changeset is landed
  */
 public record DraftStack(Header base, List<Header> drafts) {
+  /** A decoded changeset with a full inline message and file list. */
+  private static final long HEADER_BYTES = 8 << 10;
+
   /** Costs a round trip per draft. */
   public static DraftStack readStack(Repository repository, ChangesetId top) {
     return readStack(repository::readChangeset, top);
@@ -27,6 +31,8 @@ public record DraftStack(Header base, List<Header> drafts) {
     Header header = new Header(top, reader.apply(top));
     while (header.changeset().isDraft()) {
       drafts.add(header);
+      RequestContext.getCurrent().holdMemory(HEADER_BYTES * drafts.size());
+      RequestContext.getCurrent().checkDeadline();
       ChangesetId parent = requireNonNull(header.changeset().parent());
       header = new Header(parent, reader.apply(parent));
     }

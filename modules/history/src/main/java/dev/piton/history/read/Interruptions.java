@@ -1,5 +1,6 @@
 package dev.piton.history.read;
 
+import dev.piton.api.RequestContext;
 import dev.piton.model.PitonException;
 
 /** Cancellation of long or blocking work by {@link Thread#interrupt}. */
@@ -13,14 +14,15 @@ public final class Interruptions {
   }
 
   /**
-   * Throws UNAVAILABLE if the thread is interrupted. Otherwise it yields, because the scheduler
-   * does not preempt a virtual thread that computes.
+   * Throws UNAVAILABLE if the thread is interrupted or its request is over. Otherwise it yields,
+   * because the scheduler does not preempt a virtual thread that computes.
    */
   @SuppressWarnings("ThreadPriorityCheck") // Yielding affects fairness, not correctness.
   public static void yieldOrCancel(String operation) {
     if (Thread.currentThread().isInterrupted()) {
       throw createError(operation, new InterruptedException());
     }
+    RequestContext.getCurrent().checkDeadline();
     if (Thread.currentThread().isVirtual()) {
       Thread.yield();
     }

@@ -3,6 +3,7 @@ package dev.piton.history.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Want;
 import dev.piton.api.query.PageRequest;
 import dev.piton.model.ObjectId;
@@ -38,14 +39,26 @@ public final class TreeScanner {
 
   private static final int MAX_WANT_COUNT = 1024;
 
+  /** Bounds the read-ahead twice: the trees of one fetch, and the frontier that they add. */
+  private static final int MAX_READ_AHEAD_BYTES = 3 << 20;
+
+  /** An item, or a difference and its entry in an answer, without the path. */
+  private static final int ITEM_BYTES = 192;
+
+  private static final int MAX_PAGE_BYTES = 3 << 20;
+
   /** Hints cost a few round trips, so they wait until fetches have taken this long in total. */
   private static final Duration MIN_FETCH_TIME_PER_HINT = Duration.ofMillis(30);
 
   /** An element of the frontier. */
   sealed interface Item permits TreeSpan, Found {}
 
+  /** At least one difference, unless there is none. */
+  public record Page(List<Difference> differences, boolean hasMore) {}
+
   private record Found(Difference difference) implements Item {}
 
+  private final RequestContext context = RequestContext.getCurrent();
   private final Repository repository;
   private final RepositoryPath after;
   private final boolean isRecursive;
@@ -55,6 +68,11 @@ public final class TreeScanner {
 
   private final List<TreeId> roots;
   private @Nullable ChangedPathHints hints;
+  private long frontierBytes;
+
+  /** The size of the list that the current read returns. */
+  private long resultBytes;
+
   private long fetchNanosSinceHint;
   private int fetchCountSinceHint;
 
@@ -81,6 +99,7 @@ public final class TreeScanner {
               new TreeValue.Directory(newRoot, 0, 0));
       PathSelection knownPaths =
           PathSelection.of(Stream.concat(paths.stream(), Stream.of(after)).toList());
+      frontierBytes = estimateBytes(span);
       expandItems(
           new ArrayDeque<>(List.of(span)),
           span.getTreeIds()
@@ -123,11 +142,27 @@ public final class TreeScanner {
 
   /** Returns the next differences; fewer than {@code maxCount} only at the end. */
   public List<Difference> readDifferences(int maxCount) {
+    return readDifferences(maxCount, Long.MAX_VALUE);
+  }
+
+  /** Returns up to {@code limit} differences, or fewer if their paths are long. */
+  public Page readPage(int limit) {
+    // One difference past the page tells that there is another page.
+    List<Difference> differences = readDifferences(limit + 1, MAX_PAGE_BYTES);
+    return differences.size() > limit || resultBytes >= MAX_PAGE_BYTES
+        ? new Page(differences.subList(0, differences.size() - 1), true)
+        : new Page(differences, false);
+  }
+
+  private List<Difference> readDifferences(int maxCount, long maxBytes) {
     List<Difference> differences = new ArrayList<>();
-    while (differences.size() < maxCount && !frontier.isEmpty()) {
+    resultBytes = 0;
+    while (differences.size() < maxCount && resultBytes < maxBytes && !frontier.isEmpty()) {
       if (frontier.getFirst() instanceof Found found) {
         differences.add(found.difference);
         frontier.removeFirst();
+        frontierBytes -= estimateBytes(found);
+        resultBytes += estimateBytes(found);
       } else {
         advanceFrontier(Math.min(maxCount - differences.size(), PageRequest.MAX_LIMIT + 1));
       }
@@ -135,11 +170,20 @@ public final class TreeScanner {
     return differences;
   }
 
+  private static long estimateBytes(Item item) {
+    RepositoryPath path =
+        switch (item) {
+          case TreeSpan span -> span.directory();
+          case Found found -> found.difference.path();
+        };
+    return (long) ITEM_BYTES + path.toString().length();
+  }
+
   /** Reads the next level of the items that probably hold {@code count} differences. */
   private void advanceFrontier(int count) {
     Deque<Item> items = new ArrayDeque<>();
     List<Want> wants = new ArrayList<>();
-    long remainingCount = count;
+    long remainingCount = frontierBytes < MAX_READ_AHEAD_BYTES ? count : 1;
     while (remainingCount > 0 && wants.size() < MAX_WANT_COUNT && !frontier.isEmpty()) {
       Item item = frontier.removeFirst();
       items.add(item);
@@ -210,17 +254,28 @@ public final class TreeScanner {
     Interruptions.yieldOrCancel("a tree scan");
     Map<ObjectId, StoredObject> objects = new HashMap<>();
     long startNanos = System.nanoTime();
-    repository.fetch(wants, object -> objects.put(object.id(), object));
+    // The first item's own trees come first and are never cut, so the scan advances.
+    long firstTreeCount = ((TreeSpan) items.getFirst()).getTreeIds().count();
+    BoundedFetch fetch =
+        BoundedFetch.fetchPrefix(repository, wants, firstTreeCount, MAX_READ_AHEAD_BYTES);
+    fetch.getObjects().forEach(object -> objects.put(object.id(), object));
     fetchNanosSinceHint += System.nanoTime() - startNanos;
     fetchCountSinceHint++;
     List<Item> expanded = new ArrayList<>();
     while (!items.isEmpty()) {
       Item item = items.removeFirst();
-      List<Item> children = item instanceof TreeSpan span ? expandSpan(span, objects) : null;
+      boolean isNeeded = expanded.isEmpty() || frontierBytes < MAX_READ_AHEAD_BYTES;
+      List<Item> children =
+          isNeeded && item instanceof TreeSpan span ? expandSpan(span, objects) : null;
       if (children == null) {
         expanded.add(item);
       } else {
-        children.reversed().forEach(items::addFirst);
+        frontierBytes -= estimateBytes(item);
+        for (Item child : children.reversed()) {
+          items.addFirst(child);
+          frontierBytes += estimateBytes(child);
+        }
+        context.holdMemory(fetch.getSizeBytes() + frontierBytes + resultBytes);
       }
     }
     expanded.reversed().forEach(frontier::addFirst);

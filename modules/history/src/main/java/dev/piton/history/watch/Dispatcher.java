@@ -80,10 +80,11 @@ final class Dispatcher {
   }
 
   private void followMain() {
+    RecentEntries recentEntries = new RecentEntries();
     long lastSuccessNanos = System.nanoTime();
     while (!stopIfIdle()) {
       try {
-        dispatchBatch();
+        dispatchBatch(recentEntries);
         lastSuccessNanos = System.nanoTime();
       } catch (RuntimeException e) {
         boolean isTransient = e instanceof PitonException error && error.getCode().isTransient();
@@ -108,14 +109,16 @@ final class Dispatcher {
     subscriptions.clear();
   }
 
-  private void dispatchBatch() {
+  private void dispatchBatch(RecentEntries recentEntries) {
     List<Header> headers =
         readHeaders(dispatchedSequence, repository.awaitTip(dispatchedSequence, POLL_TIMEOUT));
     List<LogEntry> entries = LogEntries.readEntries(repository, headers);
     for (int index = 0; index < entries.size(); index++) {
       Changeset changeset = headers.get(index).changeset();
-      for (Subscription subscription : findSubscriptions(changeset)) {
-        subscription.offerEntry(entries.get(index));
+      Set<Subscription> matches = findSubscriptions(changeset);
+      if (!matches.isEmpty()) {
+        RecentEntries.Reference entry = recentEntries.addEntry(entries.get(index));
+        matches.forEach(subscription -> subscription.offerEntry(entry));
       }
       dispatchedSequence = changeset.getLandedSequence();
     }

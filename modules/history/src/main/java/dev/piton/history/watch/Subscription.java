@@ -1,7 +1,7 @@
 package dev.piton.history.watch;
 
-import dev.piton.api.query.LogEntry;
 import dev.piton.history.read.Interruptions;
+import dev.piton.history.watch.RecentEntries.Reference;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.time.Duration;
@@ -14,15 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The events that wait for one watcher. A watcher that falls behind is closed. Thread-safe. */
 final class Subscription {
-  private static final int MAX_QUEUED_BYTES = 2 << 20;
-  private static final int ENTRY_BYTES = 1024;
+  private static final int MAX_QUEUED_COUNT = 1024;
 
   private final List<RepositoryPath> paths;
   private final long startSequence;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
-  private final Deque<LogEntry> entries = new ArrayDeque<>();
-  private long queuedBytes;
+  private final Deque<Reference> entries = new ArrayDeque<>();
   private boolean hasOverflowed;
   private @Nullable RuntimeException failure;
 
@@ -40,11 +38,10 @@ final class Subscription {
     return startSequence;
   }
 
-  void offerEntry(LogEntry entry) {
+  void offerEntry(Reference entry) {
     lock.lock();
     try {
-      queuedBytes += estimateBytes(entry);
-      hasOverflowed |= queuedBytes > MAX_QUEUED_BYTES;
+      hasOverflowed |= entries.size() == MAX_QUEUED_COUNT;
       if (hasOverflowed) {
         entries.clear();
       } else {
@@ -67,7 +64,7 @@ final class Subscription {
   }
 
   /** Returns the queued entries, none after {@code timeout}, or null after an overflow. */
-  @Nullable List<LogEntry> takeEntries(Duration timeout) {
+  @Nullable List<Reference> takeEntries(Duration timeout) {
     lock.lock();
     try {
       long remainingNanos = timeout.toNanos();
@@ -78,18 +75,13 @@ final class Subscription {
         throw PitonException.unavailable(
             "the watch cannot follow main: " + failure.getMessage(), failure);
       }
-      List<LogEntry> taken = List.copyOf(entries);
+      List<Reference> taken = List.copyOf(entries);
       entries.clear();
-      queuedBytes = 0;
       return hasOverflowed ? null : taken;
     } catch (InterruptedException e) {
       throw Interruptions.createError("the watch", e);
     } finally {
       lock.unlock();
     }
-  }
-
-  private static int estimateBytes(LogEntry entry) {
-    return ENTRY_BYTES + entry.message().length();
   }
 }

@@ -5,15 +5,19 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.Queries;
 import dev.piton.api.query.WatchListener;
 import dev.piton.history.read.Interruptions;
 import dev.piton.history.read.LogEntries;
+import dev.piton.history.watch.RecentEntries.Reference;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Serves watches. A watcher reads the path history index until it has caught up, and from then on
@@ -22,6 +26,8 @@ import java.util.List;
 public final class WatchService {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(3);
   private static final int CATCH_UP_BATCH_COUNT = 256;
+
+  private record Batch(List<LogEntry> entries, long throughSequence) {}
 
   private final Repository repository;
   private final Dispatcher dispatcher;
@@ -63,28 +69,60 @@ public final class WatchService {
     long sequence = afterSequence;
     while (sequence < subscription.getStartSequence()) {
       Interruptions.yieldOrCancel("the watch");
-      List<HistoryEntry> history =
-          repository.readHistory(
-              new HistoryQuery(
-                  subscription.getPaths(),
-                  sequence,
-                  subscription.getStartSequence(),
-                  false,
-                  CATCH_UP_BATCH_COUNT));
-      List<LogEntry> entries =
-          LogEntries.readEntries(repository, LogEntries.readHeaders(repository, history));
-      entries.forEach(listener::acceptChangeset);
-      boolean isComplete =
-          entries.size() == history.size() && history.size() < CATCH_UP_BATCH_COUNT;
-      sequence =
-          isComplete ? subscription.getStartSequence() : history.get(entries.size() - 1).sequence();
+      sequence = deliverBatch(subscription, sequence, listener);
+      RequestContext.getCurrent().releaseMemory();
     }
     return sequence;
   }
 
+  /** Returns the sequence that was reached. */
+  private long deliverBatch(Subscription subscription, long afterSequence, WatchListener listener) {
+    Batch batch =
+        RequestContext.getCurrent().computeWithMemory(() -> readBatch(subscription, afterSequence));
+    batch.entries().forEach(listener::acceptChangeset);
+    return batch.throughSequence();
+  }
+
+  private Batch readBatch(Subscription subscription, long afterSequence) {
+    long endSequence = subscription.getStartSequence();
+    List<HistoryEntry> history =
+        repository.readHistory(
+            new HistoryQuery(
+                subscription.getPaths(), afterSequence, endSequence, false, CATCH_UP_BATCH_COUNT));
+    List<LogEntry> entries =
+        LogEntries.readEntries(repository, LogEntries.readHeaders(repository, history));
+    boolean isComplete = entries.size() == history.size() && history.size() < CATCH_UP_BATCH_COUNT;
+    return new Batch(
+        entries, isComplete ? endSequence : history.get(entries.size() - 1).sequence());
+  }
+
   /**
-   * Delivers events until the subscription overflows, and returns the sequence that was reached.
+   * Delivers the entry if it follows {@code afterSequence}. Returns the sequence that was reached,
+   * or nothing if the entry has been evicted.
    */
+  private static OptionalLong deliverEntry(
+      Reference reference, long afterSequence, WatchListener listener) {
+    RequestContext context = RequestContext.getCurrent();
+    try {
+      Optional<LogEntry> entry =
+          context.computeWithMemory(() -> {
+            context.holdMemory(reference.getSizeBytes());
+            return Optional.ofNullable(reference.findEntry());
+          });
+      if (entry.isEmpty()) {
+        return OptionalLong.empty();
+      }
+      long sequence = requireNonNull(entry.get().sequence());
+      if (sequence > afterSequence) {
+        listener.acceptChangeset(entry.get());
+      }
+      return OptionalLong.of(Math.max(sequence, afterSequence));
+    } finally {
+      context.releaseMemory();
+    }
+  }
+
+  /** Delivers events until the watcher falls behind, and returns the sequence that was reached. */
   private long followSubscription(
       Subscription subscription, long afterSequence, WatchListener listener) {
     long sequence = afterSequence;
@@ -92,15 +130,16 @@ public final class WatchService {
     while (true) {
       // Read before the queue, so that an empty queue proves that nothing up to here is pending.
       long dispatchedSequence = dispatcher.getDispatchedSequence();
-      List<LogEntry> entries = subscription.takeEntries(timeout);
+      List<Reference> entries = subscription.takeEntries(timeout);
       if (entries == null) {
         return sequence;
       }
-      for (LogEntry entry : entries) {
-        if (requireNonNull(entry.sequence()) > sequence) {
-          listener.acceptChangeset(entry);
-          sequence = entry.sequence();
+      for (Reference entry : entries) {
+        OptionalLong reached = deliverEntry(entry, sequence, listener);
+        if (reached.isEmpty()) {
+          return sequence;
         }
+        sequence = reached.getAsLong();
       }
       sequence = Math.max(sequence, dispatchedSequence);
       if (entries.isEmpty() && timeout.isZero()) {

@@ -27,6 +27,11 @@ public interface Admissible {
    */
   long getStallNanos();
 
+  /** Returns whether the client is known to have cancelled the request or disconnected. */
+  default boolean isAbandoned() {
+    return false;
+  }
+
   /** Ends a request that is waiting for its client, without blocking. */
   void abort();
 }

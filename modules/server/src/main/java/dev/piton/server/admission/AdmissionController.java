@@ -41,6 +41,8 @@ public final class AdmissionController implements AutoCloseable {
   private final MemoryBudget responseMemory;
   private final MemoryBudget missMemory;
   private final MemoryBudget largeMemory;
+  private final MemoryBudget resultMemory;
+  private final MemoryBudget eventMemory;
   private final List<MemoryBudget> budgets;
   private final IdleRequests idleRequests;
   private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
@@ -74,7 +76,12 @@ public final class AdmissionController implements AutoCloseable {
         new MemoryBudget("response", limits.responseMemoryBytes(), limits, budgetDispatcher);
     missMemory = new MemoryBudget("miss", limits.responseMemoryBytes(), limits, budgetDispatcher);
     largeMemory = new MemoryBudget("large", limits.responseMemoryBytes(), limits, budgetDispatcher);
-    budgets = List.of(requestMemory, responseMemory, missMemory, largeMemory);
+    resultMemory =
+        new MemoryBudget("result", limits.responseMemoryBytes(), limits, budgetDispatcher);
+    eventMemory =
+        new MemoryBudget("event", limits.responseMemoryBytes() / 2, limits, budgetDispatcher);
+    budgets =
+        List.of(requestMemory, responseMemory, missMemory, largeMemory, resultMemory, eventMemory);
     idleRequests = new IdleRequests(limits.maxQueued());
     for (RequestClass requestClass : RequestClass.values()) {
       queues.put(requestClass, new ClassQueue(requestClass, limits));
@@ -146,6 +153,15 @@ public final class AdmissionController implements AutoCloseable {
         : requestClass == RequestClass.LARGE ? largeMemory : responseMemory;
   }
 
+  /** Watches have their own, since thousands of them need it at the same moment. */
+  MemoryBudget getResultMemory(RequestClass requestClass) {
+    return requestClass == RequestClass.STREAM ? eventMemory : resultMemory;
+  }
+
+  AdmissionLimits getLimits() {
+    return limits;
+  }
+
   IdleRequests getIdleRequests() {
     return idleRequests;
   }
@@ -209,6 +225,7 @@ public final class AdmissionController implements AutoCloseable {
       ticket.getRequest().serve(ticket);
     } finally {
       requestMemory.releaseBytes(ticket);
+      ticket.releaseMemory();
       ticket.releaseSlot();
     }
   }

@@ -18,7 +18,7 @@ import java.util.Map;
  *     holds
  * @param requestMemoryBytes the budget for parsing request bodies
  * @param responseMemoryBytes the budget for streaming objects, once each for hits, misses and large
- *     answers
+ *     answers; also that for computed results, and twice that for the events of watches
  */
 public record AdmissionLimits(
     Map<RequestClass, Integer> maxRunning,
@@ -68,6 +68,16 @@ public record AdmissionLimits(
         Duration.ofSeconds(2),
         heapBytes / 4,
         heapBytes / 8);
+  }
+
+  /** Returns the budget for what connections hold outside their requests' reservations. */
+  public long getConnectionMemoryBytes() {
+    return requestMemoryBytes;
+  }
+
+  /** Returns the most that one request may hold of a result. Above the budget, it runs alone. */
+  long getMaxResultBytes() {
+    return 2 * responseMemoryBytes;
   }
 
   int getMaxRunning(RequestClass requestClass) {

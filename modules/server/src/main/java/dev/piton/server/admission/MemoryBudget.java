@@ -39,6 +39,8 @@ final class MemoryBudget {
 
   private record Waiter(Ticket request, long sizeBytes, CountDownLatch granted) {}
 
+  private static final int SMALL_RESERVATIONS_PER_CAPACITY = 32;
+
   private final String name;
   private final long capacityBytes;
   private final AdmissionLimits limits;
@@ -62,6 +64,13 @@ final class MemoryBudget {
    * alone. Throws a refusal at the request's deadline.
    */
   void reserveBytes(Ticket request, long sizeBytes) {
+    if (!awaitBytes(request, sizeBytes)) {
+      throw request.getRequestClass().createRefusal(describeShortage());
+    }
+  }
+
+  /** As {@link #reserveBytes}, but returns false at the deadline. */
+  boolean awaitBytes(Ticket request, long sizeBytes) {
     Waiter waiter = new Waiter(request, Math.min(sizeBytes, capacityBytes), new CountDownLatch(1));
     boolean isBusy = dispatcher.isBusy(request.getRequestClass());
     Account account;
@@ -71,19 +80,38 @@ final class MemoryBudget {
       }
       account = accounts.computeIfAbsent(request.getSubject(), _ -> new Account());
       if (!isBusy && waiterCount == 0 && canGrant(account, waiter)) {
-        recordGrant(account, waiter);
-        return;
+        recordGrant(account, request, waiter.sizeBytes());
+        return true;
       }
       account.waiters.addLast(waiter);
       waiterCount++;
     }
     dispatcher.wakeUp();
-    if (!awaitGrant(account, waiter)) {
-      throw request
-          .getRequestClass()
-          .createRefusal(
-              "the %s memory of capacity_bytes=%d is in use".formatted(name, capacityBytes));
+    return awaitGrant(account, waiter);
+  }
+
+  /**
+   * Raises the request's reservation to {@code sizeBytes} if that needs no wait. A small one passes
+   * the waiters and the subject's share, so that large results cannot shut out ordinary ones.
+   */
+  synchronized boolean tryGrow(Ticket request, long sizeBytes) {
+    long heldBytes = holders.getOrDefault(request, 0L);
+    long addedBytes = Math.min(sizeBytes, capacityBytes) - heldBytes;
+    Account account = accounts.computeIfAbsent(request.getSubject(), _ -> new Account());
+    boolean isAllowed =
+        sizeBytes <= capacityBytes / SMALL_RESERVATIONS_PER_CAPACITY
+            || ((waiterCount == 0 || heldBytes > 0)
+                && (account.reservedBytes == heldBytes || isWithinShare(account, addedBytes)));
+    if (!isAllowed || reservedBytes + addedBytes > capacityBytes) {
+      removeIfIdle(request.getSubject(), account);
+      return false;
     }
+    recordGrant(account, request, addedBytes);
+    return true;
+  }
+
+  String describeShortage() {
+    return "the %s memory of capacity_bytes=%d is in use".formatted(name, capacityBytes);
   }
 
   private boolean awaitGrant(Account account, Waiter waiter) {
@@ -150,7 +178,7 @@ final class MemoryBudget {
       Waiter waiter = account.waiters.removeFirst();
       waiterCount--;
       wakingCount++;
-      recordGrant(account, waiter);
+      recordGrant(account, waiter.request(), waiter.sizeBytes());
       waiter.granted().countDown();
     }
   }
@@ -164,19 +192,20 @@ final class MemoryBudget {
   }
 
   private boolean canGrant(Account account, Waiter waiter) {
-    boolean isWithinShare =
-        account.reservedBytes == 0
-            || account.reservedBytes + waiter.sizeBytes()
-                <= AdmissionLimits.getSubjectShare(capacityBytes);
-    return isWithinShare && reservedBytes + waiter.sizeBytes() <= capacityBytes;
+    return (account.reservedBytes == 0 || isWithinShare(account, waiter.sizeBytes()))
+        && reservedBytes + waiter.sizeBytes() <= capacityBytes;
   }
 
-  private void recordGrant(Account account, Waiter waiter) {
-    account.reservedBytes += waiter.sizeBytes();
-    reservedBytes += waiter.sizeBytes();
-    holders.put(waiter.request(), waiter.sizeBytes());
+  private boolean isWithinShare(Account account, long addedBytes) {
+    return account.reservedBytes + addedBytes <= AdmissionLimits.getSubjectShare(capacityBytes);
+  }
+
+  private void recordGrant(Account account, Ticket request, long addedBytes) {
+    account.reservedBytes += addedBytes;
+    reservedBytes += addedBytes;
+    holders.merge(request, addedBytes, Long::sum);
     // Among subjects that hold equally much, the one that was served longest ago is next.
-    accounts.putLast(waiter.request().getSubject(), account);
+    accounts.putLast(request.getSubject(), account);
   }
 
   private void removeIfIdle(String subject, Account account) {

@@ -2,10 +2,13 @@ package dev.piton.server.admission;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,11 @@ public final class Ticket implements RequestContext {
    */
   private static final Duration IDLE_GRACE_PERIOD = Duration.ofMillis(250);
 
+  /** What the bound on running requests covers. Streams are many more, and have less. */
+  private static final long FREE_BYTES = 64 << 10;
+
+  private static final long FREE_STREAM_BYTES = 4 << 10;
+
   private final AdmissionController controller;
   private final Admissible request;
   private volatile RequestClass requestClass;
@@ -35,7 +43,20 @@ public final class Ticket implements RequestContext {
 
   private boolean hasSlot = true;
   private long responseMemoryBytes;
+  private long heldBytes;
   private @Nullable TimeSlices timeSlices;
+
+  /** The failure of {@link #holdMemory}. It also reaches the requests that share a failed load. */
+  private static final class MemoryInUseException extends PitonException {
+    private static final long serialVersionUID = 1;
+
+    final long neededBytes;
+
+    MemoryInUseException(String message, long neededBytes) {
+      super(ErrorCode.OVERLOADED, message);
+      this.neededBytes = neededBytes;
+    }
+  }
 
   Ticket(AdmissionController controller, Admissible request) {
     this.controller = controller;
@@ -83,7 +104,7 @@ public final class Ticket implements RequestContext {
     switch (requestClass) {
       case READ -> moveToClass(RequestClass.READ_MISS);
       case BULK -> moveToClass(RequestClass.BULK_MISS);
-      case QUERY, STREAM -> deadline = Deadline.after(TIMEOUT);
+      case QUERY, STREAM -> beginWait();
       case READ_MISS, BULK_MISS, LAND, LARGE -> {}
     }
   }
@@ -113,6 +134,71 @@ public final class Ticket implements RequestContext {
   public void reserveResponseMemory(long sizeBytes) {
     responseMemoryBytes = sizeBytes;
     controller.getResponseMemory(requestClass).reserveBytes(this, sizeBytes);
+  }
+
+  @Override
+  public void checkDeadline() {
+    if (request.isAbandoned()) {
+      throw PitonException.unavailable("the client has cancelled the request");
+    }
+    if (requestClass != RequestClass.QUERY
+        && requestClass != RequestClass.STREAM
+        && deadline.isExpired()) {
+      throw PitonException.unavailable("the request made no progress before its deadline");
+    }
+  }
+
+  /** A query's slot is its reservation, so only the limit applies to it. */
+  @Override
+  public void holdMemory(long sizeBytes) {
+    long freeBytes = requestClass == RequestClass.STREAM ? FREE_STREAM_BYTES : FREE_BYTES;
+    if (sizeBytes <= Math.max(Math.max(freeBytes, responseMemoryBytes), heldBytes)) {
+      return;
+    }
+    Limits.checkLimit(
+        "request memory size_bytes", sizeBytes, controller.getLimits().getMaxResultBytes());
+    // The margin lets a growing result take the budget's lock a few times only.
+    long reservedBytes = sizeBytes + sizeBytes / 4;
+    MemoryBudget budget = controller.getResultMemory(requestClass);
+    if (requestClass != RequestClass.QUERY && !budget.tryGrow(this, reservedBytes)) {
+      throw new MemoryInUseException(budget.describeShortage(), reservedBytes);
+    }
+    heldBytes = Math.min(reservedBytes, controller.getLimits().getMaxResultBytes());
+  }
+
+  @Override
+  public <T> T computeWithMemory(Supplier<T> read) {
+    long neededBytes = 0;
+    while (true) {
+      try {
+        return read.get();
+      } catch (MemoryInUseException e) {
+        // A result that outgrows its second reservation too must not repeat for each step.
+        neededBytes = Math.max(e.neededBytes, 2 * neededBytes);
+      }
+      releaseMemory();
+      beginWait();
+      checkDeadline();
+      MemoryBudget budget = controller.getResultMemory(requestClass);
+      if (!budget.awaitBytes(this, neededBytes)) {
+        throw PitonException.overloaded(budget.describeShortage());
+      }
+      heldBytes = Math.min(neededBytes, controller.getLimits().getMaxResultBytes());
+    }
+  }
+
+  @Override
+  public void releaseMemory() {
+    if (heldBytes > 0) {
+      heldBytes = 0;
+      controller.getResultMemory(requestClass).releaseBytes(this);
+    }
+  }
+
+  private void beginWait() {
+    if (requestClass == RequestClass.QUERY || requestClass == RequestClass.STREAM) {
+      deadline = Deadline.after(TIMEOUT);
+    }
   }
 
   @Override

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.WatchListener;
 import dev.piton.client.wire.Bodies;
-import dev.piton.client.wire.Json;
+import dev.piton.server.http.Exchange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -21,23 +21,29 @@ final class EventStreamWriter implements WatchListener {
     this.output = output;
   }
 
+  /** Streams the entry, since its JSON can be six times as large as its message. */
   @Override
   public void acceptChangeset(LogEntry entry) {
-    sendText(
-        "id: " + entry.sequence() + "\ndata: " + Json.MAPPER.writeValueAsString(entry) + "\n\n");
+    try {
+      output.write(("id: " + entry.sequence() + "\ndata: ").getBytes(UTF_8));
+      Exchange.writeJson(output, entry);
+      endMessage("");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
   public void acceptHeartbeat(long throughSequence) {
-    sendText(Bodies.WATCH_HEARTBEAT_PREFIX + throughSequence + "\nid: " + throughSequence + "\n\n");
-  }
-
-  private void sendText(String text) {
     try {
-      output.write(text.getBytes(UTF_8));
-      output.flush();
+      endMessage(Bodies.WATCH_HEARTBEAT_PREFIX + throughSequence + "\nid: " + throughSequence);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void endMessage(String text) throws IOException {
+    output.write((text + "\n\n").getBytes(UTF_8));
+    output.flush();
   }
 }

@@ -3,6 +3,8 @@ package dev.piton.server.endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.RequestContext;
+import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** What a node says about itself. None of it contacts another node. */
@@ -19,6 +22,9 @@ public final class NodeEndpoints {
 
   private final Supplier<NodeStatus> status;
   private final PrometheusMeterRegistry registry;
+
+  /** Bounds the threads and the snapshots of concurrent scrapes. */
+  private final Semaphore scrapePermits = new Semaphore(2, true);
 
   public NodeEndpoints(Supplier<NodeStatus> status, PrometheusMeterRegistry registry) {
     this.status = status;
@@ -33,13 +39,26 @@ public final class NodeEndpoints {
   }
 
   private void serveMetrics(Exchange exchange) throws IOException {
-    // On a virtual thread, the library's BufferedWriter grows by one write at a time, which
-    // allocates 22 MB per scrape. See journal/far-tail.md.
-    String metrics =
-        CompletableFuture.supplyAsync(
-                registry::scrape, Thread.ofPlatform().name("metrics").daemon()::start)
-            .join();
-    exchange.sendBytes(METRICS_TYPE, metrics.getBytes(UTF_8));
+    exchange.sendBytes(METRICS_TYPE, exchange.computeWithMemory(() -> scrapeMetrics(exchange)));
+  }
+
+  private byte[] scrapeMetrics(Exchange exchange) {
+    if (!RequestContext.getCurrent().getDeadline().acquirePermits(scrapePermits, 1)) {
+      throw PitonException.overloaded("other scrapes ran until the request's deadline");
+    }
+    try {
+      // On a virtual thread, the library's BufferedWriter grows by one write at a time, which
+      // allocates 22 MB per scrape. See journal/far-tail.md.
+      byte[] metrics =
+          CompletableFuture.supplyAsync(
+                  registry::scrape, Thread.ofPlatform().name("metrics").daemon()::start)
+              .join()
+              .getBytes(UTF_8);
+      exchange.holdMemory(metrics.length);
+      return metrics;
+    } finally {
+      scrapePermits.release();
+    }
   }
 
   private static void serveOpenApi(Exchange exchange) throws IOException {

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** The history operations: each parses its parameters, and sends the result of {@link Queries}. */
 public final class QueryEndpoints {
@@ -49,32 +50,31 @@ public final class QueryEndpoints {
 
   private void serveBlame(Exchange exchange) throws IOException {
     QueryParameters query = exchange.getQuery();
-    sendResult(exchange, queries.blameFile(query.getRevision("rev"), query.getPath()));
+    sendResult(exchange, () -> queries.blameFile(query.getRevision("rev"), query.getPath()));
   }
 
   private void serveList(Exchange exchange) throws IOException {
-    exchange.reserveResponseMemory(Long.MAX_VALUE);
     QueryParameters query = exchange.getQuery();
     RepositoryPath path = query.findText("path") == null ? RepositoryPath.ROOT : query.getPath();
     PageRequest page = getPage(query, PageRequest.DEFAULT_LIMIT);
     sendResult(
         exchange,
-        queries.listFiles(query.getRevision("rev"), path, query.getFlag("recursive"), page));
+        () -> queries.listFiles(query.getRevision("rev"), path, query.getFlag("recursive"), page));
   }
 
   private void serveShow(Exchange exchange) throws IOException {
-    exchange.reserveResponseMemory(Long.MAX_VALUE);
     QueryParameters query = exchange.getQuery();
     sendResult(
         exchange,
-        queries.showChangeset(query.getRevision("rev"), getPage(query, PageRequest.DEFAULT_LIMIT)));
+        () ->
+            queries.showChangeset(
+                query.getRevision("rev"), getPage(query, PageRequest.DEFAULT_LIMIT)));
   }
 
   private void serveLog(Exchange exchange) throws IOException {
-    exchange.reserveResponseMemory(Long.MAX_VALUE);
     QueryParameters query = exchange.getQuery();
     PageRequest page = getPage(query, PageRequest.DEFAULT_LOG_LIMIT);
-    sendResult(exchange, queries.readLog(query.getRevision("rev"), query.getPaths(), page));
+    sendResult(exchange, () -> queries.readLog(query.getRevision("rev"), query.getPaths(), page));
   }
 
   private void serveGrep(Exchange exchange) throws IOException {
@@ -82,8 +82,9 @@ public final class QueryEndpoints {
     PageRequest page = getPage(query, PageRequest.DEFAULT_LIMIT);
     sendResult(
         exchange,
-        queries.grepFiles(
-            query.getRevision("rev"), query.getPaths(), query.getText("pattern"), page));
+        () ->
+            queries.grepFiles(
+                query.getRevision("rev"), query.getPaths(), query.getText("pattern"), page));
   }
 
   private void serveDiff(Exchange exchange) throws IOException {
@@ -94,7 +95,8 @@ public final class QueryEndpoints {
     Revision to = query.getRevision("to");
     String format = Objects.requireNonNullElse(query.findText("format"), "json");
     switch (format) {
-      case "json" -> sendResult(exchange, queries.diffFiles(from, to, query.getPaths(), page));
+      case "json" ->
+          sendResult(exchange, () -> queries.diffFiles(from, to, query.getPaths(), page));
       case "patch" -> sendPatch(exchange, from, to);
       default ->
           throw PitonException.invalidRequest(
@@ -136,7 +138,9 @@ public final class QueryEndpoints {
     return new PageRequest((int) Math.min(limit, PageRequest.MAX_LIMIT), query.findText("cursor"));
   }
 
-  private static void sendResult(Exchange exchange, QueryResult result) throws IOException {
+  private static void sendResult(Exchange exchange, Supplier<QueryResult> query)
+      throws IOException {
+    QueryResult result = exchange.computeWithMemory(query);
     exchange.setRevisionHeaders(result.changeset(), result.sequence());
     ContentAnswer.setCacheControl(exchange, false);
     exchange.sendJson(result);

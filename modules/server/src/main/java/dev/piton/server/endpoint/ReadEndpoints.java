@@ -52,8 +52,12 @@ public final class ReadEndpoints {
   }
 
   private void serveObject(Exchange exchange, ObjectKind kind) throws IOException {
-    StoredObject object = repository.readObject(kind.createId(exchange.getId()));
-    exchange.reserveResponseMemory(object.getSizeBytes());
+    StoredObject object =
+        exchange.computeWithMemory(() -> {
+          StoredObject read = repository.readObject(kind.createId(exchange.getId()));
+          exchange.holdMemory((long) read.encoded().length + read.getSizeBytes());
+          return read;
+        });
     ContentAnswer.setCacheControl(exchange, true);
     sendObject(exchange, object);
   }

@@ -12,6 +12,7 @@ import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,7 +38,10 @@ public final class RpcEndpoints {
   }
 
   private Route createRoute(Rpc<?, ?> rpc) {
-    Route.Endpoint endpoint = exchange -> serveRpc(exchange, rpc);
+    Route.Endpoint endpoint =
+        rpc.kind() == Rpc.Kind.WRITE
+            ? exchange -> serveWrite(exchange, rpc)
+            : exchange -> serveRead(exchange, rpc);
     return switch (rpc.kind()) {
       case MAIN, LOOKUP, QUERY -> createReadRoute(rpc.path(), RequestClass.READ, endpoint);
       case LONG_POLL -> createReadRoute(rpc.path(), RequestClass.STREAM, endpoint);
@@ -54,8 +58,19 @@ public final class RpcEndpoints {
     return new Route("POST", path, requestClass, List.of(), MAX_READ_REQUEST_BYTES, endpoint);
   }
 
-  private <Q, A> void serveRpc(Exchange exchange, Rpc<Q, A> rpc) throws IOException {
-    Caller caller = rpc.kind() == Rpc.Kind.WRITE ? exchange.getWriter() : exchange.getCaller();
+  private void serveRead(Exchange exchange, Rpc<?, ?> rpc) throws IOException {
+    byte[] body = exchange.readBodyBytes();
+    exchange.sendBytes(
+        Headers.BINARY_TYPE,
+        exchange.computeWithMemory(() -> {
+          byte[] answer = rpc.serveRequest(repository, exchange.getCaller(), body);
+          exchange.holdMemory(answer.length);
+          return answer;
+        }));
+  }
+
+  private <Q, A> void serveWrite(Exchange exchange, Rpc<Q, A> rpc) throws IOException {
+    Caller caller = exchange.getWriter();
     Q request = rpc.requestCodec().decodeRequest(exchange.readBodyBytes());
     A answer = rpc.handler().handleRequest(repository, caller, request);
     if (answer instanceof LandResult.Landed landed) {
@@ -65,13 +80,22 @@ public final class RpcEndpoints {
   }
 
   private void serveFetch(Exchange exchange) throws IOException {
+    byte[] body = exchange.readBodyBytes();
     FetchProtocol.Request request =
-        FetchProtocol.Request.CODEC.decodeRequest(exchange.readBodyBytes());
+        exchange.computeWithMemory(() -> FetchProtocol.Request.CODEC.decodeRequest(body));
     if (request.wants().size() > 1
         || request.wants().stream().anyMatch(RpcEndpoints::isUnbounded)) {
       exchange.reserveResponseMemory(Long.MAX_VALUE);
     }
-    FetchProtocol.serveRequest(repository, request, exchange.openResponse(Headers.BINARY_TYPE));
+    // A fetch throws a refusal only before its first object, so it can be repeated.
+    exchange.computeWithMemory(() -> {
+      try {
+        FetchProtocol.serveRequest(repository, request, exchange.openResponse(Headers.BINARY_TYPE));
+        return true;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
   }
 
   private static boolean isUnbounded(Want want) {

@@ -14,6 +14,7 @@ import dev.piton.server.admission.Admissible;
 import dev.piton.server.admission.AdmissionController;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.admission.Ticket;
+import dev.piton.server.http.ConnectionAccount.Peer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -51,6 +52,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   private final Router router;
   private final Authenticator authenticator;
   private final AdmissionController admission;
+  private final ConnectionBudget connections;
   private final Supplier<Health> health;
   private final Consumer<RequestRecord> observer;
   private final AtomicInteger unfinishedCount = new AtomicInteger();
@@ -61,24 +63,47 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       List<Route> routes,
       Authenticator authenticator,
       AdmissionController admission,
+      ConnectionBudget connections,
       Supplier<Health> health,
       Consumer<RequestRecord> observer) {
     this.router = new Router(routes);
     this.authenticator = authenticator;
     this.admission = admission;
+    this.connections = connections;
     this.health = health;
     this.observer = observer;
   }
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
+    ConnectionAccount account =
+        connections.getAccount(request.getConnectionMetaData().getConnection().getEndPoint());
+    long heldBytes = account.getPeer() == Peer.NODE ? 0 : HeaderSizes.estimateRequestBytes(request);
+    account.addInputBytes(heldBytes);
+    if (!account.beginRequest()) {
+      // The eviction sends the answer, and its close of the connection ends the request.
+      return true;
+    }
+    Callback completion =
+        Callback.from(
+            () -> {
+              account.addBytes(-heldBytes);
+              account.endRequest();
+            },
+            callback);
     if ("/healthz".equals(request.getHttpURI().getPath())) {
       // Readiness may wait for a lock of the replicated log.
-      Thread.startVirtualThread(() -> reportHealth(request, response, callback));
+      account.beginUnadmittedAnswer();
+      Callback written = Callback.from(account::endUnadmittedAnswer, completion);
+      Thread.startVirtualThread(() -> reportHealth(request, response, written));
     } else {
-      new Call(request, response, callback).admitRequest();
+      new Call(request, response, completion, account).admitRequest();
     }
     return true;
+  }
+
+  ConnectionBudget getConnectionBudget() {
+    return connections;
   }
 
   private void reportHealth(Request request, Response response, Callback callback) {
@@ -130,6 +155,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private final Request request;
     private final Response response;
     private final Callback callback;
+    private final ConnectionAccount account;
     private final ClientChannel channel;
     private final String requestId;
     private final long startNanos = System.nanoTime();
@@ -139,17 +165,19 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private Duration timeout = RequestContext.TIMEOUT;
     private boolean delaysDrain;
 
-    Call(Request request, Response response, Callback callback) {
+    Call(Request request, Response response, Callback callback, ConnectionAccount account) {
       this.request = request;
       this.response = response;
       this.callback = callback;
-      this.channel = new ClientChannel(request, response);
+      this.account = account;
+      this.channel = new ClientChannel(request, response, account);
       this.requestId = chooseRequestId(request);
     }
 
     void admitRequest() {
       try {
         caller = authenticator.authenticate(request);
+        account.setPeer(Peer.CLIENT);
         route = router.findRoute(request.getMethod(), request.getHttpURI().getPath());
         Limits.checkLimit("Content-Length", request.getLength(), route.maxBodyBytes());
         timeout = parseTimeout(request);
@@ -187,6 +215,11 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     @Override
     public void abort() {
       channel.abort(new TimeoutException("the client stalled while other requests were waiting"));
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return channel.hasFailed();
     }
 
     @Override
@@ -248,15 +281,18 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         completeRequest(RequestRecord.ABORTED, e);
         return;
       }
+      account.beginUnadmittedAnswer();
       BodyDiscarder discarder = new BodyDiscarder(request, response);
       ErrorResponses.sendError(
           request,
           response,
           error,
           Callback.from(
-              InvocationType.NON_BLOCKING,
-              () -> discarder.discardBody(() -> completeRequest(status, error)),
-              this::abortConnection));
+              account::endUnadmittedAnswer,
+              Callback.from(
+                  InvocationType.NON_BLOCKING,
+                  () -> discarder.discardBody(() -> completeRequest(status, error)),
+                  this::abortConnection)));
     }
 
     private void setCommonHeaders() {
@@ -268,6 +304,8 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     }
 
     private void abortConnection(Throwable failure) {
+      // A refusal must not be appended to the truncated answer.
+      account.setHttp1EndPoint(null);
       channel.resetOnClose();
       completeRequest(RequestRecord.ABORTED, failure);
     }

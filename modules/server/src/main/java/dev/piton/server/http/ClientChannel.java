@@ -28,18 +28,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientChannel {
   static final int PROGRESS_BYTES = 64 << 10;
+  static final int SMALL_WRITE_BYTES = 4 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private record Wait(CompletableFuture<?> completion, long stalledSinceNanos) {}
 
   private final Request request;
   private final Response response;
+  private final ConnectionAccount account;
   private volatile @Nullable Wait wait;
   private volatile @Nullable Throwable failure;
   private long stalledNanos;
   private long movedBytes;
 
-  ClientChannel(Request request, Response response) {
+  ClientChannel(Request request, Response response, ConnectionAccount account) {
+    this.account = account;
     this.request = request;
     this.response = response;
   }
@@ -68,9 +71,17 @@ final class ClientChannel {
     if (!isLast && !response.isCommitted()) {
       requireFraming();
     }
+    // The buffer, and as much of the answer as a request may hold without a reservation.
+    long heldBytes = bytes.capacity() > SMALL_WRITE_BYTES ? 2L * PROGRESS_BYTES : 0;
     Callback.Completable written = new Callback.Completable();
     response.write(isLast, bytes, written);
-    awaitClient(written);
+    long chargedBytes = written.isDone() ? 0 : heldBytes;
+    account.addBytes(chargedBytes);
+    try {
+      awaitClient(written);
+    } finally {
+      account.addBytes(-chargedBytes);
+    }
     // Every completed write is progress: a quiet stream writes little, but does not wait.
     recordProgress(PROGRESS_BYTES);
   }

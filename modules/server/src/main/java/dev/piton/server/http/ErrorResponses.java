@@ -1,5 +1,7 @@
 package dev.piton.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.piton.api.LandResult;
 import dev.piton.client.wire.ErrorBody;
 import dev.piton.client.wire.Headers;
@@ -60,6 +62,22 @@ final class ErrorResponses {
         };
     sendError(request, response, error, callback);
     return true;
+  }
+
+  /** Returns a whole HTTP/1 answer to a request that has not been parsed, and will not run. */
+  static byte[] formatHttp1Refusal(PitonException error) {
+    byte[] body = ErrorBody.of(error, "no").toBytes();
+    int status = ErrorBody.getStatus(error.getCode());
+    return String.join(
+            "\r\n",
+            "HTTP/1.1 " + status + " " + HttpStatus.getMessage(status),
+            "Content-Type: " + Headers.JSON_TYPE,
+            "Content-Length: " + body.length,
+            "Retry-After: 1",
+            "Connection: close",
+            "",
+            new String(body, UTF_8))
+        .getBytes(UTF_8);
   }
 
   private static byte[] encodeError(PitonException error, boolean isLand) {

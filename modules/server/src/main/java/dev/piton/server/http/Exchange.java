@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.server.Request;
@@ -28,7 +29,10 @@ import tools.jackson.databind.ObjectWriter;
 /** An authenticated request and its answer, as an endpoint sees them. Not thread-safe. */
 public final class Exchange {
   private static final ObjectWriter JSON_WRITER =
-      Json.MAPPER.writer().without(StreamWriteFeature.FLUSH_PASSED_TO_STREAM);
+      Json.MAPPER
+          .writer()
+          .without(StreamWriteFeature.FLUSH_PASSED_TO_STREAM)
+          .without(StreamWriteFeature.AUTO_CLOSE_TARGET);
 
   /** A body up to this size is covered by the bound on running requests. */
   private static final int SMALL_BODY_BYTES = 16 << 10;
@@ -162,6 +166,16 @@ public final class Exchange {
     }
   }
 
+  /** See {@link Ticket#computeWithMemory}. */
+  public <T> T computeWithMemory(Supplier<T> read) {
+    return ticket.computeWithMemory(read);
+  }
+
+  /** See {@link Ticket#holdMemory}. */
+  public void holdMemory(long sizeBytes) {
+    ticket.holdMemory(sizeBytes);
+  }
+
   public void setStatus(int status) {
     response.setStatus(status);
   }
@@ -206,8 +220,8 @@ public final class Exchange {
   }
 
   /**
-   * Like {@link #openResponse}, for an answer without an end. Each write verifies the caller's
-   * token again, so that the answer fails once the token expires or its key is revoked.
+   * Like {@link #openResponse}, for an answer without an end. Each flushed message verifies the
+   * caller's token again, so that the answer fails once the token expires or its key is revoked.
    */
   public OutputStream openEndlessResponse(String contentType) {
     // Otherwise nginx holds events back until they fill its buffer.
@@ -217,22 +231,38 @@ public final class Exchange {
       return body;
     }
     return new FilterOutputStream(body) {
+      private boolean isVerified;
+
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
-        authenticator.authenticate(request);
+        if (!isVerified) {
+          authenticator.authenticate(request);
+          isVerified = true;
+        }
         body.write(bytes, offset, length);
+      }
+
+      @Override
+      public void flush() throws IOException {
+        isVerified = false;
+        body.flush();
       }
     };
   }
 
   public void sendJson(Object value) throws IOException {
+    if (isHttp10()) {
+      ByteCounter counter = new ByteCounter();
+      writeJson(counter, value);
+      setHeader("Content-Length", Long.toString(counter.sizeBytes));
+    }
+    writeJson(openResponse(Headers.JSON_TYPE), value);
+  }
+
+  /** Neither flushes nor closes {@code output}. */
+  public static void writeJson(OutputStream output, Object value) throws IOException {
     try {
-      if (isHttp10()) {
-        ByteCounter counter = new ByteCounter();
-        JSON_WRITER.writeValue(counter, value);
-        setHeader("Content-Length", Long.toString(counter.sizeBytes));
-      }
-      JSON_WRITER.writeValue(openResponse(Headers.JSON_TYPE), value);
+      JSON_WRITER.writeValue(output, value);
     } catch (JacksonIOException e) {
       throw e.getCause();
     }

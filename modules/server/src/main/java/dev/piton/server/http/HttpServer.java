@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
@@ -21,19 +23,19 @@ import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.io.ByteBufferPool;
 import org.eclipse.jetty.io.EndPoint;
-import org.eclipse.jetty.io.RateControl;
+import org.eclipse.jetty.io.ManagedSelector;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.unixdomain.server.UnixDomainServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.ExecutionStrategy;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,14 +52,31 @@ public final class HttpServer implements AutoCloseable {
    */
   private static final Duration TLS_IDLE_TIMEOUT = Duration.ofMinutes(30);
 
-  private static final Duration IDLE_TIMEOUT_AT_CONNECTION_LIMIT = Duration.ofSeconds(5);
   private static final int SELECTOR_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
   private final Server server;
+  private final ConnectionBudget budget;
 
   private HttpServer(ApiHandler handler) {
-    QueuedThreadPool threads = new QueuedThreadPool(16 + 6 * SELECTOR_COUNT, 2);
+    budget = handler.getConnectionBudget();
+    QueuedThreadPool threads =
+        new QueuedThreadPool(16 + 6 * SELECTOR_COUNT, 2) {
+          // Queues the task for a failed request, since no thread of this pool blocks. Jetty would
+          // start a platform thread for each.
+          @Override
+          public boolean tryExecute(Runnable task) {
+            if (task instanceof ExecutionStrategy) {
+              return false;
+            }
+            try {
+              execute(task);
+              return true;
+            } catch (RejectedExecutionException _) {
+              return false;
+            }
+          }
+        };
     threads.setName("http");
     threads.setDaemon(true);
     threads.setStopTimeout(500);
@@ -75,19 +94,16 @@ public final class HttpServer implements AutoCloseable {
     HttpServer http = new HttpServer(handler);
     if (listeners.http() != null) {
       http.addTcpConnector(
-          listeners.http(), IDLE_TIMEOUT, new HttpConnectionFactory(createConfiguration()));
+          listeners.http(),
+          IDLE_TIMEOUT,
+          new ServerConnector(http.server, 1, SELECTOR_COUNT, http.createHttp1Factory()));
     }
     if (listeners.tls() != null) {
-      http.addTcpConnector(listeners.tls(), TLS_IDLE_TIMEOUT, createTlsFactories(tlsContext));
+      http.addTcpConnector(listeners.tls(), TLS_IDLE_TIMEOUT, http.createTlsConnector(tlsContext));
     }
     if (listeners.socket() != null) {
       http.addSocketConnector(listeners.socket());
     }
-    NetworkConnectionLimit connectionLimit =
-        new NetworkConnectionLimit(
-            Math.clamp(Runtime.getRuntime().maxMemory() >> 14, 1024, 200_000), http.server);
-    connectionLimit.setEndPointIdleTimeout(IDLE_TIMEOUT_AT_CONNECTION_LIMIT.toMillis());
-    http.server.addBean(connectionLimit);
     try {
       http.server.start();
       if (listeners.socket() != null) {
@@ -122,7 +138,7 @@ public final class HttpServer implements AutoCloseable {
     return configuration;
   }
 
-  private static ConnectionFactory[] createTlsFactories(SSLContext context) {
+  private ConnectionFactory[] createTlsFactories(SSLContext context) {
     HttpConfiguration configuration = createConfiguration();
     configuration.addCustomizer(new SecureRequestCustomizer(false));
     HTTP2ServerConnectionFactory http2 = new HTTP2ServerConnectionFactory(configuration);
@@ -132,8 +148,7 @@ public final class HttpServer implements AutoCloseable {
     http2.setInitialStreamRecvWindow(4 << 20);
     http2.setInitialSessionRecvWindow(64 << 20);
     http2.setMaxFrameSize(ClientChannel.PROGRESS_BYTES);
-    // Jetty's default closes a connection at 128 resets per second, which hedged reads exceed.
-    http2.setRateControlFactory(new RateControl.Factory() {});
+    Http2Guards.installGuards(http2);
     ALPNServerConnectionFactory alpn = new ALPNServerConnectionFactory("h2", "http/1.1");
     alpn.setDefaultProtocol("http/1.1");
     SslContextFactory.Server tls = new SslContextFactory.Server();
@@ -144,12 +159,11 @@ public final class HttpServer implements AutoCloseable {
       createSslFactory(tls, alpn.getProtocol()),
       alpn,
       http2,
-      new HttpConnectionFactory(configuration)
+      new ChargedHttp1Factory(configuration, budget)
     };
   }
 
-  private static SslConnectionFactory createSslFactory(
-      SslContextFactory.Server tls, String nextProtocol) {
+  private SslConnectionFactory createSslFactory(SslContextFactory.Server tls, String nextProtocol) {
     ByteBufferPool buffers =
         new ArrayByteBufferPool.Quadratic(
             0, BatchingSslConnection.MAX_BUFFER_BYTES, Integer.MAX_VALUE);
@@ -157,14 +171,29 @@ public final class HttpServer implements AutoCloseable {
       @Override
       protected SslConnection newSslConnection(
           Connector connector, EndPoint endPoint, SSLEngine engine) {
-        return new BatchingSslConnection(buffers, connector.getExecutor(), tls, endPoint, engine);
+        SslConnection connection =
+            new BatchingSslConnection(buffers, connector.getExecutor(), tls, endPoint, engine);
+        ((TlsSocket) endPoint).trackConnection(connection);
+        return connection;
       }
     };
   }
 
-  private void addTcpConnector(
-      HostPort address, Duration idleTimeout, ConnectionFactory... factories) {
-    ServerConnector connector = new ServerConnector(server, 1, SELECTOR_COUNT, factories);
+  private ServerConnector createTlsConnector(SSLContext context) {
+    return new ServerConnector(server, 1, SELECTOR_COUNT, createTlsFactories(context)) {
+      @Override
+      protected SocketChannelEndPoint newEndPoint(
+          SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+        return new TlsSocket(channel, selector, key, this, budget);
+      }
+    };
+  }
+
+  private ConnectionFactory createHttp1Factory() {
+    return new ChargedHttp1Factory(createConfiguration(), budget);
+  }
+
+  private void addTcpConnector(HostPort address, Duration idleTimeout, ServerConnector connector) {
     connector.setHost(address.host());
     connector.setPort(address.port());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
@@ -176,8 +205,7 @@ public final class HttpServer implements AutoCloseable {
     deleteStaleSocket(socket);
     Files.createDirectories(socket.getParent());
     UnixDomainServerConnector connector =
-        new UnixDomainServerConnector(
-            server, 1, SELECTOR_COUNT, new HttpConnectionFactory(createConfiguration()));
+        new UnixDomainServerConnector(server, 1, SELECTOR_COUNT, createHttp1Factory());
     connector.setUnixDomainPath(socket);
     connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
     // Unlike TCP's, this buffer does not grow by itself, and the default holds three writes.

@@ -14,7 +14,7 @@ import java.time.Duration;
  */
 final class ResponseBody extends OutputStream {
   private static final int MAX_BUFFER_BYTES = ResponseBuffers.BUFFER_BYTES;
-  private static final int MAX_UNPOOLED_BYTES = 4 << 10;
+  private static final int MAX_UNPOOLED_BYTES = ClientChannel.SMALL_WRITE_BYTES;
 
   /** The tier below takes a second of silence for a failure, however well the objects compress. */
   private static final long MAX_DELAY_NANOS = Duration.ofMillis(250).toNanos();

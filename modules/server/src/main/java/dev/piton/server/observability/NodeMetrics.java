@@ -7,6 +7,7 @@ import dev.piton.security.KeyStores;
 import dev.piton.server.admission.AdmissionController;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.endpoint.NodeStatus;
+import dev.piton.server.http.ConnectionBudget;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -70,7 +71,8 @@ public final class NodeMetrics {
         kind);
   }
 
-  public static void addAdmissionMetrics(Meters meters, AdmissionController admission) {
+  public static void addAdmissionMetrics(
+      Meters meters, AdmissionController admission, ConnectionBudget connections) {
     for (RequestClass requestClass : RequestClass.values()) {
       String name = requestClass.getWireName();
       meters.addGauge(
@@ -99,6 +101,12 @@ public final class NodeMetrics {
                 reservedBytes::getAsLong,
                 "budget",
                 budget));
+    meters.addGauge(
+        "connection.bytes", "Memory that clients' connections hold", connections::getChargedBytes);
+    meters.addCounter(
+        "evicted.connections",
+        "Connections closed because the connection memory was in use",
+        () -> (double) connections.getEvictedCount());
     meters.addCounter(
         "stalled.requests",
         "Requests aborted because their client stalled while others waited",

@@ -1,0 +1,65 @@
+# Charging what a request holds
+
+## Problem
+
+Admission control bounded requests by count, and reserved a flat 1 MiB for a page. Everything whose size follows the input or the
+repository was outside it. On a default host (256 MiB), each of these ended the process with `OutOfMemoryError`: 2,000 connections with
+120 KB of unfinished headers and no token; 8 `list` or 30 `show` pages of 4,000-byte paths; 30 blames of 200,000 ranges; 50 stalled
+watchers of 1 MiB messages; and, found by going through the node-to-node calls, 3 history queries of 4 million paths.
+
+## Results
+
+| Option | Outcome |
+|---|---|
+| Reserve the worst case before the work | A page can need 40 MB and a blame 64 MB, so small reads would run one at a time |
+| Look the size up first | One more fetch for every small blame |
+| Wait for more memory in the middle of the work | Every holder can be a waiter |
+| **Charge while working; on a shortage drop everything, wait for the size that is now known, and repeat** | Chosen. Reads are repeatable, a waiter holds nothing, and below 64 KiB the charge is one comparison |
+
+The data also got smaller, so that the budget serves many requests. Pages and the scanner's read-ahead end at 3 MiB. A blame takes 8
+bytes for each range instead of two objects, and its JSON is written from a view. Watchers queue references into one 8 MiB list for the
+node, where each could keep 2 MiB of entries and three copies of the current one.
+
+## Connections
+
+Headers are allocated before there is a request to refuse, so that budget evicts. A lower header limit would break URLs with many
+paths, and would not bound the sum. Three attempts failed first:
+
+| Attempt | Failure |
+|---|---|
+| Evict the largest holder | 2,000 connections of 24,000 five-byte fields still filled the heap. A histogram showed 65 connections' fields where 14 were charged: a selector keeps a closed connection until it has read all that were ready with it |
+| Count evicted bytes until Jetty reports the close | The same, since the report comes before that |
+| Charge HTTP/2 streams only | 80 connections that open 16,000 streams and read nothing made a region time out for 94 s. Each write visits every stalled answer, and Jetty started a platform thread for each failed request, because the pool has no reserved threads |
+
+So for a second after the budget was full, large headers are refused as they arrive; unread refusals are limited for each connection;
+and failure tasks go to the pool's queue. The eviction order is bytes times idle time, times 64 without a token. By size alone, a flood of small
+connections would evict a working client; by "no token first", a flood with a token would evict every new connection.
+
+Nodes' connections are exempt, since closing one fails many users' requests. HTTP/2 rate control was off because hedged reads exceed
+Jetty's 128 resets a second; it is now on for everyone but nodes, with higher limits.
+
+## Measured
+
+A cluster with default heaps on one loaded 32-core machine. Beside each input, a client with the same token read a file, an archive,
+a listing and a blame in a loop, each on a new connection.
+
+No node stopped, and that client had no error. Its slowest answers came while it waited behind the flood's new connections.
+
+| Input | Count: answers | Its slowest answer | Ten times the count: answers | Its slowest answer |
+|---|---|---|---|---|
+| 120 KB of unfinished headers | 2,000: 1,927 × 429 | 1.2 s | 19,914 × 429 | 2.6 s |
+| The same in 24,000 fields | 2,000: 1,990 × 429 | 1.8 s | 19,992 × 429 | 3.2 s |
+| The first, to a store | 6,500: 6,161 × 429 | 2.0 s | 64,678 × 429 | 1.0 s |
+| Connections that send one byte | 1,900: all kept | 0.1 s | 2,590 × 429 | 3.5 s |
+| HTTP/2 connections of 16,000 unread streams | | | 80 connections | 0.7 s |
+| Stalled watchers of 1 MiB messages | 48 | 0.5 s | 500 | 0.3 s |
+| `list` pages of 4,000-byte paths | 8: all 200 | 0.06 s | all 200 | 0.07 s |
+| `show` pages of them | 30: all 200 | 0.08 s | all 200 | 0.15 s |
+| Blames of 200,000 ranges | 30: all 200 | 0.16 s | 28 × 200, 271 × 429, 1 × 503 | 0.6 s |
+| History queries of 4 million paths | 3: all 413 | 0.24 s | all 413 | 0.3 s |
+
+## Not charged
+
+- A diff, grep, rebase or revert is bounded by its slot, one for each 100 MiB of heap, and by the limit for one request.
+- The budgets add up to more than the heap. Each bounds one kind of request; filling all of them at once was not tested.
+- The estimates count a character as one byte in paths, and up to two in messages.

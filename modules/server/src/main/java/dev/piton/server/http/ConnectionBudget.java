@@ -1,0 +1,112 @@
+package dev.piton.server.http;
+
+import dev.piton.api.Deadline;
+import dev.piton.model.PitonException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.EndPoint;
+
+/**
+ * Bounds the memory that connections hold outside admission control: their own state, headers,
+ * unread HTTP/2 data and blocked writes. That memory is allocated before a request can be refused,
+ * so the budget is enforced by evicting connections. See journal/request-memory.md. Thread-safe.
+ */
+public final class ConnectionBudget {
+  private static final Duration PRESSURE_PERIOD = Duration.ofSeconds(1);
+
+  private record Candidate(ConnectionAccount account, double score) {}
+
+  private final long capacityBytes;
+  private final Map<EndPoint, ConnectionAccount> accounts = new ConcurrentHashMap<>();
+  private final AtomicLong chargedBytes = new AtomicLong();
+  private final LongAdder evictedCount = new LongAdder();
+  private volatile Deadline pressureEnd = Deadline.after(Duration.ZERO);
+
+  public ConnectionBudget(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  public long getChargedBytes() {
+    return chargedBytes.get();
+  }
+
+  public long getEvictedCount() {
+    return evictedCount.sum();
+  }
+
+  /** Charges {@code baseBytes} while {@code connection}, which reads from the socket, is open. */
+  void trackConnection(Connection connection, ConnectionAccount account, long baseBytes) {
+    connection.addEventListener(
+        new Connection.Listener() {
+          @Override
+          public void onOpened(Connection opened) {
+            accounts.put(opened.getEndPoint(), account);
+            account.openAccount(baseBytes);
+          }
+
+          @Override
+          public void onClosed(Connection closed) {
+            accounts.remove(closed.getEndPoint());
+            account.closeAccount();
+          }
+        });
+  }
+
+  /** Returns the account of a socket, or of the TLS end point over it. */
+  ConnectionAccount getAccount(EndPoint endPoint) {
+    EndPoint socket = endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint;
+    ConnectionAccount account = accounts.get(socket);
+    return account != null ? account : ConnectionAccount.createClosed(this, socket);
+  }
+
+  /**
+   * Returns whether the budget was full a moment ago. Jetty keeps a closed connection until it has
+   * read the others that were ready, so evictions alone cannot keep up with a flood.
+   */
+  boolean isUnderPressure() {
+    return !pressureEnd.isExpired();
+  }
+
+  void recordEviction() {
+    evictedCount.increment();
+  }
+
+  PitonException createRefusal() {
+    return PitonException.overloaded(
+        "the connection memory of capacity_bytes=" + capacityBytes + " is in use");
+  }
+
+  /** A caller that charges holds no account's lock; one that releases may. */
+  void addBytes(long sizeBytes) {
+    if (sizeBytes != 0 && chargedBytes.addAndGet(sizeBytes) > capacityBytes && sizeBytes > 0) {
+      evictConnections();
+    }
+  }
+
+  /** Frees a sixteenth of the capacity, so that one scan serves many charges. */
+  private synchronized void evictConnections() {
+    if (chargedBytes.get() <= capacityBytes) {
+      return;
+    }
+    pressureEnd = Deadline.after(PRESSURE_PERIOD);
+    long nowNanos = System.nanoTime();
+    List<Candidate> candidates =
+        accounts.values().stream()
+            .map(account -> new Candidate(account, account.getEvictionScore(nowNanos)))
+            .filter(candidate -> candidate.score() > 0)
+            .sorted(Comparator.comparingDouble(Candidate::score).reversed())
+            .toList();
+    for (Candidate candidate : candidates) {
+      if (chargedBytes.get() <= capacityBytes - capacityBytes / 16) {
+        return;
+      }
+      candidate.account().evictConnection();
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.piton.server.admission;
+
+import static dev.piton.server.admission.RequestClass.BULK;
+import static dev.piton.server.admission.RequestClass.QUERY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.model.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The result memory of a 256 MiB heap, which is 32 MiB. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HeldMemoryTest {
+  private static final long LARGE_BYTES = 20 << 20;
+
+  private final AdmissionController controller =
+      AdmissionController.start(AdmissionLimits.of(2, 256 << 20));
+  private final List<FakeRequest> requests = new ArrayList<>();
+
+  @AfterEach
+  void finishRequests() {
+    requests.forEach(FakeRequest::abort);
+    controller.close();
+  }
+
+  @Test
+  void readThatFindsTheMemoryInUseWaitsAndRepeatsWhileSmallOnesPass() {
+    FakeRequest holder = submitRequest(BULK, ticket -> ticket.holdMemory(LARGE_BYTES));
+    assertThat(holder.workResult.join()).isEmpty();
+    assertThat(submitRequest(BULK, ticket -> ticket.holdMemory(LARGE_BYTES)).workResult.join())
+        .contains(ErrorCode.OVERLOADED);
+
+    CompletableFuture<Boolean> firstFailure = new CompletableFuture<>();
+    FakeRequest waiter =
+        submitRequest(
+            BULK,
+            ticket ->
+                ticket.computeWithMemory(() -> {
+                  try {
+                    ticket.holdMemory(LARGE_BYTES);
+                    return true;
+                  } finally {
+                    firstFailure.complete(true);
+                  }
+                }));
+    firstFailure.join();
+    assertThat(submitRequest(BULK, ticket -> ticket.holdMemory(512 << 10)).workResult.join())
+        .isEmpty();
+    assertThat(waiter.workResult).isNotDone();
+
+    holder.stallNanos = Long.MAX_VALUE;
+    assertThat(waiter.workResult.join()).isEmpty();
+    assertThat(holder.finished.join()).as("the holder finished by itself").isFalse();
+  }
+
+  @Test
+  void resultPastTheLimitIsTooLarge() {
+    for (RequestClass requestClass : List.of(BULK, QUERY)) {
+      assertThat(
+              submitRequest(requestClass, ticket -> ticket.holdMemory(65 << 20)).workResult.join())
+          .contains(ErrorCode.TOO_LARGE);
+    }
+  }
+
+  @Test
+  void computationEndsAtItsDeadline() {
+    FakeRequest request = new FakeRequest(BULK, "subject");
+    request.timeout = Duration.ofMillis(20);
+    request.work =
+        ticket -> {
+          ticket.getDeadline().sleepUntilExpired();
+          ticket.checkDeadline();
+        };
+    requests.add(request);
+    controller.submitRequest(request);
+    assertThat(request.workResult.join()).contains(ErrorCode.UNAVAILABLE);
+  }
+
+  private FakeRequest submitRequest(RequestClass requestClass, Consumer<Ticket> work) {
+    FakeRequest request = new FakeRequest(requestClass, "subject");
+    request.work = work;
+    requests.add(request);
+    controller.submitRequest(request);
+    return request;
+  }
+}
