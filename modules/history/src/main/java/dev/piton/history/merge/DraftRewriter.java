@@ -38,6 +38,15 @@ public final class DraftRewriter {
         && String.valueOf(error.getMessage()).contains(EMPTY_REBASE_TEXT);
   }
 
+  /** Returns whether a rebase onto main would apply the landed {@code draft} again. */
+  public boolean isReverted(Caller caller, ChangesetId draft) {
+    DraftStack stack = DraftStack.readStack(repository, draft);
+    DraftStack main = DraftStack.readStack(repository, repository.readMain().changeset());
+    return new LandedDrafts(repository, new DraftContent(repository, caller), stack, main)
+            .countContainedDrafts()
+        < stack.drafts().size();
+  }
+
   /** Implements {@link Queries#rebaseDraft}. */
   public ChangesetId rebaseDraft(
       Caller caller, ChangesetId draft, Snapshot onto, List<FileEdit> resolutions) {

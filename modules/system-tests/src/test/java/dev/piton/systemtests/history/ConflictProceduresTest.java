@@ -209,6 +209,21 @@ class ConflictProceduresTest {
   }
 
   @Test
+  void workspaceStaysAtARevertedDraft() throws IOException {
+    API.landFiles("m", Map.of("stays/x", "1\n"));
+    Path workspace = FIXTURE.checkOut("stays");
+    Files.writeString(workspace.resolve("stays/x"), "2\n");
+    String draft = runIn(workspace, 0, "commit", "-m", "m").getStdout().strip();
+    String landed = runIn(workspace, 0, "land", "--draft", draft).getStdout().strip();
+    FIXTURE.landDraft(FIXTURE.postChangeset("/v1/revert", Map.of("changeset", landed)));
+
+    assertThat(runIn(workspace, 0, "land").stderr()).contains("replayed", "reverted");
+    runIn(workspace, 0, "rebase");
+    runIn(workspace, 0, "land");
+    assertThat(readMain("stays/x")).isEqualTo("2\n");
+  }
+
+  @Test
   void conflictingRevertIsResolvedInTheWorkspace() throws IOException {
     API.landFiles("m", Map.of("undo/x", "1\n", "undo/y", "1\n"));
     String landed = API.landFiles("m", Map.of("undo/x", "2\n", "undo/y", "2\n"));

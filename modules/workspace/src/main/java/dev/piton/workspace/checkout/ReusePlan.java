@@ -1,7 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import java.io.File;
-
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.workspace.files.FileStatus;

@@ -7,6 +7,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.history.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -150,6 +151,12 @@ public final class Lander {
             ? change.files().stream().map(FileEdit::path).collect(Collectors.toSet())
             : Set.of();
     try {
+      if (landed.isReplayed()
+          && record.request() instanceof LandRequest.OfDraft(String _, ChangesetId draft)
+          && new DraftRewriter(workspace.getRepository()).isReverted(request.caller(), draft)) {
+        workspace.writeState(workspace.getState().withPendingLand(null));
+        return "main has reverted the draft, so the workspace stays at it; piton rebase applies it again";
+      }
       workspace.writeState(workspace.getState().withUnresolvedPaths(List.of()));
       UpdateResult update =
           workspace.moveBase(

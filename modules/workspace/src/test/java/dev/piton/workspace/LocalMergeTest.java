@@ -1,0 +1,163 @@
+package dev.piton.workspace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Revision;
+import dev.piton.history.RepositoryQueries;
+import dev.piton.model.ChangesetId;
+import dev.piton.testing.InMemoryRepository;
+import dev.piton.workspace.commit.CommitRequest;
+import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.commit.Rebases;
+import dev.piton.workspace.update.UpdateRequest;
+import dev.piton.workspace.update.UpdateResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Merges whose result depends on what is on disk, or on the checked-out paths. */
+class LocalMergeTest extends WorkspaceFixture {
+  private static final String FILE = "file:" + LINES;
+  private static final CommitRequest RESOLVED =
+      new CommitRequest(InMemoryRepository.ADMIN, InMemoryRepository.AUTHOR, "m", List.of(), true);
+
+  @Test
+  void editFollowsItsFileOutOfTheCheckedOutPaths() throws IOException {
+    checkOut(Map.of("a/x", FILE, "a/y", "file:y", "b/z", "file:z"), "a");
+    writeFile("a/x", "0\n" + LINES);
+    repository.replaceFiles(Map.of("b/x", FILE + "8\n", "a/y", "file:y", "b/z", "file:z"));
+
+    update(false);
+
+    assertThat(readFiles()).isEqualTo(Map.of("a/y", "file:y", "b/x", "file:0\n" + LINES + "8\n"));
+    assertThat(listChanges()).containsExactly("M b/x");
+  }
+
+  @Test
+  void editStaysWhereItIsIfAnIgnoredFileIsInTheWay() throws IOException {
+    checkOut(Map.of("x", FILE, ".gitignore", "file:out\n"));
+    writeFile("x", "0\n" + LINES);
+    writeFile("out", "ignored");
+    repository.replaceFiles(Map.of("out/x", FILE, ".gitignore", "file:out\n"));
+
+    assertThat(update(true).conflictPaths()).map(Object::toString).containsExactly("out/x", "x");
+    assertThat(readFiles())
+        .containsEntry("x", "file:0\n" + LINES)
+        .containsEntry("out", "file:ignored");
+  }
+
+  @Test
+  void additionToAMovedDirectoryConflictsOnEitherSide() throws IOException {
+    checkOut(Map.of("old/x", FILE));
+    writeFile("old/new", "local");
+    repository.replaceFiles(Map.of("moved/x", FILE));
+    assertThat(update(true).conflictPaths()).map(Object::toString).containsExactly("old/new");
+
+    checkOut(Map.of("old/x", FILE));
+    Files.move(getRoot().resolve("old"), getRoot().resolve("moved"));
+    repository.replaceFiles(Map.of("old/x", FILE, "old/new", "file:main"));
+    assertThat(update(true).conflictPaths()).map(Object::toString).containsExactly("old/new");
+    assertThat(readFiles()).isEqualTo(Map.of("moved/x", FILE, "old/new", "file:main"));
+  }
+
+  @Test
+  void largeFileTakesMainsEditToItsLocalPath() throws IOException {
+    String content = "file:" + LINES.repeat(100_000);
+    checkOut(Map.of("x", content));
+    Files.move(getRoot().resolve("x"), getRoot().resolve("y"));
+    repository.replaceFiles(Map.of("x", content + "main\n"));
+
+    update(false);
+
+    assertThat(readFiles().equals(Map.of("y", content + "main\n"))).isTrue();
+  }
+
+  @Test
+  void markersThatAFileAlreadyHadAreContent() throws IOException {
+    String data = "<<<<<<< local\n" + LINES;
+    checkOut(Map.of("x", "file:" + data + "base\n"));
+    writeFile("x", data + "local\n");
+    repository.replaceFiles(Map.of("x", "file:" + data + "main\n"));
+    update(true);
+    writeFile("x", data + "both\n");
+
+    land(RESOLVED);
+
+    assertThat(readMainFiles()).isEqualTo(Map.of("x", "file:" + data + "both\n"));
+  }
+
+  @Test
+  void renamesOfALargeDirectoryPairIdenticalAndEditedFiles() throws IOException {
+    Map<String, String> files = new HashMap<>();
+    for (int index = 0; index < 300; index++) {
+      files.put("old/p" + index + "/LICENSE", FILE);
+      files.put("old/p" + index + "/Main", "file:" + (index + "\n").repeat(20));
+    }
+    checkOut(files);
+    Files.move(getRoot().resolve("old"), getRoot().resolve("new"));
+    for (int index = 0; index < 300; index++) {
+      writeFile("new/p" + index + "/Main", (index + "\n").repeat(21));
+    }
+
+    assertThat(runCommand(Workspace::getStatus).renameSources())
+        .hasSize(600)
+        .allSatisfy((target, source) ->
+            assertThat(source.path()).hasToString(target.toString().replace("new/", "old/")));
+  }
+
+  @Test
+  void movedConflictIsResolvedInItsDraft() throws IOException {
+    checkOut(Map.of("e/keep", "file:keep"));
+    writeFile("d", LINES);
+    commitChanges();
+    repository.replaceFiles(Map.of("e/keep", "file:keep", "d/x", "file:main"));
+    assertThat(rebaseStack().conflictPaths()).map(Object::toString).containsExactly("d");
+    Files.move(getRoot().resolve("d"), getRoot().resolve("e/d"));
+
+    finishRebase();
+
+    assertThat(listChanges()).isEmpty();
+    assertThat(readFiles())
+        .isEqualTo(Map.of("e/keep", "file:keep", "d/x", "file:main", "e/d", FILE));
+  }
+
+  @Test
+  void rebaseCanBeAbandonedOrResolvedToMainsVersion() throws IOException {
+    checkOut(Map.of("x", "file:base\n"));
+    writeFile("x", "draft\n");
+    ChangesetId draft = commitChanges();
+    ChangesetId tip = repository.replaceFiles(Map.of("x", "file:main\n")).changeset();
+    rebaseStack();
+    runCommand(workspace -> workspace.update(UpdateRequest.of(new Revision.Id(draft), false)));
+    assertThat(readFiles()).isEqualTo(Map.of("x", "file:draft\n"));
+    assertThat(runCommand(Workspace::getStatus).unresolvedPaths()).isEmpty();
+
+    rebaseStack();
+    writeFile("x", "main\n");
+    finishRebase();
+
+    assertThat(runCommand(Workspace::getState).base().changeset()).isEqualTo(tip);
+    assertThat(listChanges()).isEmpty();
+  }
+
+  private ChangesetId commitChanges() {
+    return runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
+  }
+
+  private UpdateResult rebaseStack() {
+    return runCommand(workspace -> createRebases(workspace).rebaseStack(Revision.main(), true));
+  }
+
+  private void finishRebase() {
+    boolean wasPending = runCommand(workspace -> createRebases(workspace).finishRebase(RESOLVED));
+    assertThat(wasPending).isTrue();
+  }
+
+  private Rebases createRebases(Workspace workspace) {
+    return new Rebases(
+        workspace, new RepositoryQueries(repository, "epoch"), InMemoryRepository.ADMIN);
+  }
+}
