@@ -33,6 +33,18 @@ final class MergeCase {
     Version withPath(String newPath) {
       return new Version(newPath, slots, isExecutable);
     }
+
+    File toFile() {
+      return new File(String.join("", slots), isExecutable);
+    }
+  }
+
+  private static final class ConflictingChangesException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ConflictingChangesException(String message) {
+      super(message);
+    }
   }
 
   private final String directory;
@@ -127,8 +139,7 @@ final class MergeCase {
 
   private static Map<String, File> toFiles(Map<Integer, Version> state) {
     Map<String, File> files = new TreeMap<>();
-    state.forEach((_, file) ->
-        files.put(file.path, new File(String.join("", file.slots), file.isExecutable)));
+    state.forEach((_, file) -> files.put(file.path, file.toFile()));
     return files;
   }
 
@@ -137,7 +148,7 @@ final class MergeCase {
    * its paths has every edit of both sides, and even one with a conflict has all of their new lines
    * if its contents were merged.
    */
-  void checkNoEditVanished(Map<String, File> result, Set<String> conflictPaths) {
+  void checkNoEditVanished(Map<String, File> result, Set<String> conflictPaths, boolean isStack) {
     Map<Integer, Version> main = mainStates.getLast();
     Map<Integer, Version> draft = draftStates.getLast();
     Set<Integer> ids = new TreeSet<>(base.keySet());
@@ -162,14 +173,18 @@ final class MergeCase {
         paths.forEach(unexplained.keySet()::remove);
         continue;
       }
+      Version lower = draftStates.getFirst().get(id);
+      // An upper draft may change again what main and the lower draft changed alike. Draft by draft
+      // that merges, in Git too; as one change, it conflicts or keeps main's version.
+      boolean isDraftByDraft = isStack && isDraftByDraft(original, ours, lower, theirs, result);
       Version expected =
-          original != null && ours != null && theirs != null
-              ? mergeVersions(original, ours, theirs)
-              : selectChanged(original, ours, theirs);
+          isDraftByDraft
+              ? mergeVersions(lower, mergeVersions(original, ours, lower), theirs)
+              : mergeVersions(original, ours, theirs);
       if (expected != null) {
         assertThat(unexplained.remove(expected.path))
             .as("path=%s", expected.path)
-            .isEqualTo(new File(String.join("", expected.slots), expected.isExecutable));
+            .isEqualTo(expected.toFile());
       }
     }
     assertThat(unexplained).as("files that no side has").isEmpty();
@@ -193,7 +208,28 @@ final class MergeCase {
         .forEach(line -> assertThat(lines).as("paths=%s", paths).contains(line));
   }
 
-  private static Version mergeVersions(Version original, Version ours, Version theirs) {
+  /** Returns whether both drafts merge in turn, and {@code result} has the outcome. */
+  private static boolean isDraftByDraft(
+      @Nullable Version original,
+      @Nullable Version ours,
+      @Nullable Version lower,
+      @Nullable Version theirs,
+      Map<String, File> result) {
+    try {
+      Version expected = mergeVersions(lower, mergeVersions(original, ours, lower), theirs);
+      return expected == null
+          ? ours == null || !result.containsKey(ours.path)
+          : expected.toFile().equals(result.get(expected.path));
+    } catch (ConflictingChangesException _) {
+      return false;
+    }
+  }
+
+  private static @Nullable Version mergeVersions(
+      @Nullable Version original, @Nullable Version ours, @Nullable Version theirs) {
+    if (original == null || ours == null || theirs == null) {
+      return selectChanged(original, ours, theirs);
+    }
     Function<Function<Version, Object>, Object> merge =
         field ->
             Objects.requireNonNull(
@@ -211,7 +247,9 @@ final class MergeCase {
     if (Objects.equals(original, ours) || Objects.equals(ours, theirs)) {
       return theirs;
     }
-    assertThat(theirs).as("a change that conflicts with %s", ours).isEqualTo(original);
+    if (!Objects.equals(original, theirs)) {
+      throw new ConflictingChangesException("ours=" + ours + " conflicts with theirs=" + theirs);
+    }
     return ours;
   }
 }

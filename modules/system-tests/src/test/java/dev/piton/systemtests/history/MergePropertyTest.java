@@ -65,12 +65,13 @@ class MergePropertyTest {
             ? mergeThroughHttp(merge, base)
             : mergeInWorkspace(merge, workspace, procedure);
 
+    boolean isStack = procedure != Procedure.UPDATE;
     Map<String, File> result = FIXTURE.readFiles("main", directory);
-    merge.checkNoEditVanished(result, conflictPaths);
+    merge.checkNoEditVanished(result, conflictPaths, isStack);
     if (procedure != Procedure.HTTP) {
       assertThat(readFiles(workspace, directory)).isEqualTo(result);
     }
-    Map<String, File> gitResult = mergeWithGit(merge, directory);
+    Map<String, File> gitResult = rebaseWithGit(merge, directory, isStack);
     if (gitResult != null && conflictPaths.isEmpty()) {
       assertThat(result).isEqualTo(gitResult);
     }
@@ -157,17 +158,22 @@ class MergePropertyTest {
   }
 
   /** Returns null if Git reports a conflict. */
-  private static @Nullable Map<String, File> mergeWithGit(MergeCase merge, String directory)
-      throws IOException {
+  private static @Nullable Map<String, File> rebaseWithGit(
+      MergeCase merge, String directory, boolean isStack) throws IOException {
     Path root = Files.createDirectory(CLUSTER.allocatePath());
     String commit = "git add -A && git commit -qm m";
     MergeFixture.writeFiles(root, Map.of(), merge.getBase());
     runGit(root, "git init -q && " + commit + " && git branch draft").assertExitCode(0);
     MergeFixture.writeFiles(root, merge.getBase(), merge.getMainSteps().getLast());
     runGit(root, commit + " && git branch ours && git checkout -q draft").assertExitCode(0);
-    MergeFixture.writeFiles(root, merge.getBase(), merge.getDraftSteps().getLast());
-    runGit(root, commit).assertExitCode(0);
-    CommandResult result = runGit(root, "git merge -m m ours");
+    List<Map<String, File>> steps = merge.getDraftSteps();
+    Map<String, File> previous = merge.getBase();
+    for (Map<String, File> step : isStack ? steps : List.of(steps.getLast())) {
+      MergeFixture.writeFiles(root, previous, step);
+      runGit(root, commit).assertExitCode(0);
+      previous = step;
+    }
+    CommandResult result = runGit(root, "git rebase ours 2>&1");
     if (result.getStdout().contains("CONFLICT")) {
       return null;
     }
