@@ -152,8 +152,9 @@ public final class Lander {
             : Set.of();
     try {
       if (landed.isReplayed()
-          && record.request() instanceof LandRequest.OfDraft(String _, ChangesetId draft)
-          && new DraftRewriter(workspace.getRepository()).isReverted(request.caller(), draft)) {
+          && record.request() instanceof LandRequest.OfDraft land
+          && new DraftRewriter(workspace.getRepository())
+              .isReverted(request.caller(), land.draft())) {
         workspace.writeState(workspace.getState().withPendingLand(null));
         return "main has reverted the draft, so the workspace stays at it; piton rebase applies it again";
       }
