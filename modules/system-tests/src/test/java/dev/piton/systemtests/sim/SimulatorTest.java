@@ -171,7 +171,7 @@ class SimulatorTest {
   }
 
   @Test
-  void keepsPromisesUnderEveryFaultAction() throws IOException {
+  void keepsPromisesUnderSuccessiveFaults() throws IOException {
     Path directory = scratch.getPath().resolve("faults");
     createCommand(
             "sim",
@@ -224,6 +224,21 @@ class SimulatorTest {
                 "/counts/watch/ok",
                 "/counts/watch_event/changeset"))
         .allSatisfy(pointer -> assertThat(report.at(pointer).asInt(0)).isGreaterThan(20));
+  }
+
+  /** These faults last until the nodes have recovered, so they overlap on separate nodes. */
+  @Test
+  void keepsPromisesUnderMissedVoterChangeAndFailedWriteback() throws IOException {
+    String faults =
+        """
+        {"at_ms":5000,"op":"fault","action":"change-voters","target":"store-follower","absence":"partition","add":1,"remove":1,"aftermath":"kill"}
+        {"at_ms":5000,"op":"fault","action":"fail-writeback","target":"region-cache:1"}
+        """;
+    String jobs = Files.readString(scratch.getPath().resolve("busy.jsonl"));
+    JsonNode report =
+        runSimulation(Files.writeString(scratch.getPath().resolve("voters.jsonl"), jobs + faults));
+    assertThat(report.get("faults")).hasSize(2);
+    assertThat(report.get("warnings").toString()).doesNotContain("fault ");
   }
 
   @Test
