@@ -43,6 +43,7 @@ public final class AdmissionController implements AutoCloseable {
   private final MemoryBudget largeMemory;
   private final MemoryBudget resultMemory;
   private final MemoryBudget eventMemory;
+  private final MemoryBudget compressorMemory;
   private final List<MemoryBudget> budgets;
   private final IdleRequests idleRequests;
   private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
@@ -80,8 +81,17 @@ public final class AdmissionController implements AutoCloseable {
         new MemoryBudget("result", limits.responseMemoryBytes(), limits, budgetDispatcher);
     eventMemory =
         new MemoryBudget("event", limits.responseMemoryBytes() / 2, limits, budgetDispatcher);
+    compressorMemory =
+        new MemoryBudget("compressor", limits.requestMemoryBytes(), limits, budgetDispatcher);
     budgets =
-        List.of(requestMemory, responseMemory, missMemory, largeMemory, resultMemory, eventMemory);
+        List.of(
+            requestMemory,
+            responseMemory,
+            missMemory,
+            largeMemory,
+            resultMemory,
+            eventMemory,
+            compressorMemory);
     idleRequests = new IdleRequests(limits.maxQueued());
     for (RequestClass requestClass : RequestClass.values()) {
       queues.put(requestClass, new ClassQueue(requestClass, limits));
@@ -158,6 +168,10 @@ public final class AdmissionController implements AutoCloseable {
     return requestClass == RequestClass.STREAM ? eventMemory : resultMemory;
   }
 
+  MemoryBudget getCompressorMemory() {
+    return compressorMemory;
+  }
+
   AdmissionLimits getLimits() {
     return limits;
   }
@@ -226,6 +240,7 @@ public final class AdmissionController implements AutoCloseable {
     } finally {
       requestMemory.releaseBytes(ticket);
       ticket.releaseMemory();
+      ticket.releaseCompressorMemory();
       ticket.releaseSlot();
     }
   }

@@ -16,7 +16,8 @@ import java.util.Map;
  *     this long indicates overload
  * @param stallTimeout how long a client may take for 64 KiB while others wait for what its request
  *     holds
- * @param requestMemoryBytes the budget for parsing request bodies
+ * @param requestMemoryBytes the budget for parsing request bodies; also those for connections and
+ *     for compressors
  * @param responseMemoryBytes the budget for streaming objects, once each for hits, misses and large
  *     answers; also that for computed results, and twice that for the events of watches
  */

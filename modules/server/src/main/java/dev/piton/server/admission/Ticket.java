@@ -44,6 +44,7 @@ public final class Ticket implements RequestContext {
   private boolean hasSlot = true;
   private long responseMemoryBytes;
   private long heldBytes;
+  private boolean hasCompressor;
   private @Nullable TimeSlices timeSlices;
 
   /** The failure of {@link #holdMemory}. It also reaches the requests that share a failed load. */
@@ -128,6 +129,12 @@ public final class Ticket implements RequestContext {
   /** Waits for memory that the request holds until it ends. Call it at most once. */
   public void reserveRequestMemory(long sizeBytes) {
     controller.getRequestMemory().reserveBytes(this, sizeBytes);
+  }
+
+  /** Waits for memory that the request holds until it ends, in any class. Call it at most once. */
+  public void reserveCompressorMemory(long sizeBytes) {
+    controller.getCompressorMemory().reserveBytes(this, sizeBytes);
+    hasCompressor = true;
   }
 
   /** Waits for the memory to stream an answer. Call it at most once. */
@@ -226,6 +233,12 @@ public final class Ticket implements RequestContext {
   /** Returns null while the request has no thread yet. */
   @Nullable CompletableFuture<@Nullable PitonException> getReadmission() {
     return readmission;
+  }
+
+  void releaseCompressorMemory() {
+    if (hasCompressor) {
+      controller.getCompressorMemory().releaseBytes(this);
+    }
   }
 
   void releaseSlot() {

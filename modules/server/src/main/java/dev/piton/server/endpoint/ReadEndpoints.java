@@ -87,13 +87,17 @@ public final class ReadEndpoints {
     List<RepositoryPath> paths = exchange.getQuery().getPaths();
     PathSelection selection = paths.isEmpty() ? PathSelection.ALL : PathSelection.of(paths);
     ChangesetId changeset = resolveRevision(exchange, selection, Want.Depth.CONTENT);
-    exchange.reserveResponseMemory(Long.MAX_VALUE);
-    ArchiveWriter.writeArchive(
-        repository,
-        changeset,
-        paths,
-        header -> exchange.setRevisionHeaders(changeset, header.sequence()),
-        exchange.openResponse("application/x-tar"));
+    exchange.sendEncoded(
+        "application/x-tar",
+        output -> {
+          exchange.reserveResponseMemory(Long.MAX_VALUE);
+          ArchiveWriter.writeArchive(
+              repository,
+              changeset,
+              paths,
+              header -> exchange.setRevisionHeaders(changeset, header.sequence()),
+              output);
+        });
   }
 
   private ChangesetId resolveRevision(Exchange exchange, PathSelection paths, Want.Depth depth) {

@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -39,6 +40,12 @@ public final class Exchange {
 
   /** Parsed paths and edits take up to this multiple of their text. */
   private static final int PARSED_SIZE_FACTOR = 3;
+
+  /** Writes a whole answer, or throws. */
+  @FunctionalInterface
+  public interface BodyWriter {
+    void writeBody(OutputStream output) throws IOException;
+  }
 
   private final Request request;
   private final Response response;
@@ -248,6 +255,36 @@ public final class Exchange {
         body.flush();
       }
     };
+  }
+
+  /**
+   * Sends what {@code writer} writes, in the encoding that Accept-Encoding prefers. It waits for
+   * the compressor's memory before it calls {@code writer}.
+   */
+  public void sendEncoded(String contentType, BodyWriter writer) throws IOException {
+    setHeader("Vary", "Accept-Encoding");
+    String accepted =
+        String.join(",", request.getHeaders().getValuesList(HttpHeader.ACCEPT_ENCODING));
+    ContentCoding coding =
+        accepted.isEmpty() ? ContentCoding.IDENTITY : ContentCoding.chooseCoding(accepted);
+    if (coding == null) {
+      setHeader("Cache-Control", "no-store");
+      sendError(
+          HttpStatus.NOT_ACCEPTABLE_406,
+          PitonException.invalidRequest(
+              "Accept-Encoding="
+                  + PitonException.quoteValue(accepted)
+                  + " excludes zstd, gzip and identity"));
+    } else if (coding == ContentCoding.IDENTITY) {
+      writer.writeBody(openResponse(contentType));
+    } else {
+      setHeader("Content-Encoding", coding.getWireName());
+      ticket.reserveCompressorMemory(coding.getMemoryBytes());
+      try (CompressedBody body = new CompressedBody(openResponse(contentType), coding, ticket)) {
+        writer.writeBody(body);
+        body.finishBody();
+      }
+    }
   }
 
   public void sendJson(Object value) throws IOException {
