@@ -106,7 +106,10 @@ final class RaftRequestHandler implements RequestHandler {
               : request;
       admitted =
           VoteRules.waiveEntriesAfterRemoval(
-              admitted, raftNode.nodeId, storage.log.listConfigurations());
+              admitted,
+              raftNode.nodeId,
+              storage.getLastPosition(),
+              storage.log.listConfigurations());
       return request.getPreVote() ? answerPreVote(candidateId, admitted) : castVote(admitted);
     }
   }

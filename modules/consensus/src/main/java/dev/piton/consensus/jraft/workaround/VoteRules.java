@@ -46,21 +46,29 @@ public final class VoteRules {
    * still need its vote, so it accepts every log that has the preceding joint configuration. That
    * is committed, and makes the candidate ask a majority of the new voters.
    *
+   * @param lastPosition read before {@code configurations}, so that later entries still count
    * @param configurations those in this node's log, oldest first
    */
   public static RequestVoteRequest waiveEntriesAfterRemoval(
-      RequestVoteRequest request, String nodeId, List<StoredEntry> configurations) {
+      RequestVoteRequest request,
+      String nodeId,
+      LogPosition lastPosition,
+      List<StoredEntry> configurations) {
     if (configurations.size() < 2) {
       return request;
     }
     StoredEntry joint = configurations.get(configurations.size() - 2);
     Membership before = requireNonNull(joint.findMembership());
     Membership after = requireNonNull(configurations.getLast().findMembership());
+    LogPosition position = LogPosition.max(getCandidatePosition(request), lastPosition);
     return before.oldVoterIds().contains(nodeId)
             && !after.getAllVoterIds().contains(nodeId)
             && Set.copyOf(before.voterIds()).equals(after.getAllVoterIds())
             && getCandidatePosition(request).isAtLeast(joint.getPosition())
-        ? request.toBuilder().setLastLogTerm(Long.MAX_VALUE).build()
+        ? request.toBuilder()
+            .setLastLogTerm(position.term())
+            .setLastLogIndex(position.index())
+            .build()
         : request;
   }
 }

@@ -46,13 +46,16 @@ class VoteRulesTest {
         List.of(
             TestLogs.createConfiguration(10, joint),
             TestLogs.createConfiguration(11, new Membership(List.of("outsider"), List.of())));
+    LogPosition last = log.getLast().getPosition();
     RequestVoteRequest atJoint = createRequest(false, 10).toBuilder().setLastLogTerm(1).build();
     RequestVoteRequest beforeJoint = atJoint.toBuilder().setLastLogIndex(9).build();
 
-    assertThat(VoteRules.waiveEntriesAfterRemoval(atJoint, "voter", log).getLastLogTerm())
-        .isEqualTo(Long.MAX_VALUE);
-    assertThat(VoteRules.waiveEntriesAfterRemoval(beforeJoint, "voter", log)).isSameAs(beforeJoint);
-    assertThat(VoteRules.waiveEntriesAfterRemoval(atJoint, "outsider", log)).isSameAs(atJoint);
+    assertThat(VoteRules.waiveEntriesAfterRemoval(atJoint, "voter", last, log))
+        .isEqualTo(atJoint.toBuilder().setLastLogIndex(11).build());
+    assertThat(VoteRules.waiveEntriesAfterRemoval(beforeJoint, "voter", last, log))
+        .isSameAs(beforeJoint);
+    assertThat(VoteRules.waiveEntriesAfterRemoval(atJoint, "outsider", last, log))
+        .isSameAs(atJoint);
   }
 
   @Test
