@@ -61,5 +61,6 @@ No node stopped, and that client had no error. Its slowest answers came while it
 ## Not charged
 
 - A diff, grep, rebase or revert is bounded by its slot, one for each 100 MiB of heap, and by the limit for one request.
-- The budgets add up to more than the heap. Each bounds one kind of request; filling all of them at once was not tested.
+- The budgets add up to more than the heap. A host survived eight of the tenfold floods at once (headers, watchers, pages, blames and
+  history queries) with no error for the other client, whose slowest answer took 2.4 s. Uploads and archives were not among them.
 - The estimates count a character as one byte in paths, and up to two in messages.
