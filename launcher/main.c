@@ -13,7 +13,7 @@
 static const char *const DAEMON_COMMANDS[] = {"checkout", "cat",  "blame",  "ls",     "log",
                                               "show",     "grep", "diff",   "watch",  "status",
                                               "commit",   "land", "update", "rebase", "revert",
-                                              "add"};
+                                              "add",      "discard"};
 
 /* Paths whose meaning depends on the process that opens them. */
 static const char *const PROCESS_PATHS[] = {"/dev/fd/", "/dev/std", "/dev/tty", "/proc/"};

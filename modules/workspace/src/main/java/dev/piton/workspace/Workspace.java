@@ -22,12 +22,14 @@ import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PendingRebase;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
+import dev.piton.workspace.update.Discarder;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
 import dev.piton.workspace.update.Updater;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -132,7 +134,12 @@ public final class Workspace implements AutoCloseable {
   }
 
   public WorkspaceStatus getStatus() {
-    ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository);
+    return getStatusOf(List.of(RepositoryPath.ROOT));
+  }
+
+  /** Returns the status at or below {@code paths}. A rename needs both of its paths there. */
+  public WorkspaceStatus getStatusOf(List<RepositoryPath> paths) {
+    ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository).selectPaths(paths);
     Set<RepositoryPath> recordedPaths = Set.copyOf(state.unresolvedPaths());
     Set<RepositoryPath> unresolvedPaths = new TreeSet<>();
     scan.changes().stream()
@@ -163,14 +170,52 @@ public final class Workspace implements AutoCloseable {
   public void addPaths(List<RepositoryPath> paths, boolean isForced) {
     WorkspaceScanner.checkAddable(locked, state, repository, paths, isForced);
     if (isForced) {
-      PathSelection selection = PathSelection.of(paths);
       ForcedPaths.addPaths(
           locked,
-          WorkspaceScanner.scanChanges(locked, state, repository, paths).changes().stream()
-              .filter(change -> change.base() == null && selection.contains(change.path()))
+          WorkspaceScanner.scanChanges(locked, state, repository, paths, paths).changes().stream()
+              .filter(change -> change.base() == null)
               .map(LocalChange::path)
               .toList());
     }
+  }
+
+  /** Throws for a path that is neither on disk nor has a change in {@code scan}. */
+  public void checkPathsExist(List<RepositoryPath> paths, ScanResult scan) {
+    NavigableSet<RepositoryPath> changedPaths = new TreeSet<>();
+    scan.changes().forEach(change -> changedPaths.add(change.path()));
+    try (LocalFiles files = openLocalFiles()) {
+      for (RepositoryPath path : paths) {
+        RepositoryPath next = changedPaths.ceiling(path);
+        if ((next == null || !next.isWithin(path)) && !files.hasPath(path)) {
+          throw new WorkspaceException(
+              "path="
+                  + PitonException.quoteValue(path.toString())
+                  + " does not exist in the workspace; a path starts at the repository root and is not a pattern");
+        }
+      }
+    }
+  }
+
+  /**
+   * Discards and returns the local changes at or below {@code paths}. An ignored file that was
+   * added by force stays on disk, and is ignored again.
+   */
+  public ScanResult discardChanges(List<RepositoryPath> paths, boolean isDryRun) {
+    checkNoPendingLand();
+    PathSelection selection = PathSelection.of(paths);
+    List<RepositoryPath> forcedPaths =
+        ForcedPaths.readPaths(locked).stream().filter(path -> !selection.contains(path)).toList();
+    ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository, paths, forcedPaths);
+    checkPathsExist(paths, scan);
+    if (isDryRun) {
+      return scan;
+    }
+    if (!scan.changes().isEmpty()) {
+      Discarder.discardChanges(locked, state, repository, selection, scan.changes());
+      state = recoverState(locked);
+    }
+    ForcedPaths.removePaths(locked, selection::contains);
+    return scan;
   }
 
   /** Moves to another base; see {@link Updater}. */

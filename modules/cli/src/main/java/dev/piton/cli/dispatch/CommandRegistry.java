@@ -25,6 +25,7 @@ import dev.piton.cli.workspace.AddCommand;
 import dev.piton.cli.workspace.CheckoutCommand;
 import dev.piton.cli.workspace.CommitCommand;
 import dev.piton.cli.workspace.DiffCommand;
+import dev.piton.cli.workspace.DiscardCommand;
 import dev.piton.cli.workspace.LandCommand;
 import dev.piton.cli.workspace.RebaseCommand;
 import dev.piton.cli.workspace.RevertCommand;
@@ -64,6 +65,7 @@ final class CommandRegistry {
     FACTORIES.put("status", () -> new StatusCommand());
     FACTORIES.put("diff", () -> new DiffCommand());
     FACTORIES.put("add", () -> new AddCommand());
+    FACTORIES.put("discard", () -> new DiscardCommand());
     FACTORIES.put("commit", () -> new CommitCommand());
     FACTORIES.put("land", () -> new LandCommand());
     FACTORIES.put("update", () -> new UpdateCommand());

@@ -10,7 +10,7 @@ import java.util.Optional;
  * error or the equivalent of a Git command. picocli suggests any name with two letters in common.
  */
 final class Suggestions {
-  private static final String DISCARD = "To discard local changes, use piton checkout --clean DIR.";
+  private static final String DISCARD = "To discard local changes, use piton discard PATH.";
   private static final String NO_BRANCHES =
       "There are no branches: piton commit stores a draft, and piton update --rev REV moves to one.";
   private static final String UPDATE = "To move to main's tip, use piton update.";

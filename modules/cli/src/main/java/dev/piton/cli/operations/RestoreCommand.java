@@ -50,7 +50,9 @@ public final class RestoreCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) throws IOException {
     if ((clusterDirectory == null) == (configFile == null)) {
-      throw new CommandException(ExitCode.USAGE, "give exactly one of --cluster and --config");
+      throw new CommandException(
+          ExitCode.USAGE,
+          "give exactly one of --cluster and --config to restore a backup; piton discard PATH restores a workspace's files");
     }
     BackupManifest manifest;
     try (BackupDirectory backup = BackupDirectory.openForReading(directory);

@@ -26,7 +26,7 @@ public final class CommitCommand implements Subcommand {
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       CommitRequest request = options.createRequest(invocation);
       if (!Workspaces.createRebases(invocation, workspace).finishRebase(request)
-          || !workspace.getStatus().scan().changes().isEmpty()) {
+          || !workspace.getStatusOf(request.paths()).scan().changes().isEmpty()) {
         Drafts.commitChanges(workspace, request);
       }
       Workspaces.printChangeset(invocation, json, workspace.getState().base());

@@ -7,9 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The options that commit and land share. */
 final class CommitOptions {
+  @Parameters(
+      paramLabel = "PATH",
+      description =
+          "Take only the local changes to these files or directories, from the repository root.")
+  private List<RepositoryPath> paths = new ArrayList<>();
+
   @Option(
       names = {"-m", "--message"},
       paramLabel = "TEXT",
@@ -35,7 +42,11 @@ final class CommitOptions {
   private boolean isResolved;
 
   boolean isEmpty() {
-    return message == null && author == null && requireUnchanged.isEmpty() && !isResolved;
+    return message == null
+        && author == null
+        && requireUnchanged.isEmpty()
+        && !isResolved
+        && paths.isEmpty();
   }
 
   boolean hasMessage() {
@@ -47,11 +58,13 @@ final class CommitOptions {
   }
 
   CommitRequest createRequest(Invocation invocation) {
+    Workspaces.checkUnambiguousPaths(invocation, paths);
     return new CommitRequest(
         invocation.getCaller(),
         Workspaces.findAuthor(invocation, author).orElseGet(() -> System.getProperty("user.name")),
         message,
         requireUnchanged,
-        isResolved);
+        isResolved,
+        paths);
   }
 }

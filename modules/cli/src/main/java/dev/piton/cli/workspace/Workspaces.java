@@ -1,5 +1,7 @@
 package dev.piton.cli.workspace;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import dev.piton.api.query.ConflictException;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
@@ -8,6 +10,7 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.Rebases;
@@ -16,6 +19,8 @@ import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,31 @@ final class Workspaces {
             + WorkspaceException.describePaths(conflict.getPaths())
             + "; nothing was changed, and --merge writes conflict markers",
         conflict);
+  }
+
+  /**
+   * Git reads a path from the working directory. Below the root, a command that discards or commits
+   * refuses a path that exists under both readings, such as ".".
+   */
+  static void checkUnambiguousPaths(Invocation invocation, List<RepositoryPath> paths) {
+    Path directory = invocation.getWorkingDirectory();
+    Path root = Workspace.findRoot(directory);
+    if (root == null || root.equals(directory)) {
+      return;
+    }
+    for (RepositoryPath path : paths) {
+      Path local = directory.resolve(path.toString());
+      if (Files.exists(local, NOFOLLOW_LINKS)
+          && Files.exists(root.resolve(path.toString()), NOFOLLOW_LINKS)) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "path=%s is ambiguous here, since a path starts at the repository root; write %s, or run the command in %s"
+                .formatted(
+                    PitonException.quoteValue(path.isRoot() ? "." : path.toString()),
+                    root.relativize(local),
+                    root));
+      }
+    }
   }
 
   static void printChangeset(Invocation invocation, JsonOption json, Base base) {

@@ -82,6 +82,24 @@ class WorkspaceCommandsTest {
   }
 
   @Test
+  void commitsLandsAndDiscardsChosenPaths() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("part/a", "1", "part/b", "1", "part/c", "1"));
+    Path workspace = checkOut("part");
+    for (String name : List.of("a", "b", "c")) {
+      Files.writeString(workspace.resolve("part/" + name), "2");
+    }
+    runIn(workspace.resolve("part"), 2, "discard", ".");
+    runIn(workspace.resolve("part"), 1, "discard", "c");
+
+    runIn(workspace, 0, "commit", "-m", "a", "--", "part/a");
+    runIn(workspace, 0, "land", "-m", "b", "part/b");
+    assertThat(runIn(workspace, 0, "discard", ".").getStdout()).isEqualTo("modified    part/c\n");
+
+    assertThat(readMain("part/a") + readMain("part/b") + readMain("part/c")).isEqualTo("221");
+    assertThat(workspace.resolve("part/c")).hasContent("1");
+  }
+
+  @Test
   void localDiffAppliesWithGit() throws IOException {
     CLUSTER.getApi().landFiles("m", Map.of("diff/edited", LINES, "diff/moved", "content\n"));
     Path edited = checkOut("diff");

@@ -44,6 +44,7 @@ final class ChangeBuilder {
   }
 
   static Change buildChange(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
+    workspace.checkPathsExist(request.paths(), status.scan());
     if (!status.scan().unsupportedPaths().isEmpty()) {
       throw new WorkspaceException(
           "these names are not UTF-8 or are too long; rename or ignore them: "

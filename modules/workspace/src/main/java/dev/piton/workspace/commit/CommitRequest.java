@@ -2,6 +2,7 @@ package dev.piton.workspace.commit;
 
 import dev.piton.api.Caller;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.state.WorkspaceException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +11,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param message null only to land a draft with no further changes
  * @param isResolved confirms that the unresolved paths were reviewed
+ * @param paths only the local changes at or below these are committed; empty for all
  */
 public record CommitRequest(
     Caller caller,
     String author,
     @Nullable String message,
     List<RepositoryPath> requireUnchanged,
-    boolean isResolved) {}
+    boolean isResolved,
+    List<RepositoryPath> paths) {
+  public CommitRequest {
+    paths = paths.isEmpty() ? List.of(RepositoryPath.ROOT) : List.copyOf(paths);
+  }
+
+  /** Commits every local change. */
+  public CommitRequest(
+      Caller caller,
+      String author,
+      @Nullable String message,
+      List<RepositoryPath> requireUnchanged,
+      boolean isResolved) {
+    this(caller, author, message, requireUnchanged, isResolved, List.of());
+  }
+
+  boolean isPartial() {
+    return !paths.contains(RepositoryPath.ROOT);
+  }
+
+  String describeScope() {
+    return isPartial()
+        ? "the selection " + WorkspaceException.describePaths(paths)
+        : "the workspace";
+  }
+}

@@ -2,6 +2,7 @@ package dev.piton.workspace.commit;
 
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PathSelection;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.WorkspaceException;
@@ -16,9 +17,10 @@ public final class Drafts {
   public static ChangesetId commitChanges(Workspace workspace, CommitRequest request) {
     workspace.checkNoPendingLand();
     workspace.checkNoPendingRebase();
-    WorkspaceStatus status = workspace.getStatus();
+    WorkspaceStatus status = workspace.getStatusOf(request.paths());
     if (status.scan().changes().isEmpty()) {
-      throw new WorkspaceException("the workspace has no changes to commit");
+      workspace.checkPathsExist(request.paths(), status.scan());
+      throw new WorkspaceException(request.describeScope() + " has no changes to commit");
     }
     return commitStatus(workspace, status, request);
   }
@@ -29,9 +31,10 @@ public final class Drafts {
         workspace
             .getRepository()
             .createDraft(request.caller(), ChangeBuilder.buildChange(workspace, status, request));
+    PathSelection selection = PathSelection.of(request.paths());
     workspace.moveBase(
-        new UpdateRequest(new Revision.Id(draft), List.of(), true, _ -> true),
-        state -> state.withUnresolvedPaths(List.of()));
+        new UpdateRequest(new Revision.Id(draft), List.of(), true, selection::contains),
+        state -> state.withoutUnresolvedPaths(selection::contains));
     return draft;
   }
 }

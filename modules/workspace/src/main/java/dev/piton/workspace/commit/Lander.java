@@ -10,6 +10,7 @@ import dev.piton.api.Revision;
 import dev.piton.history.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
@@ -66,7 +67,8 @@ public final class Lander {
         return outcome;
       }
       if (message.isEmpty() || message.equals(pending.message())) {
-        return outcome.warning() != null || workspace.getStatus().scan().changes().isEmpty()
+        return outcome.warning() != null
+                || workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
             ? outcome
             : new LandOutcome(landed, "edits made since the first attempt are not landed");
       }
@@ -74,11 +76,11 @@ public final class Lander {
         throw new WorkspaceException(
             "an earlier attempt landed as " + landed.changeset() + ", but " + outcome.warning());
       }
-      if (workspace.getStatus().scan().changes().isEmpty()) {
+      if (workspace.getStatusOf(request.paths()).scan().changes().isEmpty()) {
         return outcome;
       }
     }
-    WorkspaceStatus status = workspace.getStatus();
+    WorkspaceStatus status = workspace.getStatusOf(request.paths());
     Base base = workspace.getState().base();
     if (!status.scan().changes().isEmpty()) {
       return sendNew(
@@ -89,15 +91,24 @@ public final class Lander {
                   ChangeBuilder.buildChange(workspace, status, request)),
           message);
     }
-    if (base.sequence() == null) {
+    if (base.sequence() == null
+        && (!request.isPartial() || hasMessage(base.changeset(), message))) {
       checkRequireUnchanged(base.changeset());
       return sendNew(createDraftRequest(base.changeset()), message);
     }
-    if (message.equals(workspace.getState().landedMessage())) {
+    if (base.sequence() != null && message.equals(workspace.getState().landedMessage())) {
       // The previous run may have been killed after its work and before its output.
       return new LandOutcome(new LandResult.Landed(base.changeset(), base.sequence(), true), null);
     }
-    throw new WorkspaceException("the workspace has no changes to land");
+    workspace.checkPathsExist(request.paths(), status.scan());
+    throw new WorkspaceException(request.describeScope() + " has no changes to land");
+  }
+
+  /** If so, an earlier run of this command committed its paths and did not land them. */
+  private boolean hasMessage(ChangesetId draft, String message) {
+    Repository repository = workspace.getRepository();
+    return Blobs.readText(repository, repository.readChangeset(draft).description().message())
+        .equals(message);
   }
 
   /** A draft is immutable, so it cannot take further paths at land time. */
@@ -120,7 +131,16 @@ public final class Lander {
 
   private LandOutcome sendNew(LandRequest landRequest, String message) {
     LandRecord record = new LandRecord(landRequest, message);
-    workspace.writeState(workspace.getState().withPendingLand(record));
+    // The landed paths stay unresolved until they have landed; the other selected ones are
+    // unchanged.
+    PathSelection selection = PathSelection.of(request.paths());
+    Set<RepositoryPath> landedPaths = collectPaths(landRequest);
+    workspace.writeState(
+        workspace
+            .getState()
+            .withPendingLand(record)
+            .withoutUnresolvedPaths(
+                path -> selection.contains(path) && !landedPaths.contains(path)));
     return sendRecord(record, false);
   }
 
@@ -144,12 +164,15 @@ public final class Lander {
         result, result instanceof LandResult.Landed landed ? moveToLanded(record, landed) : null);
   }
 
+  private static Set<RepositoryPath> collectPaths(LandRequest landRequest) {
+    return landRequest instanceof LandRequest.OfChange(String _, Change change)
+        ? change.files().stream().map(FileEdit::path).collect(Collectors.toSet())
+        : Set.of();
+  }
+
   /** Returns a warning, or null. The land stands whatever happens here. */
   private @Nullable String moveToLanded(LandRecord record, LandResult.Landed landed) {
-    Set<RepositoryPath> landedPaths =
-        record.request() instanceof LandRequest.OfChange(String _, Change change)
-            ? change.files().stream().map(FileEdit::path).collect(Collectors.toSet())
-            : Set.of();
+    Set<RepositoryPath> landedPaths = collectPaths(record.request());
     try {
       if (landed.isReplayed()
           && record.request() instanceof LandRequest.OfDraft land
@@ -158,7 +181,7 @@ public final class Lander {
         workspace.writeState(workspace.getState().withPendingLand(null));
         return "main has reverted the draft, so the workspace stays at it; piton rebase applies it again";
       }
-      workspace.writeState(workspace.getState().withUnresolvedPaths(List.of()));
+      workspace.writeState(workspace.getState().withoutUnresolvedPaths(landedPaths::contains));
       UpdateResult update =
           workspace.moveBase(
               new UpdateRequest(
@@ -166,7 +189,7 @@ public final class Lander {
               state -> state.withLandedMessage(record.message()));
       return update.conflictPaths().isEmpty()
           ? null
-          : "later edits conflict with main at "
+          : "local edits conflict with main at "
               + WorkspaceException.describePaths(update.conflictPaths());
     } catch (PitonException | SystemCallException | WorkspaceException e) {
       return "the workspace was not moved to it (" + e.getMessage() + "); run piton land again";

@@ -1,5 +1,6 @@
 package dev.piton.workspace.scan;
 
+import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import java.util.List;
 
@@ -14,4 +15,20 @@ public record ScanResult(
     List<LocalChange> changes,
     List<RepositoryPath> outsidePaths,
     List<RepositoryPath> nestedPaths,
-    List<String> unsupportedPaths) {}
+    List<String> unsupportedPaths) {
+  /** Returns the part of this result at or below {@code paths}. */
+  public ScanResult selectPaths(List<RepositoryPath> paths) {
+    PathSelection selection = PathSelection.of(paths);
+    return new ScanResult(
+        changes.stream().filter(change -> selection.contains(change.path())).toList(),
+        outsidePaths.stream().filter(selection::contains).toList(),
+        nestedPaths.stream()
+            .filter(nested ->
+                selection.contains(nested) || paths.stream().anyMatch(path -> path.isBelow(nested)))
+            .toList(),
+        unsupportedPaths.stream()
+            .filter(name ->
+                paths.stream().anyMatch(path -> path.isRoot() || name.startsWith(path + "/")))
+            .toList());
+  }
+}

@@ -40,6 +40,7 @@ public final class WorkspaceScanner {
    * A directory that the scan has entered.
    *
    * @param selection the checked-out paths at or below it
+   * @param scanned the paths to scan at or below it
    * @param forced the forced paths at or below it
    * @param isNew whether it holds no tracked file
    * @param nestedRoot the root of the nested repository that it is within
@@ -48,6 +49,7 @@ public final class WorkspaceScanner {
       Directory directory,
       RepositoryPath path,
       @Nullable PathSelection selection,
+      PathSelection scanned,
       @Nullable PathSelection forced,
       boolean isNew,
       @Nullable RepositoryPath nestedRoot) {
@@ -58,6 +60,7 @@ public final class WorkspaceScanner {
           child,
           childPath,
           selection == null ? null : selection.getRecursiveChild(name),
+          requireNonNull(scanned.getRecursiveChild(name)),
           // Forcing a directory does not reach into the repositories beneath it.
           forced == null ? null : isRoot ? forced.getChild(name) : forced.getRecursiveChild(name),
           isNewChild,
@@ -70,12 +73,18 @@ public final class WorkspaceScanner {
   private final ContentVerifier verifier;
   private final IgnoreRules ignoreRules;
   private final IgnoredMoves ignoredMoves;
+  private final PathSelection scanned;
   private final ScanResult result =
       new ScanResult(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   private final Set<RepositoryPath> nestedRoots = new TreeSet<>();
   private int position;
 
-  private WorkspaceScanner(LockedWorkspace workspace, IndexReader index, IgnoreRules ignoreRules) {
+  private WorkspaceScanner(
+      LockedWorkspace workspace,
+      IndexReader index,
+      IgnoreRules ignoreRules,
+      PathSelection scanned) {
+    this.scanned = scanned;
     this.index = index;
     this.verifier = new ContentVerifier(workspace);
     this.executableBit = workspace.getExecutableBit();
@@ -86,22 +95,32 @@ public final class WorkspaceScanner {
   /** Returns what a commit would record. Throws TOO_LARGE past the limit of one change. */
   public static ScanResult scanChanges(
       LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
-    return scanChanges(workspace, state, repository, ForcedPaths.readPaths(workspace));
+    return scanChanges(
+        workspace,
+        state,
+        repository,
+        List.of(RepositoryPath.ROOT),
+        ForcedPaths.readPaths(workspace));
   }
 
-  /** As above, where the ignored files at or below {@code forcedPaths} count as new files. */
+  /**
+   * As above, but looks only at {@code paths}, and so sees no move from elsewhere. The ignored
+   * files at or below {@code forcedPaths} count as new files.
+   */
   public static ScanResult scanChanges(
       LockedWorkspace workspace,
       WorkspaceState state,
       Supplier<Repository> repository,
+      List<RepositoryPath> paths,
       List<RepositoryPath> forcedPaths) {
     try (IndexReader index = workspace.openIndex(state, repository);
         IgnoreRules ignoreRules = new IgnoreRules(workspace.getRoot(), state, repository)) {
-      WorkspaceScanner scanner = new WorkspaceScanner(workspace, index, ignoreRules);
+      WorkspaceScanner scanner =
+          new WorkspaceScanner(workspace, index, ignoreRules, PathSelection.of(paths));
       ScanResult result = scanner.scanRoot(workspace, state, PathSelection.of(forcedPaths));
       Limits.checkLimit(
           "changed files count", scanner.getResultCount(), Limits.MAX_CHANGE_FILE_COUNT);
-      return result;
+      return result.selectPaths(paths);
     }
   }
 
@@ -142,7 +161,8 @@ public final class WorkspaceScanner {
     PathSelection selection = PathSelection.of(state.paths());
     try (verifier) {
       scanDirectory(
-          new Scope(root, RepositoryPath.ROOT, selection, forced, false, null), root.listNames());
+          new Scope(root, RepositoryPath.ROOT, selection, scanned, forced, false, null),
+          root.listNames());
       verifier.finishVerification(state, result.changes());
     }
     result.changes().sort(Comparator.comparing(LocalChange::path));
@@ -165,6 +185,9 @@ public final class WorkspaceScanner {
     WorkspaceException.checkNotInterrupted();
     RepositoryPath path = scope.path;
     for (String name : names) {
+      if (scope.scanned.getRecursiveChild(name) == null) {
+        continue;
+      }
       IndexEntry entry = peekEntryBelow(path);
       int order = 1;
       while (entry != null
@@ -297,7 +320,9 @@ public final class WorkspaceScanner {
   }
 
   private void reportDeletion(IndexEntry entry) {
-    result.changes().add(new LocalChange(entry.path(), entry.version(), null, 0, 0));
+    if (scanned.contains(entry.path())) {
+      result.changes().add(new LocalChange(entry.path(), entry.version(), null, 0, 0));
+    }
     skipEntry();
   }
 

@@ -6,6 +6,7 @@ import dev.piton.model.RepositoryPath;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,10 @@ public record WorkspaceState(
         List.copyOf(unresolved),
         pendingLand,
         landedMessage);
+  }
+
+  public WorkspaceState withoutUnresolvedPaths(Predicate<RepositoryPath> isResolved) {
+    return withUnresolvedPaths(unresolvedPaths.stream().filter(isResolved.negate()).toList());
   }
 
   public byte[] encode() {
