@@ -309,7 +309,88 @@ paths:
             Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
             Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/drafts/watch:
+    get:
+      operationId: watchDrafts
+      summary: Server-sent events in order, one for each new draft and change of state, whose data is a DraftEntry.
+      description: Ids ascend, with gaps. A heartbeat has an id and no data.
+      parameters:
+        - name: after
+          in: query
+          description: An event id, or 0 for the start; by default the latest. A Last-Event-ID header overrides it.
+          schema: {type: integer, minimum: 0}
+        - {$ref: '#/components/parameters/paths'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            text/event-stream: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/drafts/paths:
+    get:
+      operationId: listDraftPaths
+      summary: The files that a draft and the drafts below it touch.
+      parameters:
+        - name: draft
+          in: query
+          required: true
+          schema: {$ref: '#/components/schemas/Id'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/DraftPaths'}
+          headers:
+            Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/drafts/abandon:
+    post:
+      operationId: abandonDraft
+      summary: Keeps a draft, and every stack that holds it, from landing. Only its subject or an admin may.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [draft]
+              properties:
+                draft: {$ref: '#/components/schemas/Id'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Draft'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/drafts:
+    get:
+      operationId: listDrafts
+      summary: The drafts that satisfy every condition, newest first.
+      parameters:
+        - name: state
+          in: query
+          description: By default open.
+          schema: {$ref: '#/components/schemas/DraftState'}
+        - name: subject
+          in: query
+          schema: {type: string}
+        - name: change
+          in: query
+          schema: {type: string}
+        - {$ref: '#/components/parameters/paths'}
+        - {$ref: '#/components/parameters/limit'}
+        - {$ref: '#/components/parameters/cursor'}
+      responses:
+        '200':
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/DraftList'}
+        default: {$ref: '#/components/responses/Error'}
     post:
       operationId: createDraft
       summary: Stores a change off main. Its base may be a draft.
@@ -751,6 +832,46 @@ components:
       properties:
         draft: {$ref: '#/components/schemas/Id'}
         idempotency_key: {type: string}
+        require_unchanged:
+          type: array
+          description: Added to the drafts' own paths, and checked since the stack's base.
+          items: {type: string}
+    DraftState:
+      type: string
+      enum: [open, superseded, landed, abandoned]
+    DraftEntry:
+      type: object
+      required: [changeset, change, parent, subject, author, time, message, state, landed_as]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        change: {type: string, description: An opaque id that a draft keeps through rebases.}
+        parent: {$ref: '#/components/schemas/Id'}
+        subject: {type: string}
+        author: {type: string}
+        time: {$ref: '#/components/schemas/Time'}
+        message: {type: string}
+        state: {$ref: '#/components/schemas/DraftState'}
+        landed_as: {$ref: '#/components/schemas/OptionalId'}
+    DraftList:
+      type: object
+      required: [drafts, after, next]
+      properties:
+        drafts:
+          type: array
+          items: {$ref: '#/components/schemas/DraftEntry'}
+        after: {type: integer, description: A watch after this event id reports every change that the page may lack.}
+        next: {type: [string, 'null']}
+    DraftPaths:
+      type: object
+      required: [changeset, sequence, base, paths, next]
+      properties:
+        changeset: {$ref: '#/components/schemas/Id'}
+        sequence: {$ref: '#/components/schemas/Sequence'}
+        base: {$ref: '#/components/schemas/Id'}
+        paths:
+          type: array
+          items: {type: string}
+        next: {type: [string, 'null']}
     Landed:
       type: object
       required: [changeset, sequence]

@@ -20,4 +20,10 @@ public record DraftEntry(
     OffsetDateTime time,
     String message,
     DraftState state,
-    @Nullable ChangesetId landedAs) {}
+    @Nullable ChangesetId landedAs) {
+  private static final int FIXED_HEAP_BYTES = 500;
+
+  public long estimateHeapBytes() {
+    return FIXED_HEAP_BYTES + 2L * (subject.length() + author.length() + message.length());
+  }
+}

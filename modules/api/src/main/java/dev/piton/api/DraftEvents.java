@@ -1,5 +1,6 @@
 package dev.piton.api;
 
+import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.time.Duration;
@@ -9,20 +10,36 @@ import java.util.List;
  * New drafts and changes of state, in order.
  *
  * @param throughId no other matching event has an id up to this one
+ * @param hasMore whether further events exist that did not fit
  */
-public record DraftEvents(List<Event> events, long throughId) {
+public record DraftEvents(List<Event> events, long throughId, boolean hasMore) {
   /** {@code draft} has the state that the event gave it. Ids ascend, with gaps. */
   public record Event(long id, DraftEntry draft) {}
 
-  /**
-   * Selects the events after {@code afterId}.
-   *
-   * @param paths as in {@link DraftQuery}
-   * @param waits whether to wait up to {@link #MAX_WAIT} while there is no event
-   */
-  public record Query(long afterId, List<RepositoryPath> paths, boolean waits) {
+  /** How long a read may wait, and how large its answer may be. */
+  public enum Mode {
+    /** A small answer, at once. */
+    IMMEDIATE,
+    /** A small answer, after up to {@link Query#MAX_WAIT} while there is no event. */
+    WAIT,
+    /** At least one event, whatever its size. Only this mode is charged to a node's memory. */
+    BULK
+  }
+
+  /** Selects the events after {@code afterId}. {@code paths} is as in {@link DraftQuery}. */
+  public record Query(long afterId, List<RepositoryPath> paths, Mode mode) {
     /** Well below a call's timeout. */
     public static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+    /** A bulk answer with the longest message, encoded and decoded. */
+    private static final long MAX_BULK_HEAP_BYTES = 5L * Limits.MAX_MESSAGE_BYTES;
+
+    /** Charges the current request before the read, since one event wakes every watcher. */
+    public void holdMemory() {
+      if (mode == Mode.BULK) {
+        RequestContext.getCurrent().holdMemory(MAX_BULK_HEAP_BYTES);
+      }
+    }
 
     public Query {
       if (afterId < 0) {

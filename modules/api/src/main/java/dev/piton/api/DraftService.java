@@ -37,20 +37,33 @@ public interface DraftService {
    * unavailable.
    */
   default void watchDrafts(long afterId, List<RepositoryPath> paths, Consumer<DraftEvents> sink) {
-    DraftEvents events = readEvents(new DraftEvents.Query(afterId, paths, false));
+    DraftEvents.Query query = new DraftEvents.Query(afterId, paths, DraftEvents.Mode.IMMEDIATE);
     while (true) {
-      sink.accept(events);
-      events = readEventsWithRetries(new DraftEvents.Query(events.throughId(), paths, true));
+      query = deliverEvents(query, sink);
+      RequestContext.getCurrent().releaseMemory();
     }
+  }
+
+  /** Returns the next query. The events are unreachable afterwards, so an idle watch holds none. */
+  private DraftEvents.Query deliverEvents(DraftEvents.Query query, Consumer<DraftEvents> sink) {
+    DraftEvents events = readEventsWithRetries(query);
+    sink.accept(events);
+    return new DraftEvents.Query(
+        events.throughId(),
+        query.paths(),
+        events.hasMore() ? DraftEvents.Mode.BULK : DraftEvents.Mode.WAIT);
   }
 
   private DraftEvents readEventsWithRetries(DraftEvents.Query query) {
     Deadline deadline = Deadline.after(RequestContext.TIMEOUT);
     while (true) {
       try {
-        return readEvents(query);
+        return RequestContext.getCurrent().computeWithMemory(() -> readEvents(query));
       } catch (PitonException e) {
-        if (!e.getCode().isTransient() || deadline.isExpired()) {
+        // Only the first read is immediate, and its caller has no answer yet.
+        if (!e.getCode().isTransient()
+            || query.mode() == DraftEvents.Mode.IMMEDIATE
+            || deadline.isExpired()) {
           throw e;
         }
         Deadline.after(Duration.ofMillis(100)).sleepUntilExpired();

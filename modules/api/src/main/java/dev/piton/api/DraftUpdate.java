@@ -22,7 +22,9 @@ public sealed interface DraftUpdate {
     }
   }
 
-  /** {@code draft} takes the change id of {@code source}, and supersedes it if it is open. */
+  /**
+   * {@code draft} takes the change id of {@code source}, and supersedes that change's open draft.
+   */
   record Replacement(ChangesetId source, ChangesetId draft) {}
 
   default void writeTo(Encoder encoder) {

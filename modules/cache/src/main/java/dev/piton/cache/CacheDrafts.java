@@ -34,7 +34,8 @@ final class CacheDrafts implements DraftService {
 
   @Override
   public DraftEvents readEvents(DraftEvents.Query query) {
-    if (!query.waits()) {
+    if (query.mode() != DraftEvents.Mode.WAIT) {
+      query.holdMemory();
       return beginRequest().readEvents(query);
     }
     CompletableFuture<DraftEvents> own = new CompletableFuture<>();

@@ -7,6 +7,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.query.BlameResult;
 import dev.piton.api.query.DiffPage;
+import dev.piton.api.query.DraftPathsPage;
 import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.LogPage;
@@ -100,6 +101,13 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
   @Override
   public LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page) {
     return runQuery(createTarget("/v1/log", revision, paths).addPage(page), LogPage.class);
+  }
+
+  @Override
+  public DraftPathsPage listDraftPaths(ChangesetId draft, PageRequest page) {
+    return runQuery(
+        new RequestTarget("/v1/drafts/paths").addParameter("draft", draft).addPage(page),
+        DraftPathsPage.class);
   }
 
   @Override

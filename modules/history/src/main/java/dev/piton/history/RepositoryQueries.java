@@ -9,6 +9,7 @@ import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.BlameResult;
 import dev.piton.api.query.DiffPage;
+import dev.piton.api.query.DraftPathsPage;
 import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.LogPage;
@@ -36,6 +37,7 @@ public final class RepositoryQueries implements Queries {
   private final ChangesetQueries changesets;
   private final WatchService watches;
   private final DraftRewriter drafts;
+  private final DraftPaths draftPaths;
 
   /** Cursors are valid within {@code epoch} only. */
   public RepositoryQueries(Repository repository, String epoch) {
@@ -44,6 +46,7 @@ public final class RepositoryQueries implements Queries {
     changesets = new ChangesetQueries(repository, epoch);
     watches = new WatchService(repository);
     drafts = new DraftRewriter(repository);
+    draftPaths = new DraftPaths(repository, epoch);
   }
 
   @Override
@@ -60,6 +63,11 @@ public final class RepositoryQueries implements Queries {
   @Override
   public LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page) {
     return changesets.readLog(revision, selectPaths(paths), page);
+  }
+
+  @Override
+  public DraftPathsPage listDraftPaths(ChangesetId draft, PageRequest page) {
+    return draftPaths.listPaths(draft, page);
   }
 
   @Override

@@ -133,6 +133,8 @@ class OpenApiTest {
             "/v1/show",
             "/v1/show?rev=" + draft,
             "/v1/log",
+            "/v1/drafts?limit=1",
+            "/v1/drafts/paths?draft=" + draft,
             "/v1/diff?from=0",
             "/v1/diff?from=0&format=patch",
             "/v1/grep?pattern=o",
@@ -146,10 +148,12 @@ class OpenApiTest {
       checkCall("GET", target, new byte[0], 200);
     }
     checkCall("GET", "/v1/file?path=absent", new byte[0], 404);
-    checkWatch();
+    checkWatch("/v1/watch", "LogEntry");
+    checkWatch("/v1/drafts/watch", "DraftEntry");
     checkStoreOperations();
     repository.landFiles(FileEdit.writeText("d/a", "edited\n"));
     checkCall("POST", "/v1/rebase", Map.of("draft", draft), 409);
+    checkCall("POST", "/v1/drafts/abandon", Map.of("draft", draft), 200);
     assertThat(calledOperations)
         .containsExactlyInAnyOrderElementsOf(document.findValuesAsString("operationId"));
   }
@@ -166,11 +170,11 @@ class OpenApiTest {
     checkCall("POST", "/v1/stores/remove", Map.of("name", "store-0"), 400);
   }
 
-  private void checkWatch() throws Exception {
+  private void checkWatch(String path, String schema) throws Exception {
     var response =
         server.http.send(
-            server.createRequest("/v1/watch?after=0").build(), HttpResponse.BodyHandlers.ofLines());
-    JsonNode operation = findOperation("GET", "/v1/watch");
+            server.createRequest(path + "?after=0").build(), HttpResponse.BodyHandlers.ofLines());
+    JsonNode operation = findOperation("GET", path);
     assertThat(
             operation
                 .at("/responses/200/content")
@@ -185,7 +189,7 @@ class OpenApiTest {
               .substring("data: ".length());
       assertThat(
               findViolations(
-                  document.at("/components/schemas/LogEntry"), Json.MAPPER.readTree(data)))
+                  document.at("/components/schemas/" + schema), Json.MAPPER.readTree(data)))
           .isEmpty();
     }
     calledOperations.add(operation.get("operationId").asString());

@@ -18,7 +18,6 @@ import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.storage.DraftSearch;
 import dev.piton.store.storage.Storage;
-import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 
@@ -50,12 +49,14 @@ final class StoreDrafts implements DraftService {
 
   @Override
   public DraftEvents readEvents(DraftEvents.Query query) {
-    Deadline deadline = Deadline.after(query.waits() ? DraftEvents.Query.MAX_WAIT : Duration.ZERO);
+    Deadline deadline = Deadline.after(DraftEvents.Query.MAX_WAIT);
+    query.holdMemory();
     quorum.awaitReadIndex();
     Future<Void> nextWrite = storage.getDrafts().getNextWrite();
-    DraftEvents events = new DraftSearch(storage).readEvents(query.afterId(), query.paths());
-    return events.throughId() == query.afterId() && deadline.awaitCompletion(nextWrite)
-        ? new DraftSearch(storage).readEvents(query.afterId(), query.paths())
+    DraftEvents events = new DraftSearch(storage).readEvents(query);
+    boolean isIdle = events.throughId() == query.afterId() && !events.hasMore();
+    return isIdle && query.mode() == DraftEvents.Mode.WAIT && deadline.awaitCompletion(nextWrite)
+        ? new DraftSearch(storage).readEvents(query)
         : events;
   }
 

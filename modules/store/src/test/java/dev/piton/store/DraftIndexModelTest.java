@@ -154,7 +154,9 @@ class DraftIndexModelTest extends ClusterTestBase {
     List<String> entries = new ArrayList<>();
     for (long afterId = 0; afterId < repository.getDrafts().readLastEventId(); ) {
       DraftEvents events =
-          repository.getDrafts().readEvents(new DraftEvents.Query(afterId, paths, false));
+          repository
+              .getDrafts()
+              .readEvents(new DraftEvents.Query(afterId, paths, DraftEvents.Mode.BULK));
       events.events().forEach(event -> entries.add(describeEntry(repository, event.draft())));
       afterId = events.throughId();
     }

@@ -28,6 +28,7 @@ import dev.piton.api.Scope;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.Limits;
 import dev.piton.store.replication.LogEntry;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
@@ -41,6 +42,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -99,7 +101,10 @@ class DraftIndexTest extends ClusterTestBase {
     store.getDrafts().updateDrafts(AGENT, createPublish(own, lower));
     store.getDrafts().updateDrafts(AGENT, createPublish(own, lower));
     assertThat(
-            store.getDrafts().readEvents(new DraftEvents.Query(0, toPaths("own"), false)).events())
+            store
+                .getDrafts()
+                .readEvents(new DraftEvents.Query(0, toPaths("own"), DraftEvents.Mode.BULK))
+                .events())
         .extracting(event ->
             List.of(event.draft().changeset(), event.draft().change(), event.draft().state()))
         .containsExactly(
@@ -158,6 +163,35 @@ class DraftIndexTest extends ClusterTestBase {
         .isInstanceOf(LandResult.Landed.class);
     assertFailsWith(
         ErrorCode.INVALID_REQUEST, () -> store.land(QUEUE, new LandRequest.OfDraft("key", upper)));
+  }
+
+  @Test
+  void watchReadsLongMessageOnlyInBulk() {
+    String message = "m".repeat(Limits.MAX_MESSAGE_BYTES);
+    store.createDraft(ADMIN, Change.of(GENESIS, "author", message, List.of(writeText("a", "1"))));
+    createDraft(GENESIS, "b");
+    List<List<String>> answers = new ArrayList<>();
+
+    assertThatThrownBy(() ->
+            store
+                .getDrafts()
+                .watchDrafts(
+                    0,
+                    List.of(),
+                    events -> {
+                      answers.add(
+                          events.events().stream().map(event -> event.draft().message()).toList());
+                      if (!events.hasMore()) {
+                        throw new CancellationException();
+                      }
+                    }))
+        .isInstanceOf(CancellationException.class);
+    assertThat(answers).containsExactly(List.of(), List.of(message), List.of("message"));
+    assertThat(
+            store
+                .getDrafts()
+                .readEvents(new DraftEvents.Query(0, List.of(), DraftEvents.Mode.WAIT)))
+        .isEqualTo(new DraftEvents(List.of(), 0, true));
   }
 
   @Test

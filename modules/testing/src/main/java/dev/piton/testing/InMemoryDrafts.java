@@ -66,18 +66,20 @@ final class InMemoryDrafts implements DraftService {
       if (query.afterId() > events.size()) {
         throw PitonException.notFound("after=" + query.afterId() + " is past the last draft event");
       }
-      if (!query.waits() || query.afterId() < events.size()) {
+      if (query.mode() != DraftEvents.Mode.WAIT || query.afterId() < events.size()) {
         return new DraftEvents(
             IntStream.range((int) query.afterId(), events.size())
                 .filter(index -> touchesAny(events.get(index), query.paths()))
                 .mapToObj(index -> new DraftEvents.Event(index + 1L, events.get(index)))
                 .toList(),
-            events.size());
+            events.size(),
+            false);
       }
       next = nextEvent;
     }
     Deadline.after(DraftEvents.Query.MAX_WAIT).awaitCompletion(next);
-    return readEvents(new DraftEvents.Query(query.afterId(), query.paths(), false));
+    return readEvents(
+        new DraftEvents.Query(query.afterId(), query.paths(), DraftEvents.Mode.IMMEDIATE));
   }
 
   @Override
@@ -98,9 +100,13 @@ final class InMemoryDrafts implements DraftService {
       case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements) -> {
         replacements.forEach(each -> checkNotAbandoned(each.source()));
         for (DraftUpdate.Replacement each : replacements) {
-          addDraft(each.draft(), getEntry(each.source()).change());
-          if (getEntry(each.source()).state() == DraftState.OPEN) {
-            setState(each.source(), DraftState.SUPERSEDED, null);
+          ChangesetId change = getEntry(each.source()).change();
+          List<DraftEntry> open =
+              listDrafts(new DraftQuery(DraftState.OPEN, null, change, List.of(), 1, null))
+                  .drafts();
+          if (!entries.containsKey(each.draft())) {
+            addDraft(each.draft(), change);
+            open.forEach(entry -> setState(entry.changeset(), DraftState.SUPERSEDED, null));
           }
         }
       }

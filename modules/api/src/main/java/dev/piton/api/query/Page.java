@@ -2,12 +2,9 @@ package dev.piton.api.query;
 
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** One part of an answer. A page may be short, or even empty, although more follows. */
-public interface Page extends QueryResult {
-  /** Returns the cursor of the next page, or null after the last. */
-  @Nullable String next();
+/** One part of an answer at one changeset. */
+public interface Page extends QueryResult, Continuable {
 
   /** Runs {@code query} for each page from {@code first} to the last one. */
   static <P extends Page> void visitPages(

@@ -29,6 +29,9 @@ public interface Queries {
   /** Returns the ancestors of {@code revision}, and itself, that touched {@code paths}. */
   LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page);
 
+  /** Lists the files that {@code draft} and the drafts below it touch. */
+  DraftPathsPage listDraftPaths(ChangesetId draft, PageRequest page);
+
   /** Fails as {@link Repository#readBlame} does. */
   BlameResult blameFile(Revision revision, RepositoryPath path);
 

@@ -19,6 +19,8 @@ import dev.piton.cli.read.ListCommand;
 import dev.piton.cli.read.LogCommand;
 import dev.piton.cli.read.ShowCommand;
 import dev.piton.cli.read.WatchCommand;
+import dev.piton.cli.review.AbandonCommand;
+import dev.piton.cli.review.DraftsCommand;
 import dev.piton.cli.sim.DemoCommand;
 import dev.piton.cli.sim.SimCommand;
 import dev.piton.cli.workspace.AddCommand;
@@ -71,6 +73,10 @@ final class CommandRegistry {
     FACTORIES.put("update", () -> new UpdateCommand());
     FACTORIES.put("rebase", () -> new RebaseCommand());
     FACTORIES.put("revert", () -> new RevertCommand());
+
+    // Review
+    FACTORIES.put("drafts", () -> new DraftsCommand());
+    FACTORIES.put("abandon", () -> new AbandonCommand());
 
     // Git
     FACTORIES.put("import", () -> new ImportCommand());

@@ -1,6 +1,6 @@
 package dev.piton.cli.framework;
 
-import dev.piton.api.query.Page;
+import dev.piton.api.query.Continuable;
 import dev.piton.api.query.PageRequest;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +15,14 @@ import tools.jackson.databind.JsonNode;
  * @param itemsField the name of the items in the page's JSON
  * @param maxItemCount at least 1; no page is requested beyond it
  */
-public record PagedListing<P extends Page, T>(
+public record PagedListing<P extends Continuable, T>(
     Function<PageRequest, P> query,
     String itemsField,
     Function<P, List<T>> items,
     int pageSize,
     long maxItemCount) {
 
-  public static <P extends Page, T> PagedListing<P, T> of(
+  public static <P extends Continuable, T> PagedListing<P, T> of(
       Function<PageRequest, P> query, String itemsField, Function<P, List<T>> items) {
     return new PagedListing<>(query, itemsField, items, PageRequest.MAX_LIMIT, Long.MAX_VALUE);
   }

@@ -41,12 +41,13 @@ final class CommitOptions {
       description = "Confirm that the files that status lists as unresolved were reviewed.")
   private boolean isResolved;
 
-  boolean isEmpty() {
-    return message == null
-        && author == null
-        && requireUnchanged.isEmpty()
-        && !isResolved
-        && paths.isEmpty();
+  /** Returns whether an option describes local changes. */
+  boolean needsWorkspace() {
+    return message != null || author != null || isResolved || !paths.isEmpty();
+  }
+
+  List<RepositoryPath> getRequireUnchanged() {
+    return requireUnchanged;
   }
 
   boolean hasMessage() {

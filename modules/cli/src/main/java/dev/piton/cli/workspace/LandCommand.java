@@ -1,5 +1,6 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
@@ -39,13 +40,21 @@ public final class LandCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) {
     if (draft != null) {
-      if (!options.isEmpty()) {
+      if (options.needsWorkspace()) {
         throw new CommandException(
-            ExitCode.USAGE, "--draft lands a draft as it is, and takes no other option but --json");
+            ExitCode.USAGE,
+            "--draft lands a draft as it is, and takes only --require-unchanged and --json");
       }
       printResult(
           invocation,
-          invocation.getRepository().land(invocation.getCaller(), Lander.createDraftRequest(draft)),
+          invocation
+              .getRepository()
+              .land(
+                  invocation.getCaller(),
+                  new LandRequest.OfDraft(
+                      Lander.createDraftRequest(draft).idempotencyKey(),
+                      draft,
+                      options.getRequireUnchanged())),
           draft);
       return;
     }

@@ -6,8 +6,10 @@ import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import java.util.stream.Stream;
 
 /** The binary forms of the draft index's queries and answers. */
 final class DraftCodecs {
@@ -49,12 +51,10 @@ final class DraftCodecs {
               encoder
                   .writeVarint(query.afterId())
                   .writeList(query.paths(), (path, output) -> output.writePath(path))
-                  .writeBoolean(query.waits()),
+                  .writeString(query.mode().name()),
           decoder ->
               new DraftEvents.Query(
-                  decoder.readVarint(),
-                  decoder.readList(Decoder::readPath),
-                  decoder.readBoolean()));
+                  decoder.readVarint(), decoder.readList(Decoder::readPath), readMode(decoder)));
 
   static final Codec<DraftEvents> EVENTS =
       new Codec<>(
@@ -63,14 +63,24 @@ final class DraftCodecs {
                   .writeList(
                       events.events(),
                       (event, output) -> writeEntry(event.draft(), output.writeVarint(event.id())))
-                  .writeVarint(events.throughId()),
+                  .writeVarint(events.throughId())
+                  .writeBoolean(events.hasMore()),
           decoder ->
               new DraftEvents(
                   decoder.readList(
                       input -> new DraftEvents.Event(input.readVarint(), readEntry(input))),
-                  decoder.readVarint()));
+                  decoder.readVarint(),
+                  decoder.readBoolean()));
 
   private DraftCodecs() {}
+
+  private static DraftEvents.Mode readMode(Decoder decoder) {
+    String name = decoder.readString();
+    return Stream.of(DraftEvents.Mode.values())
+        .filter(mode -> mode.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new CorruptDataException("a draft event query has an unknown mode"));
+  }
 
   private static void writeId(ChangesetId id, Encoder encoder) {
     encoder.writeDigest(id.digest());

@@ -5,6 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.DraftEvents;
+import dev.piton.api.DraftPage;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftState;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
@@ -125,6 +130,30 @@ class DecoderFuzzTest {
     checkRpc(values, Rpc.PUT_OBJECTS, values.createList(values::createBlob), true);
     checkRpc(values, Rpc.LAND, values.createLandRequest(), values.createLandResult());
     checkRpc(values, Rpc.CREATE_DRAFT, values.createChange(), id);
+    checkRpc(
+        values,
+        Rpc.UPDATE_DRAFTS,
+        new DraftUpdate.Publish(
+            List.of(new DraftUpdate.Replacement(id, values.createChangesetId()))),
+        true);
+    checkRpc(
+        values,
+        Rpc.LIST_DRAFTS,
+        new DraftQuery(
+            DraftState.LANDED,
+            values.createName(),
+            id,
+            values.createList(values::createPath),
+            7,
+            null),
+        new DraftPage(values.createList(values::createDraftEntry), sequence, id));
+    checkRpc(
+        values,
+        Rpc.READ_DRAFT_EVENTS,
+        new DraftEvents.Query(
+            sequence, values.createList(values::createPath), DraftEvents.Mode.WAIT),
+        new DraftEvents(
+            List.of(new DraftEvents.Event(sequence, values.createDraftEntry())), sequence, true));
     checkCodec(
         values,
         FetchProtocol.Request.CODEC,

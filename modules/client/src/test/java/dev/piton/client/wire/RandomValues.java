@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.Blame;
 import dev.piton.api.Change;
+import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftState;
 import dev.piton.api.FileEdit;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
@@ -187,13 +189,30 @@ record RandomValues(Random random) {
   LandRequest createLandRequest() {
     return switch (random.nextInt(3)) {
       case 0 -> new LandRequest.OfChange(createName(), createChange());
-      case 1 -> new LandRequest.OfDraft(createName(), createChangesetId());
+      case 1 ->
+          new LandRequest.OfDraft(
+              createName(),
+              createChangesetId(),
+              random.nextBoolean() ? List.of() : createList(this::createPath));
       default ->
           new LandRequest.OfImport(
               createName(),
               createChangesetId(),
               createList(() -> new ImportedCommit(createDescription(), createFileList())));
     };
+  }
+
+  DraftEntry createDraftEntry() {
+    return new DraftEntry(
+        createChangesetId(),
+        createChangesetId(),
+        createChangesetId(),
+        createName(),
+        createName(),
+        createTime(),
+        createName(),
+        DraftState.fromCode(random.nextInt(1, 5)),
+        createOptional(this::createChangesetId));
   }
 
   LandResult createLandResult() {

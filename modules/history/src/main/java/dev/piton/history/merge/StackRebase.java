@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.history.read.DraftStack;
@@ -46,6 +47,9 @@ final class StackRebase {
   /** The paths that the conflict rule checks for dropped drafts, which another draft takes over. */
   private final List<RepositoryPath> orphanedPaths = new ArrayList<>();
 
+  /** The staged draft for each source, lowest first. None is listed unless the rebase succeeds. */
+  private final List<DraftUpdate.Replacement> replacements = new ArrayList<>();
+
   private ChangesetId top;
   private @Nullable Change topChange;
 
@@ -81,19 +85,28 @@ final class StackRebase {
         && onto.equals(drafts.getFirst().changeset().parent())) {
       return drafts.getLast().id();
     }
-    List<Changeset> remaining = drafts.stream().map(Header::changeset).toList();
+    List<Header> remaining = drafts;
     while (!remaining.isEmpty()) {
       remaining = remaining.subList(applyDrafts(remaining), remaining.size());
     }
     if (topChange != null && !orphanedPaths.isEmpty()) {
       orphanedPaths.addAll(topChange.requireUnchanged());
-      createDraft(topChange.base(), topChange.author(), topChange.message(), topChange.files());
+      stageDraft(
+          replacements.removeLast().source(),
+          topChange.base(),
+          topChange.author(),
+          topChange.message(),
+          topChange.files());
+    }
+    if (!replacements.isEmpty()) {
+      repository.getDrafts().updateDrafts(caller, new DraftUpdate.Publish(replacements));
     }
     return top;
   }
 
   /** Applies the first of {@code drafts}, or all if it conflicts. Returns how many. */
-  private int applyDrafts(List<Changeset> drafts) {
+  private int applyDrafts(List<Header> headers) {
+    List<Changeset> drafts = headers.stream().map(Header::changeset).toList();
     TreeId root = repository.readChangeset(top).root();
     Merge merge = mergeDrafts(drafts.subList(0, 1), root, true);
     int count = merge.listConflicts().isEmpty() ? 1 : drafts.size();
@@ -120,7 +133,7 @@ final class StackRebase {
       Merge partial = isLast ? merge : mergeDrafts(drafts.subList(0, index + 1), root, false);
       MergedTree tree = new MergedTree(repository, merge.ours, partial.files);
       tree.replaceFiles(isLast ? resolved : resolveLowerDraft(partial, merge, resolved));
-      recreateDraft(drafts.get(index), parent, tree);
+      recreateDraft(headers.get(index), parent, tree);
       parent = tree;
     }
     return count;
@@ -177,7 +190,8 @@ final class StackRebase {
   }
 
   /** Creates the draft that turns {@code parent} into {@code tree}, unless they are equal. */
-  private void recreateDraft(Changeset draft, MergedTree parent, MergedTree tree) {
+  private void recreateDraft(Header source, MergedTree parent, MergedTree tree) {
+    Changeset draft = source.changeset();
     List<FileChange> listedFiles = Delta.readFiles(repository, draft);
     Map<RepositoryPath, RepositoryPath> copySources = new HashMap<>();
     for (FileChange file : listedFiles) {
@@ -202,17 +216,20 @@ final class StackRebase {
         }
       }
     }
-    createDraft(
+    stageDraft(
+        source.id(),
         top,
         description.author(),
         Blobs.readText(repository, description.message()),
         List.copyOf(edits.values()));
   }
 
-  private void createDraft(ChangesetId base, String author, String message, List<FileEdit> edits) {
+  private void stageDraft(
+      ChangesetId source, ChangesetId base, String author, String message, List<FileEdit> edits) {
     topChange = new Change(base, author, message, edits, orphanedPaths);
     orphanedPaths.clear();
     content.flushBatch();
-    top = repository.createDraft(caller, requireNonNull(topChange));
+    top = repository.getDrafts().stageDraft(caller, requireNonNull(topChange));
+    replacements.add(new DraftUpdate.Replacement(source, top));
   }
 }

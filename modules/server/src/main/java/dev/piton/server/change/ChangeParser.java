@@ -58,11 +58,11 @@ public final class ChangeParser {
     if (parser.draft == null) {
       return new LandRequest.OfChange(key, parser.finishChange());
     }
-    if (parser.base != null || parser.files != null || !parser.requireUnchanged.isEmpty()) {
+    if (parser.base != null || parser.files != null) {
       throw PitonException.invalidRequest(
-          "draft=" + parser.draft + " cannot be combined with base, files or require_unchanged");
+          "draft=" + parser.draft + " cannot be combined with base or files");
     }
-    return new LandRequest.OfDraft(key, parser.draft);
+    return new LandRequest.OfDraft(key, parser.draft, parser.requireUnchanged);
   }
 
   /** As {@link #parseLand}, for a change that needs no key. */

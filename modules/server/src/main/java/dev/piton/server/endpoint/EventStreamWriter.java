@@ -1,14 +1,17 @@
 package dev.piton.server.endpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.WatchListener;
 import dev.piton.client.wire.Bodies;
 import dev.piton.server.http.Exchange;
+import dev.piton.server.http.QueryParameters;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.function.LongSupplier;
 
 /**
  * Writes a watch as server-sent events. A heartbeat has an id and no data: it dispatches no event,
@@ -21,11 +24,25 @@ final class EventStreamWriter implements WatchListener {
     this.output = output;
   }
 
-  /** Streams the entry, since its JSON can be six times as large as its message. */
+  /** Returns the id after which a watch starts, which by default is {@code currentId}. */
+  static long resolveStart(Exchange exchange, LongSupplier currentId) {
+    // An EventSource reconnects to its original URL, and says in this header what it has received.
+    String lastEventId = exchange.findHeader("Last-Event-ID");
+    QueryParameters query = exchange.getQuery();
+    return lastEventId != null
+        ? QueryParameters.parseNumber("Last-Event-ID", lastEventId)
+        : query.findText("after") != null ? query.getNumber("after") : currentId.getAsLong();
+  }
+
   @Override
   public void acceptChangeset(LogEntry entry) {
+    sendEvent(requireNonNull(entry.sequence()), entry);
+  }
+
+  /** Streams the entry, since its JSON can be six times as large as its message. */
+  void sendEvent(long id, Object entry) {
     try {
-      output.write(("id: " + entry.sequence() + "\ndata: ").getBytes(UTF_8));
+      output.write(("id: " + id + "\ndata: ").getBytes(UTF_8));
       Exchange.writeJson(output, entry);
       endMessage("");
     } catch (IOException e) {

@@ -21,6 +21,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The history operations: each parses its parameters, and sends the result of {@link Queries}. */
 public final class QueryEndpoints {
@@ -33,6 +34,13 @@ public final class QueryEndpoints {
   }
 
   public List<Route> getRoutes() {
+    return Stream.concat(
+            getHistoryRoutes().stream(),
+            new DraftEndpoints(repository, queries).getRoutes().stream())
+        .toList();
+  }
+
+  private List<Route> getHistoryRoutes() {
     return List.of(
         // Blame is part of the main job. It is stored, and a store bounds the derivation of a
         // missing one.
@@ -117,14 +125,8 @@ public final class QueryEndpoints {
   private void serveWatch(Exchange exchange) {
     QueryParameters query = exchange.getQuery();
     List<RepositoryPath> paths = query.getPaths();
-    // An EventSource reconnects to its original URL, and says in this header what it has received.
-    String lastEventId = exchange.findHeader("Last-Event-ID");
     long afterSequence =
-        lastEventId != null
-            ? QueryParameters.parseNumber("Last-Event-ID", lastEventId)
-            : query.findText("after") != null
-                ? query.getNumber("after")
-                : repository.readMain().sequence();
+        EventStreamWriter.resolveStart(exchange, () -> repository.readMain().sequence());
     exchange.setHeader("Cache-Control", "no-store");
     OutputStream output = exchange.openEndlessResponse("text/event-stream");
     if (!exchange.isHead()) {
@@ -132,14 +134,13 @@ public final class QueryEndpoints {
     }
   }
 
-  private static PageRequest getPage(QueryParameters query, int defaultLimit) {
+  static PageRequest getPage(QueryParameters query, int defaultLimit) {
     long limit = query.findText("limit") == null ? defaultLimit : query.getNumber("limit");
     // A page may always be shorter than its limit.
     return new PageRequest((int) Math.min(limit, PageRequest.MAX_LIMIT), query.findText("cursor"));
   }
 
-  private static void sendResult(Exchange exchange, Supplier<QueryResult> query)
-      throws IOException {
+  static void sendResult(Exchange exchange, Supplier<QueryResult> query) throws IOException {
     QueryResult result = exchange.computeWithMemory(query);
     exchange.setRevisionHeaders(result.changeset(), result.sequence());
     ContentAnswer.setCacheControl(exchange, false);

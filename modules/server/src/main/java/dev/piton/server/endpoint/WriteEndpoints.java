@@ -5,6 +5,7 @@ import static dev.piton.server.admission.RequestClass.LAND;
 import static dev.piton.server.admission.RequestClass.QUERY;
 
 import dev.piton.api.Caller;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
@@ -41,6 +42,7 @@ public final class WriteEndpoints {
             "PUT", "/v1/blobs/{id}", BULK, List.of(), Limits.MAX_BLOB_BYTES, this::serveUpload),
         Route.ofPost("/v1/land", LAND, this::serveLand),
         Route.ofPost("/v1/drafts", LAND, this::serveDraft),
+        Route.ofPost("/v1/drafts/abandon", LAND, this::serveAbandon),
         Route.ofPost("/v1/rebase", QUERY, this::serveRebase),
         Route.ofPost("/v1/revert", QUERY, this::serveRevert));
   }
@@ -54,6 +56,7 @@ public final class WriteEndpoints {
 
   private void serveLand(Exchange exchange) throws IOException {
     Caller caller = exchange.getWriter();
+    caller.checkCanLand();
     LandRequest request = ChangeParser.parseLand(exchange.openParsedBody(), repository, caller);
     switch (repository.land(caller, request)) {
       case LandResult.Landed landed -> {
@@ -75,6 +78,15 @@ public final class WriteEndpoints {
         exchange,
         repository.createDraft(
             caller, ChangeParser.parseDraft(exchange.openParsedBody(), repository, caller)));
+  }
+
+  private void serveAbandon(Exchange exchange) throws IOException {
+    Caller caller = exchange.getWriter();
+    ChangesetId draft =
+        getId(JsonReader.readTextFields(exchange.openParsedBody(), "draft"), "draft");
+    repository.getDrafts().updateDrafts(caller, new DraftUpdate.Abandon(draft));
+    exchange.setOutcome("abandoned draft=" + draft);
+    exchange.sendJson(new Bodies.Created(draft));
   }
 
   private void serveRebase(Exchange exchange) throws IOException {

@@ -114,6 +114,13 @@ public final class DraftIndex {
                 input.readOptional(Decoder::readChangesetId)));
   }
 
+  Row readNewestRow(ChangesetId change) {
+    byte[] term = DraftKeys.encodeChangeTerm(change);
+    return readRow(
+        ~DraftKeys.decodeNumber(
+            requireNonNull(RecordStreams.findRecord(database, Column.DRAFTS, term, term)).key()));
+  }
+
   Head readHead() {
     byte[] value = database.readValue(Column.DRAFTS, DraftKeys.HEAD);
     return value == null

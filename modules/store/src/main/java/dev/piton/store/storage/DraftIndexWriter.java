@@ -76,15 +76,23 @@ public final class DraftIndexWriter {
       case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements) -> {
         if (replacements.stream().noneMatch(each -> index.isAbandoned(each.source()))) {
           for (DraftUpdate.Replacement each : replacements) {
-            addDraft(
-                each.draft(),
-                objects.readChangeset(each.draft()),
-                index.readRow(each.source()).change(),
-                objects::readObject);
-            setState(each.source(), DraftState.SUPERSEDED, null);
+            replaceDraft(each, objects);
           }
         }
       }
+    }
+  }
+
+  /** Only the newest draft of a change can be open, so a repeated rebase leaves no duplicate. */
+  private void replaceDraft(DraftUpdate.Replacement replacement, ObjectTable objects) {
+    if (findRow(replacement.draft()) == null) {
+      ChangesetId change = index.readRow(replacement.source()).change();
+      addDraft(
+          replacement.draft(),
+          objects.readChangeset(replacement.draft()),
+          change,
+          objects::readObject);
+      setState(index.readNewestRow(change).id(), DraftState.SUPERSEDED, null);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
+import dev.piton.history.read.LogEntries;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -29,17 +30,17 @@ import java.util.function.Function;
  */
 public final class DraftSearch {
   /** A step reads one posting, in less than a microsecond. */
-  private static final int MAX_STEP_COUNT = 60_000;
+  private static final int MAX_STEP_COUNT = 30_000;
 
   private static final int SEEK_STEP_COUNT = 20;
   private static final int OBJECT_STEP_COUNT = 30;
   private static final int FILE_LIST_PAGE_STEP_COUNT = 1000;
   private static final int POSTING_BATCH_SIZE = 64;
 
-  /** An answer ends with the entry that reaches this size. */
-  public static final int TARGET_ANSWER_BYTES = 256 << 10;
+  /** An answer ends with the entry that reaches this size on the heap. */
+  private static final int TARGET_ANSWER_BYTES = 1 << 20;
 
-  private static final int ENTRY_BYTES = 200;
+  private static final int MAX_SMALL_ANSWER_BYTES = 8 << 10;
 
   /** Successive calls have non-increasing arguments. */
   private interface NumberSet {
@@ -94,7 +95,8 @@ public final class DraftSearch {
   }
 
   /** Never waits. Throws NOT_FOUND if this replica has not reached {@code afterId}. */
-  public DraftEvents readEvents(long afterId, List<RepositoryPath> paths) {
+  public DraftEvents readEvents(DraftEvents.Query query) {
+    long afterId = query.afterId();
     long lastId = index.readHead().lastEventId();
     if (afterId > lastId) {
       throw PitonException.notFound(
@@ -115,12 +117,17 @@ public final class DraftSearch {
       }
       Row row = index.readRow(event.number());
       Changeset draft = objects.readChangeset(row.id());
-      if (paths.isEmpty() || touchesAny(draft, paths)) {
+      if (query.paths().isEmpty() || touchesAny(draft, query.paths())) {
+        if (query.mode() != DraftEvents.Mode.BULK
+            && answerBytes + LogEntries.getTextBytes(draft.description().message())
+                > MAX_SMALL_ANSWER_BYTES) {
+          break;
+        }
         events.add(new DraftEvents.Event(event.id(), createEntry(row, draft, event.state())));
       }
       throughId = event.id();
     }
-    return new DraftEvents(events, throughId);
+    return new DraftEvents(events, throughId, throughId < lastId);
   }
 
   private boolean isExhausted() {
@@ -180,22 +187,19 @@ public final class DraftSearch {
 
   private DraftEntry createEntry(Row row, Changeset draft, DraftState state) {
     Description description = draft.description();
-    String message = objects.readText(description.message());
-    answerBytes +=
-        ENTRY_BYTES
-            + message.length()
-            + description.author().length()
-            + description.subject().length();
-    return new DraftEntry(
-        row.id(),
-        row.change(),
-        requireNonNull(draft.parent()),
-        description.subject(),
-        description.author(),
-        description.time(),
-        message,
-        state,
-        state == DraftState.LANDED ? row.landedAs() : null);
+    DraftEntry entry =
+        new DraftEntry(
+            row.id(),
+            row.change(),
+            requireNonNull(draft.parent()),
+            description.subject(),
+            description.author(),
+            description.time(),
+            objects.readText(description.message()),
+            state,
+            state == DraftState.LANDED ? row.landedAs() : null);
+    answerBytes += entry.estimateHeapBytes();
+    return entry;
   }
 
   /** The drafts with one term. */
@@ -254,14 +258,19 @@ public final class DraftSearch {
 
     @Override
     public long findFloor(long number) {
-      for (long candidate = number; candidate >= 0; candidate--) {
-        if (candidate / DraftKeys.STATE_BLOCK_SIZE != blockIndex) {
-          blockIndex = candidate / DraftKeys.STATE_BLOCK_SIZE;
-          block = index.readStateBlock(blockIndex);
+      byte code = (byte) state.getCode();
+      int offset = (int) (number % DraftKeys.STATE_BLOCK_SIZE);
+      for (long current = number / DraftKeys.STATE_BLOCK_SIZE; current >= 0; current--) {
+        if (current != blockIndex) {
+          blockIndex = current;
+          block = index.readStateBlock(current);
         }
-        if (block[(int) (candidate % DraftKeys.STATE_BLOCK_SIZE)] == state.getCode()) {
-          return candidate;
+        for (; offset >= 0; offset--) {
+          if (block[offset] == code) {
+            return current * DraftKeys.STATE_BLOCK_SIZE + offset;
+          }
         }
+        offset = DraftKeys.STATE_BLOCK_SIZE - 1;
       }
       return -1;
     }

@@ -141,6 +141,9 @@ class StoredFormatTest {
           .hasSameSizeAs(cluster.getNodes(Role.STORE))
           .containsOnly(2);
 
+      assertThat(api.getJson("/v1/drafts?path=drafted").findValuesAsString("changeset"))
+          .hasSize(2)
+          .startsWith(responses.topDraft());
       extraCheck.accept(api);
       long sequence = api.getJson("/v1/main").get("sequence").asLong();
       JsonNode landed =

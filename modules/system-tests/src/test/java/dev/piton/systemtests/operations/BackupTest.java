@@ -47,6 +47,9 @@ class BackupTest {
     change.put("idempotency_key", "job-17");
     JsonNode landed = api.postJson("/v1/land", change);
     String draft = api.postJson("/v1/drafts", createChange("drafted")).get("changeset").asString();
+    api.postJson(
+        "/v1/drafts/abandon",
+        Map.of("draft", api.postJson("/v1/drafts", createChange("abandoned")).get("changeset")));
     Path backup = CLUSTER.allocatePath();
     AtomicBoolean isStopping = new AtomicBoolean();
     JsonNode summary;
@@ -84,7 +87,12 @@ class BackupTest {
           new HttpApi(restored.getNode("host-0").url().toString(), restored.getToken());
       String tip = summary.get("changeset").asString();
       assertThat(restoredApi.readTip()).isEqualTo(tip);
-      for (String target : List.of("/v1/log?limit=1000&rev=" + tip, "/v1/show?rev=" + draft)) {
+      for (String target :
+          List.of(
+              "/v1/log?limit=1000&rev=" + tip,
+              "/v1/show?rev=" + draft,
+              "/v1/drafts",
+              "/v1/drafts?state=abandoned")) {
         assertThat(
                 restoredApi.getJson(target).toString().replaceAll("\"next_cursor\":\"[^\"]*\"", ""))
             .isEqualTo(api.getJson(target).toString().replaceAll("\"next_cursor\":\"[^\"]*\"", ""));
@@ -96,6 +104,8 @@ class BackupTest {
                   .get("sequence")
                   .asLong())
           .isEqualTo(summary.get("sequence").asLong() + 1);
+      assertThat(restoredApi.getJson("/v1/drafts").get("after").asLong())
+          .isGreaterThan(api.getJson("/v1/drafts").get("after").asLong());
       assertThat(restoredApi.getJson("/v1/status").get("epoch"))
           .isNotEqualTo(api.getJson("/v1/status").get("epoch"));
       assertRefused(

@@ -1,0 +1,195 @@
+package dev.piton.systemtests.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.RunningCommand;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
+import dev.piton.systemtests.harness.TestNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The draft index, the draft scope and the example merge queue, through every tier. */
+class ReviewTest {
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.startSmall();
+
+  private static final String AGENT_TOKEN = issueToken("agent", "--draft", "app", "--draft", "lib");
+  private static final String QUEUE_TOKEN = issueToken("queue", "--land", ".");
+
+  private final HttpApi api = CLUSTER.getApi();
+  private final HttpApi agent = new HttpApi(api.url(), AGENT_TOKEN);
+  private final HttpApi queue = new HttpApi(api.url(), QUEUE_TOKEN);
+
+  @Test
+  void followsDraftsThroughFailover() throws Exception {
+    String after = api.getJson("/v1/drafts").get("after").asString();
+    String first = createDraft("lib/a");
+    String second = createDraft("lib/b");
+    assertThat(sendPost(agent, "/v1/land", Map.of("draft", first, "idempotency_key", "key")))
+        .isEqualTo(403);
+    assertThat(sendPost(queue, "/v1/drafts/abandon", Map.of("draft", first))).isEqualTo(403);
+    assertThat(sendPost(agent, "/v1/drafts/abandon", Map.of("draft", "0".repeat(64))))
+        .isEqualTo(404);
+    for (String query :
+        List.of(
+            "?state=closed",
+            "?cursor=x",
+            "?cursor=" + "0".repeat(64),
+            "?limit=0",
+            "/paths?draft=x",
+            "/watch?after=-1")) {
+      assertThat(api.sendRequest("GET", "/v1/drafts" + query, new byte[0]).statusCode())
+          .as(query)
+          .isEqualTo(400);
+    }
+
+    try (RunningCommand watch =
+        CLUSTER.createCommand("drafts", "--watch", "--json", "--after", after, "lib").start()) {
+      Polling.waitUntil("two events", () -> watch.readStdout().lines().count() == 2);
+      TestNode leader = CLUSTER.findLeader();
+      CLUSTER.stopNode(leader, Signal.KILL);
+      CLUSTER.findLeader();
+      Polling.waitUntil(
+          "the abandon",
+          () -> sendPost(agent, "/v1/drafts/abandon", Map.of("draft", second)) == 200);
+      CLUSTER.startNode(leader);
+      api.landFiles("move main", Map.of("docs/note", "1"));
+      assertThat(sendPost(queue, "/v1/land", Map.of("draft", second, "idempotency_key", "key")))
+          .isEqualTo(400);
+      assertThat(
+              sendPost(
+                  queue,
+                  "/v1/land",
+                  Map.of(
+                      "draft",
+                      first,
+                      "idempotency_key",
+                      "key",
+                      "require_unchanged",
+                      List.of("docs"))))
+          .isEqualTo(409);
+      String rebased =
+          agent.postJson("/v1/rebase", Map.of("draft", first)).get("changeset").asString();
+      String landed =
+          queue
+              .postJson("/v1/land", Map.of("draft", rebased, "idempotency_key", "key"))
+              .get("changeset")
+              .asString();
+
+      Polling.waitUntil("six events", () -> watch.readStdout().lines().count() >= 6);
+      assertThat(
+              watch
+                  .readStdout()
+                  .lines()
+                  .map(line -> describeEntry(JsonMapper.shared().readTree(line).get("draft"))))
+          .containsExactly(
+              List.of(first, first, "open", ""),
+              List.of(second, second, "open", ""),
+              List.of(second, second, "abandoned", ""),
+              List.of(rebased, first, "open", ""),
+              List.of(first, first, "superseded", ""),
+              List.of(rebased, first, "landed", landed));
+      assertThat(
+              CLUSTER
+                  .createCommand("drafts", "lib/a", "--subject", "agent", "--state", "landed")
+                  .runSuccessfully()
+                  .getStdout())
+          .isEqualTo(rebased + " landed agent Add lib/a\n");
+      CLUSTER.waitUntilReady(leader);
+    }
+    CLUSTER.createCommand("verify").runSuccessfully();
+  }
+
+  @Test
+  void queueNeverLandsBothOfTwoDraftsThatFailTogether() throws Exception {
+    api.landFiles("create the project", Map.of("app/main", "1"));
+    List<String> changes = List.of(createDraft("app/left"), createDraft("app/right"));
+    Path barrier = Files.createDirectory(CLUSTER.allocatePath());
+    // Each draft's first check waits for the other's, so both pass before either lands.
+    String check =
+        """
+        test -z "$PITON_TOKEN" || exit 1
+        mktemp -p "$0" >/dev/null
+        until [ "$(ls "$0" | wc -l)" -ge 2 ]; do sleep 0.05; done
+        ! { test -e app/left && test -e app/right; }\
+        """;
+
+    try (RunningCommand running =
+        TestCommand.of(
+                Distribution.getCheckout().resolve("examples/merge_queue.py"),
+                "--subject",
+                "queue",
+                "--",
+                "sh",
+                "-c",
+                check,
+                barrier)
+            .withVariables(CLUSTER.getClientVariables())
+            .withVariable("PITON_TOKEN", QUEUE_TOKEN)
+            .withVariable(
+                "PATH", Distribution.getExecutable().getParent() + ":" + System.getenv("PATH"))
+            .start()) {
+      try {
+        Polling.waitUntil("two outcomes", () -> running.readStdout().lines().count() == 2);
+      } finally {
+        running.getHandle().descendants().forEach(ProcessHandle::destroyForcibly);
+      }
+      assertThat(running.readStdout())
+          .contains(changes)
+          .containsOnlyOnce(" landed ")
+          .containsOnlyOnce(" failed");
+    }
+    assertThat(barrier.toFile().list())
+        .as("two passes, and one failure on top of the other draft")
+        .hasSize(3);
+    assertThat(api.getJson("/v1/list?path=app").findValuesAsString("path")).hasSize(2);
+  }
+
+  private static List<String> describeEntry(JsonNode entry) {
+    return Stream.of("changeset", "change", "state", "landed_as")
+        .map(field -> entry.get(field).isNull() ? "" : entry.get(field).asString())
+        .toList();
+  }
+
+  private String createDraft(String path) {
+    return agent.postJson("/v1/drafts", createChange(path)).get("changeset").asString();
+  }
+
+  private Map<String, Object> createChange(String path) {
+    return Map.of(
+        "base",
+        api.readTip(),
+        "author",
+        HttpApi.AUTHOR,
+        "message",
+        "Add " + path,
+        "files",
+        List.of(Map.of("path", path, "content", path)));
+  }
+
+  private static int sendPost(HttpApi client, String target, Object body) {
+    return client
+        .sendRequest("POST", target, JsonMapper.shared().writeValueAsBytes(body))
+        .statusCode();
+  }
+
+  private static String issueToken(String subject, String... options) {
+    Object[] arguments =
+        Stream.concat(
+                Stream.of("token", "issue", CLUSTER.getDirectory(), "--subject", subject),
+                Stream.of(options))
+            .toArray();
+    return CLUSTER.createCommand(arguments).runSuccessfully().getStdout().strip();
+  }
+}
