@@ -1,15 +1,32 @@
-/* The native bin/piton: relays a command line to a warm JVM. See docs/installation.md. */
+/* The native bin/piton: has the host cache or a daemon run a command. See docs/installation.md. */
 #ifndef PITON_LAUNCHER_H
 #define PITON_LAUNCHER_H
 
+#include <signal.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 
 #define LENGTH(array) (sizeof(array) / sizeof *(array))
 
-/* Returned by relay_command when the daemon has not started the command and never will. */
+enum { EXIT_ERROR = 1, EXIT_USAGE = 2, EXIT_UNAVAILABLE = 4 };
+
+/* In place of an exit code: the command printed nothing, and may run elsewhere. */
 enum { COMMAND_NOT_STARTED = -1 };
+
+/* main.c */
+bool is_listed(const char *name, const char *const *names, size_t name_count);
+
+/* signals.c. The first signal shuts the given connection down; write_output then discards. */
+extern volatile sig_atomic_t received_signal;
+void install_signal_handlers(void);
+void restore_signal_handlers(void);
+void set_cancelled_connection(int connection, int mode);
+_Noreturn void exit_by_signal(int signal_number);
+bool write_output(int descriptor, const char *bytes, size_t length);
+
+/* host.c: returns the exit code. Without has_jvm, a host that cannot run the command is an error. */
+int run_on_host(char **arguments, const char *working_directory, bool has_jvm);
 
 /* sandbox.c: whether no resource limit would be divided among the commands of a daemon. */
 bool has_shareable_limits(void);

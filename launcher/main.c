@@ -37,9 +37,9 @@ static bool find_home(const char *program_name, char home[static PATH_MAX]) {
   return true;
 }
 
-static bool is_daemon_command(const char *name) {
-  for (size_t index = 0; index < LENGTH(DAEMON_COMMANDS); index++) {
-    if (strcmp(name, DAEMON_COMMANDS[index]) == 0) return true;
+bool is_listed(const char *name, const char *const *names, size_t name_count) {
+  for (size_t index = 0; index < name_count; index++) {
+    if (strcmp(name, names[index]) == 0) return true;
   }
   return false;
 }
@@ -52,10 +52,13 @@ static bool names_process_path(const char *argument) {
   return false;
 }
 
-static bool can_use_daemon(char **arguments) {
+static bool needs_own_jvm(char **arguments) {
   const char *setting = getenv("PITON_DAEMON");
-  if (setting != NULL && (strcasecmp(setting, "off") == 0 || strcmp(setting, "0") == 0)) return false;
-  if (arguments[0] == NULL || !is_daemon_command(arguments[0])) return false;
+  return arguments[0] == NULL || (setting != NULL && (strcasecmp(setting, "off") == 0 || strcmp(setting, "0") == 0));
+}
+
+static bool can_use_daemon(char **arguments) {
+  if (!is_listed(arguments[0], DAEMON_COMMANDS, LENGTH(DAEMON_COMMANDS))) return false;
   for (char **argument = arguments; *argument != NULL; argument++) {
     if (names_process_path(*argument)) return false;
   }
@@ -70,26 +73,35 @@ static void open_closed_standard_streams(void) {
 }
 
 int main(int argument_count, char **arguments) {
+  if (argument_count < 1) return EXIT_ERROR;
   char home[PATH_MAX];
-  if (argument_count < 1 || !find_home(arguments[0], home)) {
-    fputs("piton: cannot locate the distribution: /proc/self/exe is unreadable\n", stderr);
-    return 1;
-  }
-  char java_script[PATH_MAX + sizeof "/libexec/piton-java"];
-  strcpy(stpcpy(java_script, home), "/libexec/piton-java");
+  char java_script[PATH_MAX + sizeof "/libexec/piton-java"] = "";
+  if (find_home(arguments[0], home)) strcpy(stpcpy(java_script, home), "/libexec/piton-java");
+  bool has_jvm = access(java_script, F_OK) == 0;
   open_closed_standard_streams();
   char working_directory[PATH_MAX];
-  if (getcwd(working_directory, sizeof working_directory) == NULL && errno == ENOENT) {
+  bool has_working_directory = getcwd(working_directory, sizeof working_directory) != NULL;
+  if (!has_working_directory && errno == ENOENT) {
     fputs("piton: the working directory was deleted; change to one that exists\n", stderr);
-    return 1;
+    return EXIT_ERROR;
+  }
+
+  bool is_shared = has_working_directory && !needs_own_jvm(arguments + 1);
+  int exit_code = is_shared ? run_on_host(arguments + 1, working_directory, has_jvm) : COMMAND_NOT_STARTED;
+  if (exit_code != COMMAND_NOT_STARTED) return exit_code;
+  if (!has_jvm) {
+    fputs("piton: this command needs the whole distribution. By itself, this program runs checkout and the read\n"
+          "commands, with PITON_URL set to unix:///PATH of a host cache and with PITON_TOKEN set.\n",
+          stderr);
+    return EXIT_USAGE;
   }
 
   uint64_t key;
-  if (can_use_daemon(arguments + 1) && compute_daemon_key(home, &key)) {
+  if (is_shared && can_use_daemon(arguments + 1) && compute_daemon_key(home, &key)) {
     for (int attempt = 0; attempt < MAX_DAEMON_ATTEMPTS; attempt++) {
       int connection = connect_to_daemon(java_script, key);
       if (connection < 0) break;
-      int exit_code = relay_command(connection, key, arguments + 1);
+      exit_code = relay_command(connection, key, arguments + 1);
       if (exit_code != COMMAND_NOT_STARTED) return exit_code;
     }
   }

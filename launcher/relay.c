@@ -7,7 +7,6 @@
 #include <errno.h>
 #include <limits.h>
 #include <poll.h>
-#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -20,7 +19,6 @@ enum {
   BUFFER_SIZE = 64 * 1024,
   /* Covers the start of a JVM on a loaded 1-core machine. */
   START_TIMEOUT_MILLISECONDS = 15 * 1000,
-  CANCELLATION_TIMEOUT_SECONDS = 10,
 };
 
 struct request_header {
@@ -36,8 +34,6 @@ struct frame_header {
 } __attribute__((packed));
 
 static char buffer[BUFFER_SIZE];
-static volatile sig_atomic_t cancelled_connection;
-static volatile sig_atomic_t received_signal;
 
 static bool send_bytes(int connection, const void *bytes, size_t length) {
   for (size_t offset = 0; offset < length;) {
@@ -52,23 +48,6 @@ static bool receive_bytes(int connection, void *bytes, size_t length) {
   for (size_t offset = 0; offset < length;) {
     ssize_t count = read(connection, (char *)bytes + offset, length - offset);
     if (count == 0 || (count < 0 && errno != EINTR)) return false;
-    if (count > 0) offset += (size_t)count;
-  }
-  return true;
-}
-
-/* Returns whether to repeat a write that failed. The caller's streams may be non-blocking. */
-static bool wait_for_retry(int descriptor) {
-  if (errno != EAGAIN) return errno == EINTR;
-  poll(&(struct pollfd){.fd = descriptor, .events = POLLOUT}, 1, -1);
-  return true;
-}
-
-/* Discards the output of a cancelled command, whose reader may have stopped. */
-static bool write_output(int descriptor, size_t length) {
-  for (size_t offset = 0; offset < length && !received_signal;) {
-    ssize_t count = write(descriptor, buffer + offset, length - offset);
-    if (count < 0 && !wait_for_retry(descriptor)) return false;
     if (count > 0) offset += (size_t)count;
   }
   return true;
@@ -109,36 +88,6 @@ static bool wait_for_start(int connection, struct frame_header *frame) {
   return receive_bytes(connection, frame, sizeof *frame) && frame->type == FRAME_STARTED;
 }
 
-static void exit_by_signal(int signal_number) {
-  signal(signal_number, SIG_DFL);
-  raise(signal_number);
-}
-
-/* The first signal cancels the command and lets it clean up. A second, or the alarm, does not wait. */
-static void handle_signal(int signal_number) {
-  if (received_signal) {
-    exit_by_signal(received_signal);
-    return;
-  }
-  int saved_errno = errno;
-  received_signal = signal_number;
-  shutdown(cancelled_connection, SHUT_WR);
-  sigaction(SIGALRM, &(struct sigaction){.sa_handler = handle_signal}, NULL);
-  alarm(CANCELLATION_TIMEOUT_SECONDS);
-  errno = saved_errno;
-}
-
-static void install_signal_handlers(int connection) {
-  cancelled_connection = connection;
-  static const int SIGNALS[] = {SIGINT, SIGTERM, SIGHUP};
-  for (size_t index = 0; index < LENGTH(SIGNALS); index++) {
-    struct sigaction previous;
-    if (sigaction(SIGNALS[index], NULL, &previous) == 0 && previous.sa_handler != SIG_IGN) {
-      sigaction(SIGNALS[index], &(struct sigaction){.sa_handler = handle_signal}, NULL);
-    }
-  }
-}
-
 static int relay_frames(int connection, int lost_exit_code) {
   struct frame_header frame;
   while (receive_bytes(connection, &frame, sizeof frame)) {
@@ -147,8 +96,8 @@ static int relay_frames(int connection, int lost_exit_code) {
     if (value > BUFFER_SIZE || !receive_bytes(connection, buffer, value)) {
       break;
     } else if (frame.type == FRAME_STDERR) {
-      write_output(STDERR_FILENO, value);
-    } else if (!write_output(STDOUT_FILENO, value)) {
+      write_output(STDERR_FILENO, buffer, value);
+    } else if (!write_output(STDOUT_FILENO, buffer, value)) {
       fprintf(stderr, "piton: cannot write to standard output: %m\n");
       return 1;
     }
@@ -161,7 +110,8 @@ int relay_command(int connection, uint64_t key, char **arguments) {
   int exit_code = COMMAND_NOT_STARTED;
   struct frame_header frame;
   if (send_request(connection, key, arguments) && wait_for_start(connection, &frame)) {
-    install_signal_handlers(connection);
+    set_cancelled_connection(connection, SHUT_WR);
+    install_signal_handlers();
     exit_code = relay_frames(connection, (int)ntohl(frame.value));
     if (received_signal) exit_by_signal(received_signal);
   }

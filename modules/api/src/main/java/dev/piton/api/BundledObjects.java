@@ -57,6 +57,11 @@ public final class BundledObjects implements ObjectSource {
   }
 
   @Override
+  public byte[] decodeContent(StoredObject object) {
+    return fallback.decodeContent(object);
+  }
+
+  @Override
   public Tree readTree(TreeId id) {
     StoredObject object = objects.get(id);
     return object == null ? fallback.readTree(id) : parseTree(object);

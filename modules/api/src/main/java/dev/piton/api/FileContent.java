@@ -88,7 +88,7 @@ public final class FileContent {
 
           @Override
           public void visitContent(StoredObject content) {
-            visitor.visitChunk(content.decode());
+            visitor.visitChunk(source.decodeContent(content));
           }
         });
     if (found.isEmpty()) {

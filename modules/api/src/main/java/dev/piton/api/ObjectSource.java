@@ -38,6 +38,13 @@ public interface ObjectSource extends TreeSource {
     return readObjects(List.of(id)).getFirst();
   }
 
+  /**
+   * As {@link StoredObject#decode}. A source that has verified the object does not hash it again.
+   */
+  default byte[] decodeContent(StoredObject object) {
+    return object.decode();
+  }
+
   default Changeset readChangeset(ChangesetId id) {
     return Changeset.decode(readObject(id));
   }

@@ -258,6 +258,12 @@ public final class CacheRepository implements Repository, AutoCloseable {
   }
 
   @Override
+  public byte[] decodeContent(StoredObject object) {
+    CachedObject cached = objects.peekObject(object.id());
+    return cached == null ? object.decode() : cached.object().decodeVerified();
+  }
+
+  @Override
   public Tree readTree(TreeId id) {
     return fetcher.readObject(id).getTree();
   }

@@ -5,8 +5,8 @@ import java.util.Arrays;
 
 /**
  * An object in the form in which it rests and travels: a codec byte, the uncompressed size in three
- * bytes, and the payload. The content is reachable only through {@link #decode}, which verifies it.
- * Immutable: the array is shared and never modified.
+ * bytes, and the payload. {@link #decode} verifies the content. Immutable: the array is shared and
+ * never modified.
  */
 public record StoredObject(ObjectId id, byte[] encoded) {
   private static final int HEADER_BYTES = 4;
@@ -50,18 +50,21 @@ public record StoredObject(ObjectId id, byte[] encoded) {
    * Returns the uncompressed bytes; throws {@link CorruptDataException} unless they match the id.
    */
   public byte[] decode() {
-    byte[] content =
-        switch (encoded[0]) {
-          case CODEC_NONE -> Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length);
-          case CODEC_ZSTD -> Compression.decompress(encoded, HEADER_BYTES, getSizeBytes());
-          default ->
-              throw new CorruptDataException(
-                  id.describe() + " has the unknown codec=" + encoded[0]);
-        };
+    byte[] content = decodeVerified();
     if (content.length != getSizeBytes() || !Digest.compute(content).equals(id.digest())) {
       throw new CorruptDataException("the content of " + id.describe() + " does not match its id");
     }
     return content;
+  }
+
+  /** As {@link #decode} without its check, for an instance on which that has succeeded. */
+  public byte[] decodeVerified() {
+    return switch (encoded[0]) {
+      case CODEC_NONE -> Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length);
+      case CODEC_ZSTD -> Compression.decompress(encoded, HEADER_BYTES, getSizeBytes());
+      default ->
+          throw new CorruptDataException(id.describe() + " has the unknown codec=" + encoded[0]);
+    };
   }
 
   public void writeTo(Encoder encoder) {

@@ -40,7 +40,12 @@ final class ApiServer implements AutoCloseable {
   private final HttpServer http;
 
   /** Serves from the moment that it returns. */
-  ApiServer(NodeConfig config, SSLContext tlsContext, Backend backend, AdmissionLimits limits)
+  ApiServer(
+      NodeConfig config,
+      SSLContext tlsContext,
+      Backend backend,
+      AdmissionLimits limits,
+      HostRoutes hostRoutes)
       throws IOException {
     Authenticator authenticator =
         new Authenticator(
@@ -54,7 +59,7 @@ final class ApiServer implements AutoCloseable {
             config.role().getWireName(),
             "region",
             Integer.toString(config.region()));
-    routes = createRoutes(config, backend);
+    routes = createRoutes(config, backend, hostRoutes);
     admission = AdmissionController.start(limits);
     NodeMetrics.addProcessMetrics(registry, meters);
     NodeMetrics.addNodeMetrics(meters, config, backend::getStatus);
@@ -80,7 +85,7 @@ final class ApiServer implements AutoCloseable {
     }
   }
 
-  private List<Route> createRoutes(NodeConfig config, Backend backend) {
+  private List<Route> createRoutes(NodeConfig config, Backend backend, HostRoutes hostRoutes) {
     Repository repository = backend.getRepository();
     Queries queries = new RepositoryQueries(repository, config.epoch());
     return Stream.of(
@@ -89,6 +94,7 @@ final class ApiServer implements AutoCloseable {
             new WriteEndpoints(repository, queries).getRoutes(),
             new RpcEndpoints(repository).getRoutes(),
             new NodeEndpoints(backend::getStatus, registry).getRoutes(),
+            hostRoutes.createRoutes(repository, queries),
             backend.getRoutes())
         .flatMap(List::stream)
         .toList();

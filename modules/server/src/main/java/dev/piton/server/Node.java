@@ -36,6 +36,7 @@ public final class Node {
   private final ReloadingFile<NodeConfig> configFile;
   private final SSLContext tlsContext;
   private final HttpTransport transport;
+  private final HostRoutes hostRoutes;
 
   /** The configuration of the start, with the current peers. */
   private NodeConfig config;
@@ -46,7 +47,9 @@ public final class Node {
       ReloadingFile<NodeConfig> configFile,
       NodeConfig config,
       SSLContext tlsContext,
-      HttpTransport transport) {
+      HttpTransport transport,
+      HostRoutes hostRoutes) {
+    this.hostRoutes = config.role() == Role.HOST ? hostRoutes : HostRoutes.NONE;
     this.configFile = configFile;
     this.config = config;
     this.lastReadConfig = config;
@@ -59,11 +62,12 @@ public final class Node {
    *
    * @throws IOException if the node cannot start or cannot continue
    */
-  public static void runNode(ReloadingFile<NodeConfig> configFile) throws IOException {
+  public static void runNode(ReloadingFile<NodeConfig> configFile, HostRoutes hostRoutes)
+      throws IOException {
     NodeConfig config = configFile.getValue();
     SSLContext tlsContext = TlsContexts.createNodeContext(config.keys());
     try (HttpTransport transport = new HttpTransport(tlsContext)) {
-      Node node = new Node(configFile, config, tlsContext, transport);
+      Node node = new Node(configFile, config, tlsContext, transport, hostRoutes);
       if (config.role() == Role.STORE) {
         try (DataDirectory directory = DataDirectory.open(config)) {
           node.runStore(directory.getStateDirectory());
@@ -127,7 +131,7 @@ public final class Node {
   private void serveUntilStopped(Backend backend, CompletableFuture<Throwable> failure)
       throws IOException, InterruptedException {
     try (ApiServer server =
-        new ApiServer(config, tlsContext, backend, AdmissionLimits.ofThisMachine())) {
+        new ApiServer(config, tlsContext, backend, AdmissionLimits.ofThisMachine(), hostRoutes)) {
       LOG.info("serving role={} {}", config.role().getWireName(), config.listeners());
       Throwable cause;
       try {

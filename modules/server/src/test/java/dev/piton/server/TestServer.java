@@ -77,7 +77,8 @@ final class TestServer implements AutoCloseable {
             config,
             TlsContexts.createNodeContext(config.keys()),
             new FixedBackend(repository, roleRoutes),
-            limits);
+            limits,
+            HostRoutes.NONE);
   }
 
   String getUrl() {

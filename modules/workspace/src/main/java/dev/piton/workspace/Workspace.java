@@ -79,6 +79,7 @@ public final class Workspace implements AutoCloseable {
           directory + " is not in a workspace; piton checkout creates one");
     }
     try {
+      locked.setWorkingDirectory(requireNonNull(root), directory);
       Workspace workspace = new Workspace(locked, repository);
       workspace.verifyAfterReboot();
       return workspace;

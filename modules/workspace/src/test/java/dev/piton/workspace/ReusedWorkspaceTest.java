@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
 import dev.piton.workspace.checkout.Checkout;
@@ -13,6 +14,7 @@ import dev.piton.workspace.checkout.CheckoutRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.WorkspaceException;
+import dev.piton.workspace.update.UpdateRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -235,6 +237,17 @@ class ReusedWorkspaceTest extends WorkspaceFixture {
       assertThat(workingDirectory.resolve("output")).doesNotExist();
       assertThat(getRoot().resolve("app/main")).hasContent("1");
     }
+  }
+
+  @Test
+  void updateKeepsAWorkingDirectoryThatItEmpties() {
+    checkOut(FILES);
+    repository.landFiles(FileEdit.deleteFile("lib/c"));
+    try (Workspace workspace =
+        Workspace.open(getRoot().resolve("lib"), () -> repository, SystemCalls.getNative())) {
+      workspace.update(UpdateRequest.of(Revision.main(), false));
+    }
+    assertThat(getRoot().resolve("lib")).isEmptyDirectory();
   }
 
   @Test

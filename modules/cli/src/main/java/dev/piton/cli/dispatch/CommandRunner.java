@@ -2,9 +2,12 @@ package dev.piton.cli.dispatch;
 
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.HostedJob;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
+import dev.piton.cli.hosted.HostedCommands;
+import dev.piton.cli.operations.ServeCommand;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,8 @@ public final class CommandRunner {
       } finally {
         invocation.getStdout().flush();
       }
+    } catch (HostedJob.DeclinedException e) {
+      throw e;
     } catch (Exception e) {
       if (invocation.getStdout().isReaderGone()) {
         return SIGPIPE_EXIT_CODE;
@@ -83,6 +88,9 @@ public final class CommandRunner {
       } else if (selected.isVersionHelpRequested()) {
         invocation.getStdout().printLine("piton " + getVersion());
       } else {
+        if (selected.getCommand() instanceof ServeCommand serve) {
+          serve.setHostRoutes(new HostedCommands(new CommandRunner()::runCommand));
+        }
         selected.<Subcommand>getCommand().run(invocation);
       }
     } catch (ParameterException e) {

@@ -2,16 +2,22 @@ package dev.piton.cli.framework;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Repository;
+import dev.piton.api.Revision;
 import dev.piton.api.query.Queries;
 import dev.piton.client.PitonClient;
+import dev.piton.model.ChangesetId;
+import dev.piton.workspace.checkout.CheckoutTarget;
+import dev.piton.workspace.files.SystemCalls;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The caller of one command. The umask, user and namespaces are absent because the JVM's are always
- * the caller's. Thread-safe.
+ * The caller of one command. The umask, user and namespaces are absent because the JVM's are the
+ * caller's, unless the caller is a {@link HostedJob}. Thread-safe.
  *
  * <p>Cancellation (SIGINT, SIGTERM, or the death of the launcher) interrupts the thread that runs
  * the command, once. The command then cleans up in {@code finally} blocks and returns or throws.
@@ -22,7 +28,8 @@ public final class Invocation implements AutoCloseable {
   private final Output out;
   private final Output err;
   private final Path home;
-  private final ClientPool clients;
+  private final @Nullable ClientPool clients;
+  private final @Nullable HostedJob job;
   private ClientPool.@Nullable Lease lease;
 
   /** {@code home} is the distribution's root. Both paths are absolute. */
@@ -33,6 +40,27 @@ public final class Invocation implements AutoCloseable {
       Output err,
       Path home,
       ClientPool clients) {
+    this(workingDirectory, environment, out, err, home, clients, null);
+  }
+
+  public static Invocation ofHostedJob(
+      Path workingDirectory,
+      Map<String, String> environment,
+      Output out,
+      Output err,
+      HostedJob job) {
+    return new Invocation(workingDirectory, environment, out, err, Path.of("/"), null, job);
+  }
+
+  private Invocation(
+      Path workingDirectory,
+      Map<String, String> environment,
+      Output out,
+      Output err,
+      Path home,
+      @Nullable ClientPool clients,
+      @Nullable HostedJob job) {
+    this.job = job;
     this.workingDirectory = workingDirectory;
     this.environment = environment;
     this.out = out;
@@ -80,20 +108,73 @@ public final class Invocation implements AutoCloseable {
   public synchronized PitonClient getClient() {
     if (lease == null) {
       lease =
-          clients.acquireClient(
-              requireVariable("PITON_URL"),
-              requireVariable("PITON_TOKEN"),
-              getVariable("PITON_CA_FILE").map(workingDirectory::resolve).orElse(null));
+          requireClients()
+              .acquireClient(
+                  requireVariable("PITON_URL"),
+                  requireVariable("PITON_TOKEN"),
+                  getVariable("PITON_CA_FILE").map(workingDirectory::resolve).orElse(null));
     }
     return lease.getClient();
   }
 
+  private ClientPool requireClients() {
+    if (clients == null) {
+      throw new HostedJob.DeclinedException("the command does more than read the repository");
+    }
+    return clients;
+  }
+
+  /** Returns the caller's file system, which a command that a host runs does not have. */
+  public SystemCalls getSystemCalls() {
+    var _ = requireClients();
+    return SystemCalls.getNative();
+  }
+
+  public CheckoutTarget getCheckoutTarget(Path directory) throws IOException {
+    return job != null
+        ? job.getTarget(directory)
+        : CheckoutTarget.ofLocal(directory, getSystemCalls());
+  }
+
+  public boolean isHosted() {
+    return job != null;
+  }
+
   public Repository getRepository() {
-    return getClient();
+    return job != null ? job.getRepository() : getClient();
   }
 
   public Queries getQueries() {
-    return getClient();
+    return job != null ? job.getQueries() : getClient();
+  }
+
+  /**
+   * A host may drop a job that stalls, which then repeats its command and skips what it has
+   * printed. So a command that prints more than a line passes each of its revisions through here,
+   * and main is the same changeset each time.
+   */
+  public Revision pinRevision(Revision revision) {
+    return pinRevision(revision, () -> revision.resolveId(getRepository()));
+  }
+
+  /** {@code mainReader} is called at most once, and only on a host. */
+  public Revision pinRevision(Revision revision, Supplier<ChangesetId> mainReader) {
+    if (job == null || !(revision instanceof Revision.Main)) {
+      return revision;
+    }
+    ChangesetId tip = job.findPinnedMain();
+    if (tip == null) {
+      tip = mainReader.get();
+      job.pinMain(tip);
+    }
+    return new Revision.Id(tip);
+  }
+
+  /** On a host, waits for the memory to print {@code sizeBytes}. Call it at most once. */
+  public void reserveOutputMemory(long sizeBytes) {
+    if (job != null) {
+      job.reserveOutputMemory(sizeBytes);
+    }
   }
 
   /** Returns the principal of writes. */
@@ -114,7 +195,7 @@ public final class Invocation implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (lease != null) {
-      clients.releaseClient(lease);
+      requireClients().releaseClient(lease);
       lease = null;
     }
   }

@@ -15,9 +15,16 @@ import java.io.UncheckedIOException;
 public final class Output {
   private final OutputStream stream;
   private final boolean isTerminal;
+  private final Runnable heartbeat;
   private volatile boolean isReaderGone;
 
   public Output(OutputStream stream, boolean isTerminal) {
+    this(stream, isTerminal, () -> {});
+  }
+
+  /** {@code heartbeat} tells a reader that has a timeout that the command still runs. */
+  public Output(OutputStream stream, boolean isTerminal, Runnable heartbeat) {
+    this.heartbeat = heartbeat;
     this.stream = new ObservedStream(stream);
     this.isTerminal = isTerminal;
   }
@@ -71,6 +78,12 @@ public final class Output {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Flushes between the steps of a long command, even if they print nothing. */
+  public void reportProgress() {
+    flush();
+    heartbeat.run();
   }
 
   /** Sees failures before a library wraps them in exceptions of its own. */

@@ -7,6 +7,7 @@ import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.ReloadingFile;
 import dev.piton.config.Role;
+import dev.piton.server.HostRoutes;
 import dev.piton.server.Node;
 import dev.piton.server.observability.LogConfigurator;
 import java.io.IOException;
@@ -38,6 +39,12 @@ public final class ServeCommand implements Subcommand {
           "Log every request, not only writes, failures and slow requests. Also set by PITON_DEBUG.")
   private boolean logsRequests;
 
+  private HostRoutes hostRoutes = HostRoutes.NONE;
+
+  public void setHostRoutes(HostRoutes hostRoutes) {
+    this.hostRoutes = hostRoutes;
+  }
+
   @Override
   public void run(Invocation invocation) throws IOException {
     ReloadingFile<NodeConfig> config = new ReloadingFile<>(configFile, NodeConfigFile::read);
@@ -46,7 +53,7 @@ public final class ServeCommand implements Subcommand {
         config.getValue().name(),
         invocation.getStderr().getStream(),
         logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
-    Node.runNode(config);
+    Node.runNode(config, hostRoutes);
   }
 
   /** The launcher chose the JVM's options, among them the heap size, without a TOML parser. */

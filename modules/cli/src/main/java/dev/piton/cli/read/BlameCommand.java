@@ -3,6 +3,9 @@ package dev.piton.cli.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.FileContent;
+import dev.piton.api.ReadHint;
+import dev.piton.api.RequestContext;
+import dev.piton.api.Revision;
 import dev.piton.api.query.BlameResult;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Output;
@@ -20,16 +23,29 @@ import picocli.CommandLine.Command;
 public final class BlameCommand extends FileCommand {
   private static final int MAX_AUTHOR_WIDTH = 24;
 
+  /** A growing buffer, and a string of two bytes for each. */
+  private static final int CONTENT_COPY_COUNT = 4;
+
   @Override
   public void run(Invocation invocation) {
-    BlameResult blame = invocation.getQueries().blameFile(revision.getRevision(), path);
+    Revision pinned =
+        invocation.pinRevision(
+            revision.getRevision(),
+            () -> invocation.getRepository().readMain(new ReadHint.BlameOf(path)).changeset());
+    RequestContext context = RequestContext.getCurrent();
+    BlameResult blame =
+        context.computeWithMemory(() -> invocation.getQueries().blameFile(pinned, path));
     if (json.isEnabled()) {
       invocation.getStdout().printJson(blame);
     } else if (!blame.ranges().isEmpty()) {
       // The server blames at most Limits.MAX_BLAME_BYTES.
       ByteArrayOutputStream content = new ByteArrayOutputStream();
       FileContent.visitFile(
-          invocation.getRepository(), blame.changeset(), path, _ -> {}, content::writeBytes);
+          invocation.getRepository(),
+          blame.changeset(),
+          path,
+          file -> context.holdMemory(CONTENT_COPY_COUNT * file.sizeBytes()),
+          content::writeBytes);
       printLines(invocation.getStdout(), blame.ranges(), content.toString(UTF_8));
     }
   }

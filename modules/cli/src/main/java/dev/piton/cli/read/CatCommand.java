@@ -10,6 +10,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.model.ChangesetId;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -21,24 +22,42 @@ public final class CatCommand extends FileCommand {
   @Override
   public void run(Invocation invocation) throws IOException {
     Repository repository = invocation.getRepository();
-    if (revision.getRevision() instanceof Revision.Main) {
-      TipBundle bundle =
-          repository.readMainBundle(List.of(new TipBundle.Request(null, List.of(path))));
-      printFile(
-          invocation, new BundledObjects(repository, bundle.objects()), bundle.tip().changeset());
-    } else {
-      printFile(invocation, repository, revision.getRevision().resolveId(repository));
-    }
+    BundledObjects objects = new BundledObjects(repository, List.of());
+    Supplier<ChangesetId> mainReader =
+        () -> {
+          TipBundle bundle =
+              repository.readMainBundle(List.of(new TipBundle.Request(null, List.of(path))));
+          bundle.objects().forEach(objects::addObject);
+          return bundle.tip().changeset();
+        };
+    Revision pinned = invocation.pinRevision(revision.getRevision(), mainReader);
+    printFile(
+        invocation,
+        objects,
+        pinned instanceof Revision.Main ? mainReader.get() : pinned.resolveId(repository));
   }
 
   private void printFile(Invocation invocation, ObjectSource source, ChangesetId changeset)
       throws IOException {
     if (json.isEnabled()) {
       FileJsonPrinter printer = new FileJsonPrinter(invocation.getStdout(), changeset, path);
-      FileContent.visitFile(source, changeset, path, printer::printHeader, printer::printChunk);
+      FileContent.visitFile(
+          source,
+          changeset,
+          path,
+          file -> {
+            invocation.reserveOutputMemory(file.sizeBytes());
+            printer.printHeader(file);
+          },
+          printer::printChunk);
       printer.printEnd();
     } else {
-      FileContent.visitFile(source, changeset, path, _ -> {}, invocation.getStdout()::printBytes);
+      FileContent.visitFile(
+          source,
+          changeset,
+          path,
+          file -> invocation.reserveOutputMemory(file.sizeBytes()),
+          invocation.getStdout()::printBytes);
     }
   }
 }

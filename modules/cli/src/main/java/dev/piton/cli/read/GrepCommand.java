@@ -51,12 +51,13 @@ public final class GrepCommand implements Subcommand {
     Queries queries = invocation.getQueries();
     Output output = invocation.getStdout();
     String expression = ignoresCase ? "(?i)" + pattern : pattern;
+    Revision pinned = invocation.pinRevision(revision.getRevision());
     AbsentPaths absentPaths = new AbsentPaths(invocation, paths);
     AtomicReference<Revision> searched = new AtomicReference<>();
     PagedListing<GrepPage, GrepPage.Match> listing =
         PagedListing.of(
             request -> {
-              GrepPage page = queries.grepFiles(revision.getRevision(), paths, expression, request);
+              GrepPage page = queries.grepFiles(pinned, paths, expression, request);
               searched.set(new Revision.Id(page.changeset()));
               page.matches().forEach(match -> absentPaths.removeFile(match.path()));
               return page;

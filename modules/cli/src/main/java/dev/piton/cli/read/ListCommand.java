@@ -1,5 +1,6 @@
 package dev.piton.cli.read;
 
+import dev.piton.api.Revision;
 import dev.piton.api.query.ListPage;
 import dev.piton.api.query.Queries;
 import dev.piton.cli.framework.Invocation;
@@ -40,9 +41,10 @@ public final class ListCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) {
     Queries queries = invocation.getQueries();
+    Revision pinned = invocation.pinRevision(revision.getRevision());
     PagedListing<ListPage, ListPage.Entry> listing =
         PagedListing.of(
-            page -> queries.listFiles(revision.getRevision(), path, isRecursive, page),
+            page -> queries.listFiles(pinned, path, isRecursive, page),
             "entries",
             ListPage::entries);
     if (json.isEnabled()) {

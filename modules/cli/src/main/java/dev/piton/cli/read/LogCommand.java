@@ -1,5 +1,6 @@
 package dev.piton.cli.read;
 
+import dev.piton.api.Revision;
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.LogPage;
 import dev.piton.api.query.PageRequest;
@@ -46,11 +47,12 @@ public final class LogCommand implements Subcommand {
       throw new CommandException(ExitCode.USAGE, "--limit=" + maxCount + " is less than 1");
     }
     Queries queries = invocation.getQueries();
+    Revision pinned = invocation.pinRevision(revision.getRevision());
     AbsentPaths absentPaths = new AbsentPaths(invocation, paths);
     PagedListing<LogPage, LogEntry> listing =
         new PagedListing<>(
             request -> {
-              LogPage page = queries.readLog(revision.getRevision(), paths, request);
+              LogPage page = queries.readLog(pinned, paths, request);
               if (paths.size() == 1 && !page.changesets().isEmpty()) {
                 absentPaths.removeFile(paths.getFirst());
               }
@@ -70,8 +72,6 @@ public final class LogCommand implements Subcommand {
                   ? ChangesetText.formatSummary(entry)
                   : ChangesetText.formatDetails(entry, ""));
     }
-    absentPaths
-        .removePresentUpTo(revision.getRevision())
-        .printWarnings("at this revision or any before it");
+    absentPaths.removePresentUpTo(pinned).printWarnings("at this revision or any before it");
   }
 }

@@ -1,5 +1,6 @@
 package dev.piton.cli.read;
 
+import dev.piton.api.Revision;
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.Queries;
 import dev.piton.api.query.ShowPage;
@@ -23,9 +24,9 @@ public final class ShowCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) {
     Queries queries = invocation.getQueries();
+    Revision pinned = invocation.pinRevision(revision.getRevision());
     PagedListing<ShowPage, ShowPage.File> listing =
-        PagedListing.of(
-            page -> queries.showChangeset(revision.getRevision(), page), "files", ShowPage::files);
+        PagedListing.of(page -> queries.showChangeset(pinned, page), "files", ShowPage::files);
     if (json.isEnabled()) {
       listing.printJson(invocation.getStdout());
     } else {

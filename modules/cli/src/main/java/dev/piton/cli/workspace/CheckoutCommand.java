@@ -1,17 +1,20 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.cli.framework.HostedJob;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JobArguments;
 import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.RevisionOption;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
 import dev.piton.workspace.checkout.Download;
-import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.Base;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +69,7 @@ public final class CheckoutCommand implements JobCommand {
   }
 
   @Override
-  public void run(Invocation invocation) {
+  public void run(Invocation invocation) throws IOException {
     CheckoutRequest request =
         new CheckoutRequest(
             directory,
@@ -80,7 +83,17 @@ public final class CheckoutCommand implements JobCommand {
     try (ProgressReporter progress = invocation.startProgress()) {
       reporter = new Reporter(progress);
       base =
-          Checkout.checkOut(invocation.getRepository(), request, reporter, SystemCalls.getNative());
+          Checkout.checkOut(
+              invocation.getRepository(),
+              request,
+              reporter,
+              invocation.getCheckoutTarget(directory));
+    } catch (PitonException e) {
+      if (invocation.isHosted() && e.getCode() == ErrorCode.TOO_LARGE) {
+        throw new HostedJob.DeclinedException(
+            "the workspace is too large for the host cache (" + e.getMessage() + ")");
+      }
+      throw e;
     }
     Workspaces.printChangeset(invocation, json, base);
     if (reporter.hasSavedFiles) {

@@ -58,7 +58,10 @@ public final class DiffCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) throws IOException {
     if (from != null) {
-      diffRevisions(invocation, from, Objects.requireNonNullElse(to, Revision.main()));
+      diffRevisions(
+          invocation,
+          invocation.pinRevision(from),
+          invocation.pinRevision(Objects.requireNonNullElse(to, Revision.main())));
     } else if (to != null) {
       throw new CommandException(ExitCode.USAGE, "--to needs --from");
     } else {

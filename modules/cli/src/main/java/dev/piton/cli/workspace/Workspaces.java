@@ -14,7 +14,6 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.Rebases;
-import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
@@ -33,7 +32,7 @@ final class Workspaces {
 
   static Workspace openWorkspace(Invocation invocation) {
     return Workspace.open(
-        invocation.getWorkingDirectory(), invocation::getRepository, SystemCalls.getNative());
+        invocation.getWorkingDirectory(), invocation::getRepository, invocation.getSystemCalls());
   }
 
   static Rebases createRebases(Invocation invocation, Workspace workspace) {

@@ -120,6 +120,13 @@ public final class Exchange {
     return requestBody;
   }
 
+  /**
+   * Returns a body that the client sends while it reads the response. The reader charges for it.
+   */
+  public InputStream openDuplexBody() {
+    return requestBody;
+  }
+
   /** Returns the body of a request that is parsed into memory, once that memory is free. */
   public InputStream openParsedBody() throws IOException {
     long length = request.getLength();

@@ -3,6 +3,7 @@ package dev.piton.workspace.checkout;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FileStatus;
@@ -17,7 +18,6 @@ import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,40 +59,41 @@ public final class Checkout {
       CheckoutRequest request,
       Download.Progress progress,
       SystemCalls calls) {
-    try (Download download = new Download(repository, request.revision(), request.paths())) {
-      return new Checkout(repository, request, download, progress).checkOutTarget(calls);
+    try {
+      return checkOut(
+          repository, request, progress, CheckoutTarget.ofLocal(request.directory(), calls));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Base checkOutTarget(SystemCalls calls) throws IOException {
-    Path target = request.directory();
-    // The caller may name the target through a symlink, or as "." or "..".
-    if (target.toFile().exists()) {
-      target = target.toRealPath();
-    }
-    Path parentPath = target.getParent();
-    if (parentPath == null) {
-      throw new WorkspaceException("directory=/ cannot be a workspace");
-    }
-    String name = requireNonNull(target.getFileName()).toString();
-    try (Directory parent = Directory.findPath(calls, parentPath)) {
-      if (parent != null) {
-        return checkOutChild(parent, name, target);
+  /** {@code target} is the request's directory. */
+  public static Base checkOut(
+      Repository repository,
+      CheckoutRequest request,
+      Download.Progress progress,
+      CheckoutTarget target)
+      throws IOException {
+    try (Download download = new Download(repository, request.revision(), request.paths())) {
+      Checkout checkout = new Checkout(repository, request, download, progress);
+      try (Directory parent = target.findParent()) {
+        if (parent != null) {
+          return checkout.checkOutChild(parent, target);
+        }
       }
-    }
-    // Creating the parents is a change too, so the paths are checked first.
-    download.checkPathsExist();
-    Files.createDirectories(parentPath);
-    try (Directory parent = requireNonNull(Directory.findPath(calls, parentPath))) {
-      return checkOutChild(parent, name, target);
+      // Creating the parents is a change too, so the paths are checked first.
+      download.checkPathsExist();
+      try (Directory parent = target.createParent()) {
+        return checkout.checkOutChild(parent, target);
+      }
     }
   }
 
-  private Base checkOutChild(Directory parent, String name, Path target) {
+  private Base checkOutChild(Directory parent, CheckoutTarget target) {
+    Path path = target.getPath();
+    String name = requireNonNull(path.getFileName()).toString();
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      FileStatus status = parent.findStatus(name);
+      FileStatus status = attempt == 0 && target.wasAbsent() ? null : parent.findStatus(name);
       if (status == null) {
         try (StagingArea staging = StagingArea.create(parent)) {
           Base base = stageFiles(staging.getDirectory());
@@ -101,29 +102,30 @@ public final class Checkout {
           }
         }
       } else if (!status.isDirectory()) {
-        throw new WorkspaceException(target + " exists and is not a directory");
+        throw new WorkspaceException(path + " exists and is not a directory");
       }
       try (LockedWorkspace workspace = LockedWorkspace.lockChild(parent, name)) {
         if (workspace != null) {
-          workspace.setWorkingDirectory(target, request.workingDirectory());
+          workspace.setWorkingDirectory(path, request.workingDirectory());
           workspace.setSaveListener(progress::reportSavedFile);
           return replaceExisting(parent, name, workspace);
         }
       }
     }
-    throw new WorkspaceException(target + " is repeatedly created and removed by another process");
+    throw new WorkspaceException(path + " is repeatedly created and removed by another process");
   }
 
   private Base replaceExisting(Directory parent, String name, LockedWorkspace workspace) {
     boolean isWorkspace = workspace.isWorkspace();
-    boolean discardsAll = request.discardsLocalData() && isWorkspace;
+    boolean discardsAll = canDiscardAll() && isWorkspace;
     WorkspaceState state;
     List<IndexEntry> entries;
     try {
       state = workspace.recoverState();
       entries = state == null ? List.of() : workspace.readIndex(state, () -> repository);
     } catch (WorkspaceException | PitonException e) {
-      if (!discardsAll || (e instanceof PitonException error && error.getCode().isTransient())) {
+      if (!discardsAll
+          || (e instanceof PitonException error && error.getCode() != ErrorCode.NOT_FOUND)) {
         throw e;
       }
       // The state is damaged, or its base is unknown to the server.
@@ -143,10 +145,15 @@ public final class Checkout {
     }
   }
 
+  /** Without a state, nothing tells ignored files from others. */
+  private boolean canDiscardAll() {
+    return request.discardsLocalData() && !request.keepsIgnored();
+  }
+
   /** Fills a directory that has no usable state. It must be empty, or a workspace to clean. */
   private Base replaceWhole(
       Directory parent, String name, LockedWorkspace workspace, boolean isWorkspace) {
-    boolean discardsAll = request.discardsLocalData() && isWorkspace;
+    boolean discardsAll = canDiscardAll() && isWorkspace;
     Consumer<Directory> stageChecked =
         staging -> {
           stagedBase = stageFiles(staging);
@@ -182,13 +189,13 @@ public final class Checkout {
       throw new WorkspaceException(
           root.describeChild("")
               + (isWorkspace
-                  ? " has files but no complete checkout; --clean discards them"
+                  ? " has files but no complete checkout; --clean without --keep-ignored discards them"
                   : " is neither empty nor a workspace"));
     }
   }
 
   private Base stageFiles(Directory staging) {
-    try (StagingSink sink = new StagingSink(staging)) {
+    try (StagingSink sink = new StagingSink(staging, repository::decodeContent)) {
       Base base = download.fetchFiles(sink, progress);
       sink.writeCheckedOutState(base, download.getPaths());
       WorkspaceException.checkNotInterrupted();

@@ -6,6 +6,7 @@ import dev.piton.api.BundledObjects;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -181,6 +182,9 @@ public final class Download implements AutoCloseable {
   }
 
   private TipBundle awaitBundle() {
+    if (RequestContext.CURRENT.isBound()) {
+      return RequestContext.CURRENT.get().awaitWhileIdle(requireNonNull(mainTip), "main");
+    }
     try {
       return requireNonNull(mainTip).get();
     } catch (InterruptedException _) {

@@ -4,6 +4,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
+import dev.piton.workspace.files.MemoryCharge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +29,7 @@ final class ListingSink implements FileSink {
 
   @Override
   public void beginFile(RepositoryPath path, TreeValue value) {
+    MemoryCharge.addFile(path);
     files.add(new File(path, value));
   }
 

@@ -1,6 +1,5 @@
 package dev.piton.workspace.checkout;
 
-import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
@@ -35,6 +34,7 @@ final class StagingArea implements AutoCloseable {
   private final Directory container;
   private final String name;
   private final Directory directory;
+  private boolean isPublished;
 
   private StagingArea(
       Directory parent,
@@ -88,8 +88,9 @@ final class StagingArea implements AutoCloseable {
         removeStaleDirectories(container);
       }
       String name = Long.toHexString(ThreadLocalRandom.current().nextLong());
+      parent.setCleanup(containerName, name);
       directory = container.ensureDirectory(name);
-      if (Directories.tryLockChild(container, name, directory)) {
+      if (container.tryLockChild(name, directory)) {
         area = new StagingArea(parent, containerName, container, name, directory);
       }
       return area;
@@ -123,8 +124,8 @@ final class StagingArea implements AutoCloseable {
     Collections.shuffle(names, ThreadLocalRandom.current());
     for (String name : names.subList(0, Math.min(names.size(), MAX_INSPECTED_COUNT))) {
       try (Directory candidate = container.findDirectory(name)) {
-        if (candidate != null && Directories.tryLockChild(container, name, candidate)) {
-          Directories.removeTree(container, name);
+        if (candidate != null && container.tryLockChild(name, candidate)) {
+          container.removeTree(name);
         }
       } catch (SystemCallException _) {
         // What another job left behind must not fail this one.
@@ -138,7 +139,8 @@ final class StagingArea implements AutoCloseable {
 
   /** Returns false if {@code targetName} appeared in the meantime. */
   boolean publishAs(String targetName) {
-    return container.renameChild(name, parent, targetName, Directory.RenameMode.NO_REPLACE);
+    isPublished = container.renameChild(name, parent, targetName, Directory.RenameMode.NO_REPLACE);
+    return isPublished;
   }
 
   /**
@@ -158,11 +160,12 @@ final class StagingArea implements AutoCloseable {
     }
     boolean isExchanged = false;
     try (StagingArea area = create(parent)) {
-      area.container.setPermissions(area.name, status.getPermissions());
+      area.directory.setPermissions(status.getPermissions());
       if (!area.directory.hasSameAccess(workspace.getRoot())) {
         return false;
       }
       stageFiles.accept(area.directory);
+      parent.beginCommit();
       area.container.renameChild(area.name, parent, targetName, Directory.RenameMode.EXCHANGE);
       isExchanged = true;
       if (!area.container.removeEmptyDirectory(area.name)) {
@@ -185,8 +188,10 @@ final class StagingArea implements AutoCloseable {
   public void close() {
     try (container;
         directory) {
-      Directories.removeTree(container, name);
-      parent.removeEmptyDirectory(containerName);
+      if (!isPublished) {
+        container.removeTree(name);
+      }
+      parent.discardEmptyDirectory(containerName);
     } catch (SystemCallException _) {
       // The checkout's outcome stands, and a later one retries the removal.
     }

@@ -12,11 +12,11 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.SymlinkTargets;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
-import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.FileVersion;
@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
   }
 
   private final Directory root;
+  private final Function<StoredObject, byte[]> decoder;
   private final Directory metadata;
   private final long generation = WorkspaceState.createGeneration();
   private final List<BufferedEntry> entries = new ArrayList<>();
@@ -66,6 +68,12 @@ public final class StagingSink implements FileSink, AutoCloseable {
   private long offset;
 
   public StagingSink(Directory root) {
+    this(root, StoredObject::decode);
+  }
+
+  /** {@code decoder} returns an object's verified content, on any thread. */
+  StagingSink(Directory root, Function<StoredObject, byte[]> decoder) {
+    this.decoder = decoder;
     this.root = root;
     this.metadata = root.ensureDirectory(Layout.METADATA);
     this.pipeline = root.openPipeline();
@@ -97,6 +105,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
     current = new BufferedEntry(new IndexEntry(path, FileVersion.of(value)));
     offset = 0;
     if (!isIndexComplete) {
+      MemoryCharge.addFile(path);
       entries.add(current);
     }
     if (value instanceof TreeValue.Submodule) {
@@ -118,7 +127,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
             version.sizeBytes(),
             offset,
             content.getSizeBytes(),
-            () -> checkContent(file.entry, content.decode())),
+            () -> checkContent(file.entry, decoder.apply(content))),
         status -> recordStatus(file, status));
     offset += content.getSizeBytes();
   }
@@ -149,14 +158,19 @@ public final class StagingSink implements FileSink, AutoCloseable {
     Set<RepositoryPath> paths = FileSink.collectPaths(differences);
     entries.removeIf(file -> paths.contains(file.entry.path()));
     areEntriesSorted = false;
+    for (TreeDiff.Difference difference : differences) {
+      if (difference.oldValue() instanceof TreeValue.File) {
+        pipeline.removeFile(difference.path());
+      }
+    }
+    pipeline.flush();
     try (DirectoryCursor cursor = new DirectoryCursor(root)) {
       for (TreeDiff.Difference difference : differences) {
-        if (difference.oldValue() != null) {
-          Directories.removeTree(
-              cursor.ensureParent(difference.path()), difference.path().getName());
-          if (difference.newValue() == null) {
-            cursor.removeEmptyParents(difference.path(), RepositoryPath.ROOT);
-          }
+        if (difference.oldValue() instanceof TreeValue.Submodule) {
+          cursor.ensureParent(difference.path()).removeTree(difference.path().getName());
+        }
+        if (difference.newValue() == null) {
+          cursor.removeEmptyParents(difference.path(), RepositoryPath.ROOT);
         }
       }
     }
@@ -167,12 +181,12 @@ public final class StagingSink implements FileSink, AutoCloseable {
     pipeline.close();
     pipeline = root.openPipeline();
     closeIndex();
-    entries.clear();
+    clearEntries();
     areEntriesSorted = true;
     metadata.removeFile(Layout.INDEX);
     for (String name : root.listNames()) {
       if (!name.equals(Layout.METADATA)) {
-        Directories.removeTree(root, name);
+        root.removeTree(name);
       }
     }
   }
@@ -195,8 +209,8 @@ public final class StagingSink implements FileSink, AutoCloseable {
   }
 
   private void writeFile(String name, byte[] content) {
-    try (OpenFile file = metadata.createFile(name, false, true)) {
-      file.writeAt(0, content);
+    try (OpenFile file = metadata.createFile(name, false)) {
+      file.writeBytes(content);
     }
   }
 
@@ -216,6 +230,14 @@ public final class StagingSink implements FileSink, AutoCloseable {
         }
         getIndex().appendEntry(status == null ? entry : entry.withStatus(status, clockNanos));
       }
+    }
+    clearEntries();
+  }
+
+  private void clearEntries() {
+    if (areEntriesSorted) {
+      entries.forEach(
+          file -> MemoryCharge.addBytes(-MemoryCharge.estimateFileBytes(file.entry.path())));
     }
     entries.clear();
   }

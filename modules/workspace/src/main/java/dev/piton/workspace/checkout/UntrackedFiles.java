@@ -1,7 +1,7 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.api.RequestContext;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
@@ -46,6 +46,7 @@ final class UntrackedFiles {
     if (keptFileRules == null) {
       return false;
     }
+    RequestContext.getCurrent().checkDeadline();
     if (keptFileRules.isIgnored(file.parent(), file.name(), file.status().isDirectory())) {
       return keptFiles.add(file);
     }
@@ -108,7 +109,7 @@ final class UntrackedFiles {
         if (parent != null && discardsData) {
           workspace.removeTree(parent, file.name(), file.getPathText());
         } else if (parent != null && !workspace.holdsWorkingDirectory(file.getPathText())) {
-          Directories.removeEmptyTree(parent, file.name());
+          parent.removeEmptyTree(file.name());
         }
       }
     }

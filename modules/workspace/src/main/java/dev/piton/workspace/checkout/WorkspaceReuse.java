@@ -7,7 +7,6 @@ import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
@@ -185,7 +184,7 @@ final class WorkspaceReuse {
     if (!plan.incoming.isEmpty()) {
       waitForClockTick();
     }
-    try (StagingSink sink = new StagingSink(staging)) {
+    try (StagingSink sink = new StagingSink(staging, repository::decodeContent)) {
       sink.keepEntries(plan.kept);
       ContentFetcher.fetchNewSides(repository, plan.incoming, sink, progress);
       if (keepsOwnDraft) {
@@ -205,7 +204,7 @@ final class WorkspaceReuse {
     WorkspaceException.checkNotInterrupted();
     untracked.removeFiles(request.discardsLocalData());
     if (request.discardsLocalData()) {
-      Directories.removeTree(workspace.getMetadata(), Layout.SAVED);
+      workspace.getMetadata().removeTree(Layout.SAVED);
       workspace.getMetadata().removeFile(Layout.FORCED);
     }
   }

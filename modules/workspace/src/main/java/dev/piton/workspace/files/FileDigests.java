@@ -2,7 +2,9 @@ package dev.piton.workspace.files;
 
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
 import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
 
 /** Hashes files on disk. */
 public final class FileDigests {
@@ -12,6 +14,17 @@ public final class FileDigests {
   public record Content(Digest digest, long sizeBytes) {}
 
   private FileDigests() {}
+
+  /** Returns null if the file cannot be read. */
+  static @Nullable Digest findDigest(
+      DirectoryCursor cursor, RepositoryPath path, FileStatus status) {
+    try {
+      Directory parent = cursor.findParent(path);
+      return parent == null ? null : computeDigest(parent, path.getName(), status).digest();
+    } catch (SystemCallException _) {
+      return null;
+    }
+  }
 
   /** Hashes the regular file or symlink {@code name}, whose status is {@code status}. */
   public static Content computeDigest(Directory directory, String name, FileStatus status) {

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import dev.piton.model.FileMode;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@code statx}, whose layout is the same on every architecture. */
@@ -35,6 +36,22 @@ public record FileStatus(
         readTime(struct, 112),
         readTime(struct, 96),
         (struct.get(JAVA_LONG, 8) & ATTRIBUTE_MOUNT_ROOT) != 0);
+  }
+
+  /** Reads the form in which a job's process sends a status. */
+  static FileStatus readFrom(ByteBuffer data) {
+    int mode = data.getShort() & 0xffff;
+    boolean isMountRoot = data.getShort() != 0;
+    return new FileStatus(
+        mode,
+        data.getInt(),
+        data.getInt(),
+        data.getLong(),
+        data.getLong(),
+        data.getLong(),
+        data.getLong(),
+        data.getLong(),
+        isMountRoot);
   }
 
   private static long readTime(MemorySegment struct, long offset) {

@@ -61,8 +61,9 @@ final class NativePipeline implements FilePipeline {
             parent.createSymlink(name, content);
           } else {
             // The chunks of one file may be written in any order.
-            try (OpenFile file =
-                parent.createFile(name, piece.mode() == FileMode.EXECUTABLE, piece.isWhole())) {
+            try (NativeFile file =
+                ((NativeDirectory) parent)
+                    .openForWriting(name, piece.mode() == FileMode.EXECUTABLE, piece.isWhole())) {
               file.writeAt(piece.offset(), content);
             }
           }
@@ -85,7 +86,7 @@ final class NativePipeline implements FilePipeline {
                   "open", source.describeChild(directory.toString()), Errno.ENOENT);
             }
             Directory parent = cursor.ensureParent(firstPath);
-            names.forEach(name -> sourceParent.linkChild(name, parent));
+            names.forEach(name -> ((NativeDirectory) sourceParent).linkChild(name, parent));
           }
           return () -> {};
         });
@@ -114,16 +115,8 @@ final class NativePipeline implements FilePipeline {
         path,
         status.sizeBytes(),
         cursor -> {
-          try {
-            Directory parent = cursor.findParent(path);
-            if (parent == null) {
-              return () -> {};
-            }
-            Digest digest = FileDigests.computeDigest(parent, path.getName(), status).digest();
-            return () -> listener.accept(digest);
-          } catch (SystemCallException _) {
-            return () -> {};
-          }
+          Digest digest = FileDigests.findDigest(cursor, path, status);
+          return digest == null ? () -> {} : () -> listener.accept(digest);
         });
   }
 

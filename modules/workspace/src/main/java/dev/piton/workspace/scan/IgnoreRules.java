@@ -17,6 +17,7 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileNames;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class IgnoreRules implements AutoCloseable {
   private static final String FILE_NAME = ".gitignore";
   private static final int MAX_FILE_BYTES = 16 << 20;
+  private static final long RULE_SIZE_FACTOR = 100;
 
   private record Level(RepositoryPath path, IgnoreFile rules, boolean isIgnored) {}
 
@@ -98,6 +100,8 @@ public final class IgnoreRules implements AutoCloseable {
     } else if (!selection.contains(path)) {
       content = getInheritedFiles().get(path);
     }
+    // A rule of two bytes becomes several objects.
+    MemoryCharge.addBytes(content == null ? 0 : RULE_SIZE_FACTOR * content.length);
     return new IgnoreFile(content == null ? new byte[0] : content);
   }
 

@@ -2,7 +2,6 @@ package dev.piton.workspace.state;
 
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
@@ -69,11 +68,11 @@ public final class DisplacedTree {
           return;
         }
         for (String name : names) {
-          if (!name.equals(Layout.METADATA) && !Directories.removeEmptyTree(displaced, name)) {
+          if (!name.equals(Layout.METADATA) && !displaced.removeEmptyTree(name)) {
             workspace.saveFile(displaced, RepositoryPath.ROOT, name);
           }
         }
-        Directories.removeTree(displaced, Layout.METADATA);
+        displaced.removeTree(Layout.METADATA);
       }
     }
   }

@@ -50,7 +50,7 @@ public final class ExecutableBit {
 
   private static @Nullable FileMode probeMode(Directory directory, boolean isExecutable) {
     directory.removeFile(PROBE_NAME);
-    directory.createFile(PROBE_NAME, isExecutable, true).close();
+    directory.createFile(PROBE_NAME, isExecutable).close();
     FileStatus status = requireNonNull(directory.findStatus(PROBE_NAME));
     directory.removeFile(PROBE_NAME);
     return status.getFileMode();

@@ -5,6 +5,7 @@ import dev.piton.model.Decoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.OpenFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ public final class IndexReader implements AutoCloseable {
   List<IndexEntry> readRemainingEntries() {
     List<IndexEntry> entries = new ArrayList<>();
     for (IndexEntry entry; (entry = readEntry()) != null; ) {
+      MemoryCharge.addFile(entry.path());
       entries.add(entry);
     }
     return entries;

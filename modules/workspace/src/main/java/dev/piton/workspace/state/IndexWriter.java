@@ -19,11 +19,10 @@ public final class IndexWriter implements AutoCloseable {
   private final long generation;
   private Encoder block = new Encoder(8 << 10);
   private RepositoryPath parent = RepositoryPath.ROOT;
-  private long offset;
 
   /** {@code name} must not exist. */
   public IndexWriter(Directory directory, String name, long generation) {
-    this.file = directory.createFile(name, false, true);
+    this.file = directory.createFile(name, false);
     this.generation = generation;
   }
 
@@ -58,8 +57,7 @@ public final class IndexWriter implements AutoCloseable {
     if (needsTerminator) {
       buffer.putInt(0).putInt(computeChecksum(new byte[0])).putLong(generation);
     }
-    file.writeAt(offset, buffer.array());
-    offset += buffer.capacity();
+    file.writeBytes(buffer.array());
   }
 
   static int computeChecksum(byte[] bytes) {

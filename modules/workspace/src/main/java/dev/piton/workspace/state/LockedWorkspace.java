@@ -57,7 +57,7 @@ public final class LockedWorkspace implements AutoCloseable {
       }
       boolean isLocked = false;
       try {
-        isLocked = Directories.tryLockChild(parent, name, directory);
+        isLocked = parent.tryLockChild(name, directory);
       } finally {
         if (!isLocked) {
           directory.close();
@@ -109,7 +109,7 @@ public final class LockedWorkspace implements AutoCloseable {
     try (Directory directory =
         holdsWorkingDirectory(pathText) ? parent.findDirectory(name) : null) {
       if (directory == null) {
-        Directories.removeTree(parent, name);
+        parent.removeTree(name);
       } else {
         directory
             .listNames()
@@ -261,7 +261,7 @@ public final class LockedWorkspace implements AutoCloseable {
   public long readClockNanos() {
     String name = "clock";
     getMetadata().removeFile(name);
-    getMetadata().createFile(name, false, true).close();
+    getMetadata().createFile(name, false).close();
     return requireNonNull(getMetadata().findStatus(name)).changedNanos();
   }
 

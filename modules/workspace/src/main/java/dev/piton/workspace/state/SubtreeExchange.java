@@ -22,9 +22,9 @@ record SubtreeExchange(RepositoryPath path, long stagedInode) {
   static SubtreeExchange recordIntent(Directory staging, RepositoryPath path) {
     SubtreeExchange exchange = new SubtreeExchange(path, findInode(staging, path));
     try (Directory intent = staging.openDirectory(Layout.METADATA);
-        OpenFile file = intent.createFile(FILE_NAME, false, true)) {
-      file.writeAt(
-          0, new Encoder().writePath(path).writeSignedVarint(exchange.stagedInode).toByteArray());
+        OpenFile file = intent.createFile(FILE_NAME, false)) {
+      file.writeBytes(
+          new Encoder().writePath(path).writeSignedVarint(exchange.stagedInode).toByteArray());
     }
     return exchange;
   }

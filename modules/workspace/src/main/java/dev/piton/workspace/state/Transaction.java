@@ -2,7 +2,6 @@ package dev.piton.workspace.state;
 
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.RepositoryPath;
-import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Directory.RenameMode;
 import dev.piton.workspace.files.DirectoryCursor;
@@ -45,7 +44,8 @@ public final class Transaction implements AutoCloseable {
 
   public Transaction(LockedWorkspace workspace) {
     this.workspace = workspace;
-    Directories.removeTree(workspace.getMetadata(), STAGING);
+    workspace.getMetadata().removeTree(STAGING);
+    workspace.getRoot().setCleanup(Layout.METADATA, STAGING);
     staging = workspace.getMetadata().ensureDirectory(STAGING);
   }
 
@@ -98,6 +98,7 @@ public final class Transaction implements AutoCloseable {
       }
     }
     WorkspaceException.checkNotInterrupted();
+    workspace.getRoot().beginCommit();
     workspace
         .getMetadata()
         .renameChild(STAGING, workspace.getMetadata(), phase, RenameMode.REPLACE);
@@ -117,7 +118,7 @@ public final class Transaction implements AutoCloseable {
   /** Applies the transaction, removing whatever the workspace holds. */
   public void commitDiscardingAll() {
     try (Directory intent = staging.openDirectory(Layout.METADATA)) {
-      intent.createFile(DISCARD_ALL, false, true).close();
+      intent.createFile(DISCARD_ALL, false).close();
     }
     // An interrupted transaction is superseded, even if it is too damaged to finish.
     for (String phase : List.of(REMOVING, INSTALLING, EXCHANGING, DisplacedTree.NAME)) {
@@ -130,9 +131,9 @@ public final class Transaction implements AutoCloseable {
 
   /** Renames first, so that no phase is ever found half removed. */
   static void discardPhase(Directory metadata, String phase) {
-    Directories.removeTree(metadata, SUPERSEDED);
+    metadata.removeTree(SUPERSEDED);
     metadata.renameChild(phase, metadata, SUPERSEDED, RenameMode.REPLACE);
-    Directories.removeTree(metadata, SUPERSEDED);
+    metadata.removeTree(SUPERSEDED);
   }
 
   static void finishInterrupted(LockedWorkspace workspace) {
@@ -188,7 +189,7 @@ public final class Transaction implements AutoCloseable {
       if (incoming != null) {
         installChildren(workspace, incoming, workspace.getRoot(), RepositoryPath.ROOT);
         installState(metadata, incoming);
-        Directories.removeTree(metadata, INSTALLING);
+        metadata.removeTree(INSTALLING);
       }
     }
   }
@@ -230,7 +231,7 @@ public final class Transaction implements AutoCloseable {
     Directory root = workspace.getRoot();
     workspace.getMetadata().removeFile(Layout.FORCED);
     if (!isRecovery) {
-      Directories.removeTree(workspace.getMetadata(), Layout.SAVED);
+      workspace.getMetadata().removeTree(Layout.SAVED);
     }
     for (String name : root.listNames()) {
       if (Layout.isReserved(root, name)) {
@@ -274,7 +275,7 @@ public final class Transaction implements AutoCloseable {
             installChildren(workspace, sourceChild, destinationChild, path.resolve(name));
             break;
           }
-          if (!Directories.removeEmptyTree(destination, name)) {
+          if (!destination.removeEmptyTree(name)) {
             workspace.saveFile(destination, path, name);
           }
         }
@@ -286,6 +287,6 @@ public final class Transaction implements AutoCloseable {
   @Override
   public void close() {
     staging.close();
-    Directories.removeTree(workspace.getMetadata(), STAGING);
+    workspace.getMetadata().removeTree(STAGING);
   }
 }

@@ -5,6 +5,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -102,6 +103,7 @@ public final class TreeListing {
         String name = path.getComponentBelow(ancestor.path());
         ancestor.directoryNames().add(name);
         ancestors.add(new Members(ancestor.path().resolve(name)));
+        MemoryCharge.addFile(ancestors.getLast().path());
         groups.add(ancestors.getLast());
       }
       trackedFiles.add(new Tracked(entry));

@@ -158,8 +158,8 @@ final class LocalMerge implements MergeContent, AutoCloseable {
     FileVersion version = FileVersion.ofContent(FileMode.FILE, content);
     if (mergedBlobs.add(version.blob())) {
       try (Directory metadata = staging.ensureDirectory(Layout.METADATA);
-          OpenFile file = metadata.createFile(version.blob().toString(), false, true)) {
-        file.writeAt(0, content);
+          OpenFile file = metadata.createFile(version.blob().toString(), false)) {
+        file.writeBytes(content);
       }
     }
     return toBlobRef(version);
@@ -174,7 +174,7 @@ final class LocalMerge implements MergeContent, AutoCloseable {
           parent.createSymlink(path.getName(), openReader(Stream.of()).apply(value.blob()));
         } else {
           try (OpenFile file =
-              parent.createFile(path.getName(), value.mode() == FileMode.EXECUTABLE, true)) {
+              parent.createFile(path.getName(), value.mode() == FileMode.EXECUTABLE)) {
             copyContent(value.blob(), new FileOutput(file));
             file.sync();
           } catch (IOException e) {
@@ -214,7 +214,6 @@ final class LocalMerge implements MergeContent, AutoCloseable {
   /** Appends to a new file. */
   private static final class FileOutput extends OutputStream {
     private final OpenFile file;
-    private long position;
 
     FileOutput(OpenFile file) {
       this.file = file;
@@ -227,8 +226,7 @@ final class LocalMerge implements MergeContent, AutoCloseable {
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
-      file.writeAt(position, Arrays.copyOfRange(bytes, offset, offset + length));
-      position += length;
+      file.writeBytes(Arrays.copyOfRange(bytes, offset, offset + length));
     }
   }
 }

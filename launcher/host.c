@@ -1,0 +1,191 @@
+/*
+ * Has the machine's host cache run a read or a checkout, so that no JVM starts. Every effect of the
+ * command happens in this process, with its user, its namespaces and its limits.
+ */
+#define _GNU_SOURCE
+#include "protocol.h"
+
+#include <ctype.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <malloc.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+/* As HostedCommands.java lists them. */
+static const char *const HOSTED_COMMANDS[] = {"checkout", "cat", "blame", "ls", "log", "show", "grep", "diff"};
+
+enum { CONNECTION_LOST = -2, HOST_UNAVAILABLE = -3, CHANGESET_ID_LENGTH = 64, MAX_RETAINED_HEAP_BYTES = 16 << 20 };
+
+static struct {
+  const char *url, *token, *working_directory;
+  char **arguments;
+  bool is_checkout;
+  /* The host may drop a job whose reader stalls. It then runs again at the same tip, and what was printed is skipped. */
+  char pinned_main[CHANGESET_ID_LENGTH + 1];
+  uint64_t printed_size;
+  /* Why the host did not run the command, and the exit code if nothing else can. */
+  struct buffer reason;
+  int failure_exit_code;
+} job;
+
+static void append_string(struct buffer *buffer, const char *text) {
+  append_bytes(buffer, text == NULL ? "" : text, (text == NULL ? 0 : strlen(text)) + 1);
+}
+
+static void set_failure(int exit_code, const char *first, const char *second) {
+  job.failure_exit_code = exit_code;
+  job.reason.size = 0;
+  append_bytes(&job.reason, first, strlen(first));
+  append_bytes(&job.reason, second, strlen(second));
+}
+
+/* Returns a copy of the text before any of separators, without white space around it. */
+static char *read_variable(const char *name, const char *separators) {
+  const char *text = getenv(name);
+  if (text == NULL) text = "";
+  while (isspace((unsigned char)*text)) text++;
+  size_t length = strcspn(text, separators);
+  while (length > 0 && isspace((unsigned char)text[length - 1])) length--;
+  char *value = allocate_memory(length + 1);
+  *(char *)mempcpy(value, text, length) = '\0';
+  return value;
+}
+
+static void encode_request(void) {
+  struct target target = {0};
+  char boot_id[64] = "", numbers[32];
+  if (job.is_checkout) {
+    open_target(job.arguments, job.working_directory, &target);
+    int file = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
+    if (file >= 0 && read(file, boot_id, sizeof boot_id - 1) < 0) boot_id[0] = '\0';
+    close(file);
+  }
+  int flags = isatty(STDOUT_FILENO) | isatty(STDERR_FILENO) << 1 | target.has_parent << 2 | target.is_absent << 3;
+  snprintf(numbers, sizeof numbers, "%u", geteuid());
+  size_t start = begin_reply(&pending_replies);
+  const char *fields[] = {numbers,     boot_id,         job.pinned_main, getenv("PITON_DEBUG"), job.working_directory,
+                          target.argument, target.path};
+  for (size_t index = 0; index < LENGTH(fields); index++) append_string(&pending_replies, fields[index]);
+  for (char **argument = job.arguments; *argument != NULL; argument++) append_string(&pending_replies, *argument);
+  end_reply(&pending_replies, start, flags);
+}
+
+static struct operation *receive_operation(void) {
+  struct operation_header header;
+  if (!receive_body(&header, sizeof header) || header.data_size > MAX_DATA_BYTES) return NULL;
+  struct operation *operation = allocate_memory(sizeof *operation + header.name_size + header.data_size + 2);
+  char *name = (char *)(operation + 1), *data = name + header.name_size + 1;
+  *operation = (struct operation){NULL, header, name, data};
+  name[header.name_size] = data[header.data_size] = '\0';
+  if (receive_body(name, header.name_size) && receive_body(data, header.data_size)) return operation;
+  free(operation);
+  return NULL;
+}
+
+/* Returns the exit code if the operation ends the command, and otherwise CONNECTION_LOST. */
+static int handle_operation(const struct operation *operation, uint64_t *output_size) {
+  size_t size = operation->header.data_size;
+  switch (operation->header.code) {
+    case EXIT: return operation->header.value & 0xff;
+    case DECLINE: set_failure(EXIT_ERROR, operation->data, ", which needs the whole distribution"); return COMMAND_NOT_STARTED;
+    case PIN_MAIN: snprintf(job.pinned_main, sizeof job.pinned_main, "%s", operation->data); break;
+    case WRITE_STDERR: write_output(STDERR_FILENO, operation->data, size); break;
+    case WRITE_STDOUT:
+      *output_size += size;
+      if (*output_size <= job.printed_size) break;
+      size_t new_size = (size_t)(*output_size - job.printed_size);
+      job.printed_size = *output_size;
+      if (write_output(STDOUT_FILENO, operation->data + size - new_size, new_size)) break;
+      fprintf(stderr, "piton: cannot write to standard output: %m\n");
+      return EXIT_ERROR;
+    default: run_operation(operation);
+  }
+  return CONNECTION_LOST;
+}
+
+static int serve_operations(void) {
+  int result = CONNECTION_LOST;
+  uint64_t output_size = 0;
+  for (struct operation *operation; result == CONNECTION_LOST && (operation = receive_operation()) != NULL;) {
+    if (operation->header.flags & FLAG_BATCH) {
+      add_to_batch(operation);
+    } else {
+      finish_batches();
+      result = handle_operation(operation, &output_size);
+      free(operation);
+    }
+  }
+  return result;
+}
+
+static int run_attempt(void) {
+  encode_request();
+  int result = COMMAND_NOT_STARTED;
+  int status = open_exchange(job.url + strlen("unix://"), job.token, job.arguments[0], job.is_checkout);
+  if (status == STATUS_UNREACHABLE) {
+    set_failure(EXIT_UNAVAILABLE, "no answer from the host cache: ", strerror(errno));
+  } else if (status == 404) {
+    set_failure(EXIT_ERROR, "PITON_URL is not a host cache of this version", "");
+  } else if (status != 200 && status != STATUS_LOST) {
+    set_failure(status == 429 || status == 503 ? EXIT_UNAVAILABLE : EXIT_ERROR, "", "");
+    read_error_message(&job.reason);
+    /* A JVM would add to an overload. After another error, it may not need the host at all. */
+    if (job.failure_exit_code == EXIT_UNAVAILABLE) result = HOST_UNAVAILABLE;
+  } else if ((result = status == 200 ? serve_operations() : CONNECTION_LOST) == CONNECTION_LOST) {
+    set_failure(EXIT_UNAVAILABLE, "no answer from the host cache: ", has_timed_out() ? "timed out" : "connection closed");
+    if (has_timed_out()) result = HOST_UNAVAILABLE;
+  }
+  finish_batches();
+  close_exchange();
+  release_target();
+  if (received_signal) exit_by_signal(received_signal);
+  return result;
+}
+
+static bool is_hosted(char **arguments) {
+  /* Without --from, diff compares a workspace's files. */
+  bool has_revisions = strcmp(arguments[0], "diff") != 0;
+  for (char **argument = arguments; *argument != NULL; argument++) {
+    has_revisions |= strncmp(*argument, "--from", strlen("--from")) == 0;
+  }
+  return has_revisions && is_listed(arguments[0], HOSTED_COMMANDS, LENGTH(HOSTED_COMMANDS));
+}
+
+static bool is_token_valid(const char *token) {
+  const char *end = token;
+  while (*end > ' ' && *end < 0x7f) end++;
+  return end > token && *end == '\0';
+}
+
+int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
+  job.url = read_variable("PITON_URL", ",");
+  job.token = read_variable("PITON_TOKEN", "");
+  if (!is_hosted(arguments) || strncmp(job.url, "unix:///", strlen("unix:///")) != 0 || !is_token_valid(job.token)) {
+    return COMMAND_NOT_STARTED;
+  }
+  job.arguments = arguments;
+  job.working_directory = working_directory;
+  job.is_checkout = strcmp(arguments[0], "checkout") == 0;
+  /* Memory that is returned to the kernel costs page faults for the next file. */
+  mallopt(M_MMAP_THRESHOLD, MAX_RETAINED_HEAP_BYTES);
+  mallopt(M_TRIM_THRESHOLD, MAX_RETAINED_HEAP_BYTES);
+  install_signal_handlers();
+
+  int result = run_attempt();
+  for (uint64_t earlier_size = UINT64_MAX; result == CONNECTION_LOST && earlier_size != job.printed_size;) {
+    earlier_size = job.printed_size;
+    result = run_attempt();
+  }
+  restore_signal_handlers();
+  bool is_unavailable = result == EXIT_UNAVAILABLE || result == HOST_UNAVAILABLE || result == CONNECTION_LOST;
+  bool has_other_url = strchr(getenv("PITON_URL"), ',') != NULL;
+  if (has_jvm && job.printed_size == 0 && (result == COMMAND_NOT_STARTED || (is_unavailable && has_other_url))) {
+    return COMMAND_NOT_STARTED;
+  }
+  if (result >= 0) return result;
+  fprintf(stderr, "piton: %.*s\n", (int)job.reason.size, job.reason.bytes);
+  return job.failure_exit_code;
+}

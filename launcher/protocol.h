@@ -1,0 +1,127 @@
+/*
+ * The protocol in which a host cache runs a job's command and this process performs its effects.
+ * JobChannel.java is the other side and specifies it. Numbers are little-endian, like every
+ * supported processor.
+ */
+#ifndef PITON_PROTOCOL_H
+#define PITON_PROTOCOL_H
+
+#include "launcher.h"
+
+/* The version changes with anything in this file, so that another host answers 404. */
+#define COMMAND_PATH "/v1/rpc/command-1-"
+
+/* In the order of JobOperation.java. */
+enum operation_code {
+  WRITE_STDOUT,
+  WRITE_STDERR,
+  EXIT,
+  DECLINE,
+  PIN_MAIN,
+  RESUME,
+  CONFIRM,
+  CLOSE,
+  CREATE_PARENT,
+  SET_CLEANUP,
+  BEGIN_COMMIT,
+  WRITE,
+  READ,
+  SYNC,
+  SET_MODE,
+  LOCK,
+  MARK_TOP_DIRECTORY,
+  READ_ATTRIBUTES,
+  LIST_NAMES,
+  /* The following take a name. */
+  READ_STATUS,
+  OPEN_DIRECTORY,
+  CREATE_DIRECTORY,
+  RENAME,
+  REMOVE_FILE,
+  REMOVE_DIRECTORY,
+  REMOVE_TREE,
+  REMOVE_EMPTY_TREE,
+  OPEN_FILE,
+  CREATE_FILE,
+  CREATE_SYMLINK,
+  READ_SYMLINK,
+  /* The following occur only in batches. */
+  WRITE_FILE,
+  READ_FILE,
+  LINK_FILE,
+  LIST_STATUSES,
+};
+
+enum { FLAG_REPLY = 1, FLAG_IGNORE_FAILURE = 2, FLAG_BATCH = 4 };
+
+enum { MAX_DATA_BYTES = 2 << 20, PARENT_HANDLE = 0, DEFERRED_FAILURE = INT32_MIN };
+
+struct operation_header {
+  uint8_t code;
+  uint8_t flags;
+  uint16_t handle;
+  uint16_t other_handle;
+  uint16_t name_size;
+  int32_t value;
+  uint32_t data_size;
+};
+
+/* The name and the data follow in the same allocation, each with a NUL after it. */
+struct operation {
+  struct operation *next;
+  struct operation_header header;
+  char *name;
+  char *data;
+};
+
+struct buffer {
+  char *bytes;
+  size_t size;
+  size_t capacity;
+};
+
+/* buffer.c. Each exits if memory runs out. */
+void *allocate_memory(size_t size);
+char *reserve_bytes(struct buffer *buffer, size_t size);
+void append_bytes(struct buffer *buffer, const void *bytes, size_t size);
+void free_buffer(struct buffer *buffer);
+size_t begin_reply(struct buffer *replies);
+void end_reply(struct buffer *replies, size_t start, int result);
+
+/* exchange.c: one HTTP request whose body and response are both streamed. */
+enum { STATUS_UNREACHABLE = -1, STATUS_LOST = -2 };
+/* Longer than the 10 seconds within which a node answers, so that the node's own error arrives. */
+enum { HOST_TIMEOUT_SECONDS = 12 };
+extern struct buffer pending_replies;
+int open_exchange(const char *socket_path, const char *token, const char *command, bool is_duplex);
+bool receive_body(void *bytes, size_t size);
+void read_error_message(struct buffer *message);
+void defer_cancellation(bool is_deferred);
+bool has_timed_out(void);
+void close_exchange(void);
+
+/* files.c: system calls on one name in one directory. Each returns a negated errno on failure. */
+int run_file_operation(int directory, const char *name, int other, const struct operation *operation,
+                       struct buffer *reply);
+int remove_tree(int directory, const char *name, bool removes_files);
+
+/* target.c: the only files that a host may reach, and the handles that it holds. */
+struct target {
+  const char *argument;
+  const char *path;
+  bool has_parent;
+  bool is_absent;
+};
+void open_target(char **arguments, const char *working_directory, struct target *target);
+int find_descriptor(uint16_t handle);
+bool is_legal_name(const char *name);
+void run_operation(const struct operation *operation);
+bool has_deferred_failure(void);
+void release_target(void);
+
+/* batches.c: operations on paths, which run in any order and are answered in order. */
+void add_to_batch(struct operation *operation);
+bool advance_batches(void);
+void finish_batches(void);
+
+#endif

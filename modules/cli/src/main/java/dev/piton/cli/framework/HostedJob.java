@@ -1,0 +1,38 @@
+package dev.piton.cli.framework;
+
+import dev.piton.api.Repository;
+import dev.piton.api.query.Queries;
+import dev.piton.model.ChangesetId;
+import dev.piton.workspace.checkout.CheckoutTarget;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job whose command runs in its host cache. The command reads the host's own repository, and must
+ * touch no file except through {@link #getTarget}: the host's files and rights are not the job's.
+ */
+public interface HostedJob {
+  /** The host cannot run this command, and the job should start a JVM. */
+  final class DeclinedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public DeclinedException(String reason) {
+      super(reason, null, false, false);
+    }
+  }
+
+  Repository getRepository();
+
+  Queries getQueries();
+
+  /** Returns the job's view of {@code directory}, the only one that it lets the host change. */
+  CheckoutTarget getTarget(Path directory);
+
+  /** Returns the tip that an earlier attempt of this command printed from, or null. */
+  @Nullable ChangesetId findPinnedMain();
+
+  void pinMain(ChangesetId tip);
+
+  /** Waits for the memory to stream {@code sizeBytes}. Call it at most once. */
+  void reserveOutputMemory(long sizeBytes);
+}

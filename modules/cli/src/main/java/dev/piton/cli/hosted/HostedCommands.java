@@ -1,0 +1,77 @@
+package dev.piton.cli.hosted;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Repository;
+import dev.piton.api.query.Queries;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.model.PitonException;
+import dev.piton.server.HostRoutes;
+import dev.piton.server.admission.RequestClass;
+import dev.piton.server.http.Exchange;
+import dev.piton.server.http.Route;
+import dev.piton.workspace.files.MemoryCharge;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToIntBiFunction;
+
+/**
+ * The commands that a host cache runs for the jobs of its machine, so that they start no JVM. Each
+ * is one request, authenticated and admitted like the endpoint that it corresponds to. Thread-safe.
+ */
+public final class HostedCommands implements HostRoutes {
+  /** As {@code launcher/host.c} lists them. They only read, so any valid token may run them. */
+  private static final Map<String, RequestClass> CLASSES =
+      Map.of(
+          "checkout", RequestClass.BULK,
+          "cat", RequestClass.READ,
+          "blame", RequestClass.READ,
+          "ls", RequestClass.BULK,
+          "log", RequestClass.BULK,
+          "show", RequestClass.BULK,
+          "grep", RequestClass.QUERY,
+          "diff", RequestClass.QUERY);
+
+  private static final String PATH_PREFIX = "/v1/rpc/command-1-";
+
+  private final ToIntBiFunction<List<String>, Invocation> runner;
+
+  /** {@code runner} runs a command line, and returns its exit code. */
+  public HostedCommands(ToIntBiFunction<List<String>, Invocation> runner) {
+    this.runner = runner;
+  }
+
+  public static Set<String> getNames() {
+    return CLASSES.keySet();
+  }
+
+  @Override
+  public List<Route> createRoutes(Repository repository, Queries queries) {
+    return CLASSES.keySet().stream()
+        .map(name ->
+            new Route(
+                "POST",
+                PATH_PREFIX + name,
+                requireNonNull(CLASSES.get(name)),
+                List.of(),
+                Long.MAX_VALUE,
+                exchange -> serveCommand(name, repository, queries, exchange)))
+        .toList();
+  }
+
+  private void serveCommand(String name, Repository repository, Queries queries, Exchange exchange)
+      throws IOException {
+    try {
+      MemoryCharge.beginCharging()
+          .run(() -> new JobSession(repository, queries, exchange).runCommand(name, runner));
+    } catch (UncheckedIOException e) {
+      throw e.getCause() instanceof EOFException
+          ? PitonException.invalidRequest("the job's request is incomplete")
+          : e;
+    }
+  }
+}

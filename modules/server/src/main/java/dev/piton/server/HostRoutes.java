@@ -1,0 +1,14 @@
+package dev.piton.server;
+
+import dev.piton.api.Repository;
+import dev.piton.api.query.Queries;
+import dev.piton.server.http.Route;
+import java.util.List;
+
+/** Further endpoints of a host cache, for the jobs of its machine. */
+@FunctionalInterface
+public interface HostRoutes {
+  HostRoutes NONE = (_, _) -> List.of();
+
+  List<Route> createRoutes(Repository repository, Queries queries);
+}

@@ -1,0 +1,53 @@
+package dev.piton.workspace.files;
+
+import dev.piton.api.RequestContext;
+import dev.piton.model.RepositoryPath;
+
+/**
+ * What a command that a host runs for a job holds in proportion to the job's files. The job chooses
+ * those, so they are charged to its request. Elsewhere nothing is counted. Not thread-safe.
+ */
+public final class MemoryCharge {
+  /** The records and map nodes of one file, without its path. */
+  private static final int FILE_BYTES = 320;
+
+  /** A reply's bytes become names, statuses, paths or patterns. */
+  private static final int PARSED_SIZE_FACTOR = 8;
+
+  private static final ScopedValue<MemoryCharge> CURRENT = ScopedValue.newInstance();
+
+  private long heldBytes;
+
+  private MemoryCharge() {}
+
+  public static ScopedValue.Carrier beginCharging() {
+    return ScopedValue.where(CURRENT, new MemoryCharge());
+  }
+
+  /** Charges until the command ends. Throws TOO_LARGE or OVERLOADED. */
+  public static void addBytes(long sizeBytes) {
+    if (CURRENT.isBound()) {
+      MemoryCharge charge = CURRENT.get();
+      charge.heldBytes += sizeBytes;
+      RequestContext.getCurrent().holdMemory(charge.heldBytes);
+    }
+  }
+
+  public static void addFile(RepositoryPath path) {
+    addBytes(estimateFileBytes(path));
+  }
+
+  public static long estimateFileBytes(RepositoryPath path) {
+    return FILE_BYTES + 2L * path.toString().length();
+  }
+
+  /** Charges for what is parsed from {@code sizeBytes} that the job sent. */
+  public static void addParsedBytes(long sizeBytes) {
+    addBytes(PARSED_SIZE_FACTOR * sizeBytes);
+  }
+
+  static void holdTransientBytes(long sizeBytes) {
+    addBytes(sizeBytes);
+    addBytes(-sizeBytes);
+  }
+}
