@@ -124,6 +124,14 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/rev'}
         - {$ref: '#/components/parameters/paths'}
+        - name: follow
+          in: query
+          description: Continues at the recorded source of a renamed or copied file. Needs exactly one path.
+          schema: {type: boolean, default: false}
+        - name: files
+          in: query
+          description: Lists each changeset's files among the paths.
+          schema: {type: boolean, default: false}
         - {$ref: '#/components/parameters/limit'}
         - {$ref: '#/components/parameters/cursor'}
       responses:
@@ -144,11 +152,11 @@ paths:
         - name: from
           in: query
           required: true
-          description: main, a changeset id or a sequence number.
+          description: main, a changeset id, a sequence number or git:COMMIT.
           schema: {type: string}
         - name: to
           in: query
-          description: main, a changeset id or a sequence number.
+          description: main, a changeset id, a sequence number or git:COMMIT.
           schema: {type: string, default: main}
         - {$ref: '#/components/parameters/paths'}
         - name: format
@@ -158,6 +166,10 @@ paths:
             type: string
             enum: [json, patch]
             default: json
+        - name: renames
+          in: query
+          description: Shows a deleted file and a similar added file as a rename.
+          schema: {type: boolean, default: false}
         - {$ref: '#/components/parameters/limit'}
         - {$ref: '#/components/parameters/cursor'}
       responses:
@@ -597,7 +609,7 @@ components:
     rev:
       name: rev
       in: query
-      description: main, a changeset id or a sequence number.
+      description: main, a changeset id, a sequence number or git:COMMIT.
       schema: {type: string, default: main}
     path:
       name: path
@@ -751,6 +763,22 @@ components:
         author: {type: string}
         time: {$ref: '#/components/schemas/Time'}
         message: {type: string}
+        files:
+          type: array
+          description: Only with files=true.
+          items: {$ref: '#/components/schemas/DiffFile'}
+        files_next:
+          type: string
+          description: Present if files is only a prefix. As the cursor of /v1/diff, with the same paths, it lists the rest.
+    DiffFile:
+      type: object
+      required: [path, status]
+      properties:
+        path: {type: string}
+        status:
+          type: string
+          enum: [added, modified, deleted, renamed]
+        from: {type: string, description: The old path of a renamed file.}
     Log:
       type: object
       required: [changeset, sequence, changesets, next]
@@ -770,14 +798,7 @@ components:
         from: {$ref: '#/components/schemas/Id'}
         files:
           type: array
-          items:
-            type: object
-            required: [path, status]
-            properties:
-              path: {type: string}
-              status:
-                type: string
-                enum: [added, modified, deleted]
+          items: {$ref: '#/components/schemas/DiffFile'}
         next: {$ref: '#/components/schemas/Cursor'}
     Matches:
       type: object

@@ -10,6 +10,7 @@ import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.DraftPathsPage;
 import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.ListPage;
+import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.LogPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
@@ -99,8 +100,14 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
   }
 
   @Override
-  public LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page) {
-    return runQuery(createTarget("/v1/log", revision, paths).addPage(page), LogPage.class);
+  public LogPage readLog(
+      Revision revision, List<RepositoryPath> paths, LogOptions options, PageRequest page) {
+    return runQuery(
+        createTarget("/v1/log", revision, paths)
+            .addFlag("follow", options.followsRenames())
+            .addFlag("files", options.includesFiles())
+            .addPage(page),
+        LogPage.class);
   }
 
   @Override
@@ -117,16 +124,30 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
 
   @Override
   public DiffPage diffFiles(
-      Revision from, Revision to, List<RepositoryPath> paths, PageRequest page) {
-    return runQuery(createDiffTarget(from, to, paths).addPage(page), DiffPage.class);
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      PageRequest page) {
+    return runQuery(
+        createDiffTarget(from, to, paths).addFlag("renames", findsRenames).addPage(page),
+        DiffPage.class);
   }
 
   @Override
   public void writePatch(
-      Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      OutputStream output)
       throws IOException {
     try (InputStream patch =
-        openStream(createDiffTarget(from, to, paths).addParameter("format", "patch").toString())) {
+        openStream(
+            createDiffTarget(from, to, paths)
+                .addFlag("renames", findsRenames)
+                .addParameter("format", "patch")
+                .toString())) {
       patch.transferTo(output);
     }
   }

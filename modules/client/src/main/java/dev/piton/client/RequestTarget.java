@@ -25,6 +25,10 @@ final class RequestTarget {
     return this;
   }
 
+  RequestTarget addFlag(String name, boolean isSet) {
+    return isSet ? addParameter(name, true) : this;
+  }
+
   RequestTarget addPaths(List<RepositoryPath> paths) {
     paths.forEach(path -> addParameter("path", path.isRoot() ? "." : path));
     return this;

@@ -1,35 +1,25 @@
 package dev.piton.history;
 
 import dev.piton.api.Blobs;
-import dev.piton.api.HistoryEntry;
-import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.ListPage;
-import dev.piton.api.query.LogEntry;
-import dev.piton.api.query.LogPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.ShowPage;
 import dev.piton.history.CursorCodec.Cursor;
-import dev.piton.history.read.DraftStack;
 import dev.piton.history.read.FileLists;
 import dev.piton.history.read.LogEntries;
-import dev.piton.history.read.LogEntries.Header;
-import dev.piton.history.read.Snapshot;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.Decoder;
 import dev.piton.model.Description;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
-/** The paged queries that read changesets: show and log. Thread-safe. */
+/** The paged query of one changeset and its files. Thread-safe. */
 final class ChangesetQueries {
   /** What each takes in an answer, beside its text. */
   private static final long FILE_BYTES = 256;
@@ -39,18 +29,9 @@ final class ChangesetQueries {
   private final Repository repository;
   private final CursorCodec<RepositoryPath> showCursors;
 
-  /** The position is the first changeset of the next page. */
-  private final CursorCodec<ChangesetId> logCursors;
-
   ChangesetQueries(Repository repository, String epoch) {
     this.repository = repository;
     showCursors = CursorCodec.ofPaths("show", epoch);
-    logCursors =
-        new CursorCodec<>(
-            "log",
-            epoch,
-            (id, encoder) -> encoder.writeDigest(id.digest()),
-            Decoder::readChangesetId);
   }
 
   ShowPage showChangeset(Revision revision, PageRequest page) {
@@ -90,40 +71,6 @@ final class ChangesetQueries {
         !files.isEmpty() && !FileLists.endsWith(changeset.files(), files.getLast().path())
             ? showCursors.encodeCursor(id, files.getLast().path())
             : null);
-  }
-
-  LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page) {
-    Cursor<ChangesetId> cursor = logCursors.decodeCursor(page);
-    Snapshot snapshot =
-        cursor == null
-            ? Snapshot.resolveRevision(repository, revision)
-            : Snapshot.readSnapshot(repository, cursor.changeset());
-    Snapshot start =
-        cursor == null ? snapshot : Snapshot.readSnapshot(repository, cursor.position());
-    DraftStack stack = DraftStack.readStack(repository, start.changeset());
-    // One changeset past the page tells whether there is a next page, and where it starts.
-    int count = Math.min(page.limit() + 1, HistoryQuery.MAX_LIMIT);
-    List<Header> headers =
-        stack.drafts().reversed().stream()
-            .filter(draft -> FileLists.touchesPaths(repository, draft.changeset().files(), paths))
-            .limit(count)
-            .collect(Collectors.toCollection(ArrayList::new));
-    List<ChangesetId> ids =
-        headers.stream().map(Header::id).collect(Collectors.toCollection(ArrayList::new));
-    if (headers.size() < count) {
-      HistoryQuery query =
-          new HistoryQuery(paths, 0, stack.getBaseSequence(), true, count - headers.size());
-      List<HistoryEntry> history = repository.readHistory(query);
-      history.forEach(entry -> ids.add(entry.changeset()));
-      headers.addAll(LogEntries.readHeaders(repository, history));
-    }
-    List<LogEntry> entries =
-        LogEntries.readEntries(repository, headers.subList(0, Math.min(headers.size(), count - 1)));
-    String next =
-        entries.size() < ids.size()
-            ? logCursors.encodeCursor(snapshot.changeset(), ids.get(entries.size()))
-            : null;
-    return new LogPage(snapshot.changeset(), snapshot.sequence(), entries, next);
   }
 
   /** Charges {@code text} on top of {@code heldBytes}, and returns the sum. */

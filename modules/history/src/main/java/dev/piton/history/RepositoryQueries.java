@@ -12,6 +12,7 @@ import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.DraftPathsPage;
 import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.ListPage;
+import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.LogPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
@@ -35,6 +36,7 @@ public final class RepositoryQueries implements Queries {
   private final Repository repository;
   private final TreeQueries trees;
   private final ChangesetQueries changesets;
+  private final LogQueries logs;
   private final WatchService watches;
   private final DraftRewriter drafts;
   private final DraftPaths draftPaths;
@@ -44,6 +46,7 @@ public final class RepositoryQueries implements Queries {
     this.repository = repository;
     trees = new TreeQueries(repository, epoch);
     changesets = new ChangesetQueries(repository, epoch);
+    logs = new LogQueries(repository, trees, epoch);
     watches = new WatchService(repository);
     drafts = new DraftRewriter(repository);
     draftPaths = new DraftPaths(repository, epoch);
@@ -61,8 +64,9 @@ public final class RepositoryQueries implements Queries {
   }
 
   @Override
-  public LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page) {
-    return changesets.readLog(revision, selectPaths(paths), page);
+  public LogPage readLog(
+      Revision revision, List<RepositoryPath> paths, LogOptions options, PageRequest page) {
+    return logs.readLog(revision, selectPaths(paths), options, page);
   }
 
   @Override
@@ -80,15 +84,23 @@ public final class RepositoryQueries implements Queries {
 
   @Override
   public DiffPage diffFiles(
-      Revision from, Revision to, List<RepositoryPath> paths, PageRequest page) {
-    return trees.diffFiles(from, to, selectPaths(paths), page);
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      PageRequest page) {
+    return trees.diffFiles(from, to, selectPaths(paths), findsRenames, page);
   }
 
   @Override
   public void writePatch(
-      Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      OutputStream output)
       throws IOException {
-    trees.writePatch(from, to, selectPaths(paths), output);
+    trees.writePatch(from, to, selectPaths(paths), findsRenames, output);
   }
 
   @Override

@@ -14,6 +14,8 @@ import dev.piton.api.query.PageRequest;
 import dev.piton.history.CursorCodec.Cursor;
 import dev.piton.history.grep.GrepScan;
 import dev.piton.history.grep.LinePattern;
+import dev.piton.history.patch.DiffRenames;
+import dev.piton.history.patch.FilePair;
 import dev.piton.history.patch.PatchWriter;
 import dev.piton.history.read.Snapshot;
 import dev.piton.history.read.TreeScanner;
@@ -72,7 +74,12 @@ final class TreeQueries {
     return new ListPage(snapshot.changeset(), snapshot.sequence(), entries, next);
   }
 
-  DiffPage diffFiles(Revision from, Revision to, List<RepositoryPath> paths, PageRequest page) {
+  DiffPage diffFiles(
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      PageRequest page) {
     Cursor<DiffPosition> cursor = diffCursors.decodeCursor(page);
     Snapshot newSnapshot = resolveSnapshot(to, cursor, paths);
     Snapshot oldSnapshot =
@@ -83,19 +90,28 @@ final class TreeQueries {
     TreeScanner.Page differences =
         TreeScanner.compareRevisions(repository, oldSnapshot, newSnapshot, paths, after)
             .readPage(page.limit());
+    List<Difference> pageDifferences = differences.differences();
     List<DiffPage.File> files =
-        differences.differences().stream().map(TreeQueries::toDiffFile).toList();
+        findRenames(oldSnapshot, newSnapshot, paths, findsRenames)
+            .pairFiles(pageDifferences)
+            .stream()
+            .map(TreeQueries::toDiffFile)
+            .toList();
     String next =
         differences.hasMore()
-            ? diffCursors.encodeCursor(
-                newSnapshot.changeset(),
-                new DiffPosition(oldSnapshot.changeset(), files.getLast().path()))
+            ? encodeDiffCursor(
+                oldSnapshot.changeset(), newSnapshot.changeset(), pageDifferences.getLast().path())
             : null;
     return new DiffPage(
         oldSnapshot.changeset(), newSnapshot.changeset(), newSnapshot.sequence(), files, next);
   }
 
-  void writePatch(Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
+  void writePatch(
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      OutputStream output)
       throws IOException {
     Snapshot newSnapshot = resolveSnapshot(to, null, paths);
     Snapshot oldSnapshot = resolveOldSide(from, to, newSnapshot);
@@ -103,7 +119,22 @@ final class TreeQueries {
         repository,
         TreeScanner.compareRevisions(
             repository, oldSnapshot, newSnapshot, paths, RepositoryPath.ROOT),
+        findRenames(oldSnapshot, newSnapshot, paths, findsRenames),
         output);
+  }
+
+  String encodeDiffCursor(ChangesetId from, ChangesetId to, RepositoryPath after) {
+    return diffCursors.encodeCursor(to, new DiffPosition(from, after));
+  }
+
+  /** Every page pairs the whole diff, so that all pages agree. */
+  private DiffRenames findRenames(
+      Snapshot from, Snapshot to, List<RepositoryPath> paths, boolean isEnabled) {
+    return isEnabled
+        ? DiffRenames.detect(
+            repository,
+            TreeScanner.compareRevisions(repository, from, to, paths, RepositoryPath.ROOT))
+        : DiffRenames.NONE;
   }
 
   GrepPage grepFiles(
@@ -135,7 +166,10 @@ final class TreeQueries {
     return from.equals(to) ? newSnapshot : Snapshot.resolveRevision(repository, from);
   }
 
-  private static DiffPage.File toDiffFile(Difference difference) {
+  private static DiffPage.File toDiffFile(FilePair difference) {
+    if (difference.isRename()) {
+      return new DiffPage.File(difference.path(), DiffPage.File.RENAMED, difference.oldPath());
+    }
     String status =
         difference.oldValue() == null
             ? DiffPage.File.ADDED

@@ -13,10 +13,19 @@ public record DiffPage(
     List<File> files,
     @Nullable String next)
     implements Page {
-  /** One file, whose {@code status} is {@link #ADDED}, {@link #MODIFIED} or {@link #DELETED}. */
-  public record File(RepositoryPath path, String status) {
+  /**
+   * One file, whose {@code status} is one of the constants.
+   *
+   * @param from the old path of a {@link #RENAMED} file, and otherwise null
+   */
+  public record File(RepositoryPath path, String status, @Nullable RepositoryPath from) {
     public static final String ADDED = "added";
     public static final String MODIFIED = "modified";
     public static final String DELETED = "deleted";
+    public static final String RENAMED = "renamed";
+
+    public File(RepositoryPath path, String status) {
+      this(path, status, null);
+    }
   }
 }

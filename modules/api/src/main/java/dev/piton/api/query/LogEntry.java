@@ -2,12 +2,35 @@ package dev.piton.api.query;
 
 import dev.piton.model.ChangesetId;
 import java.time.OffsetDateTime;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A changeset in a log or a watch. {@code sequence} is null for a draft. */
+/**
+ * A changeset in a log or a watch.
+ *
+ * @param sequence null for a draft
+ * @param files null unless {@link LogOptions#includesFiles} was set
+ * @param filesNext null unless {@code files} is only a prefix; then a cursor with which {@link
+ *     Queries#diffFiles} lists the rest
+ */
 public record LogEntry(
     ChangesetId changeset,
     @Nullable Long sequence,
     String author,
     OffsetDateTime time,
-    String message) {}
+    String message,
+    @Nullable List<DiffPage.File> files,
+    @Nullable String filesNext) {
+  public LogEntry(
+      ChangesetId changeset,
+      @Nullable Long sequence,
+      String author,
+      OffsetDateTime time,
+      String message) {
+    this(changeset, sequence, author, time, message, null, null);
+  }
+
+  public LogEntry withFiles(List<DiffPage.File> newFiles, @Nullable String newFilesNext) {
+    return new LogEntry(changeset, sequence, author, time, message, newFiles, newFilesNext);
+  }
+}

@@ -27,7 +27,12 @@ public interface Queries {
   ShowPage showChangeset(Revision revision, PageRequest page);
 
   /** Returns the ancestors of {@code revision}, and itself, that touched {@code paths}. */
-  LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page);
+  LogPage readLog(
+      Revision revision, List<RepositoryPath> paths, LogOptions options, PageRequest page);
+
+  default LogPage readLog(Revision revision, List<RepositoryPath> paths, PageRequest page) {
+    return readLog(revision, paths, LogOptions.NONE, page);
+  }
 
   /** Lists the files that {@code draft} and the drafts below it touch. */
   DraftPathsPage listDraftPaths(ChangesetId draft, PageRequest page);
@@ -35,11 +40,35 @@ public interface Queries {
   /** Fails as {@link Repository#readBlame} does. */
   BlameResult blameFile(Revision revision, RepositoryPath path);
 
-  DiffPage diffFiles(Revision from, Revision to, List<RepositoryPath> paths, PageRequest page);
+  /**
+   * With {@code findsRenames}, a deleted and an added file among {@code paths} may be one entry.
+   */
+  DiffPage diffFiles(
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      PageRequest page);
+
+  default DiffPage diffFiles(
+      Revision from, Revision to, List<RepositoryPath> paths, PageRequest page) {
+    return diffFiles(from, to, paths, false, page);
+  }
 
   /** Streams a patch that {@code git apply} accepts. A failure may follow any prefix of it. */
-  void writePatch(Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
+  void writePatch(
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      OutputStream output)
       throws IOException;
+
+  default void writePatch(
+      Revision from, Revision to, List<RepositoryPath> paths, OutputStream output)
+      throws IOException {
+    writePatch(from, to, paths, false, output);
+  }
 
   /** Returns the lines of text files that match {@code pattern}, which has RE2 syntax. */
   GrepPage grepFiles(

@@ -66,8 +66,9 @@ public record PagedListing<P extends Continuable, T>(
       if (cursor == null) {
         firstPageVisitor.accept(page);
       }
-      items.apply(page).forEach(itemVisitor);
-      remainingCount -= items.apply(page).size();
+      List<T> pageItems = items.apply(page);
+      pageItems.forEach(itemVisitor);
+      remainingCount -= pageItems.size();
       cursor = page.next();
     } while (cursor != null && remainingCount > 0);
   }

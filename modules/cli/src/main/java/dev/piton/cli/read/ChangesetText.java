@@ -1,13 +1,15 @@
 package dev.piton.cli.read;
 
+import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.LogEntry;
 import dev.piton.cli.framework.TerminalText;
+import dev.piton.model.RepositoryPath;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The text forms of a changeset. */
-final class ChangesetText {
+public final class ChangesetText {
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss xx", Locale.ROOT);
 
@@ -35,6 +37,17 @@ final class ChangesetText {
         + formatField("time", TIME_FORMAT.format(entry.time()))
         + "\n"
         + TerminalText.escapeText(entry.message()).indent(4);
+  }
+
+  /** Returns the line of {@code --name-status}. */
+  public static String formatFile(DiffPage.File file) {
+    return formatStatus(file.status(), file.path(), file.from());
+  }
+
+  /** {@code from} is the old path of a renamed file. */
+  public static String formatStatus(String status, Object path, @Nullable RepositoryPath from) {
+    return "%-11s %s".formatted(status, TerminalText.quotePath(path))
+        + (from == null ? "" : " (from " + TerminalText.quotePath(from) + ")");
   }
 
   /** Returns one header line, or nothing for an absent value. */

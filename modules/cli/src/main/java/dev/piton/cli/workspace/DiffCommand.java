@@ -10,6 +10,7 @@ import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.PagedListing;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.read.AbsentPaths;
+import dev.piton.cli.read.ChangesetText;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,6 +55,11 @@ public final class DiffCommand implements Subcommand {
   @Option(names = "--name-status", description = "List the files instead of printing a patch.")
   private boolean isListing;
 
+  @Option(
+      names = {"-M", "--find-renames"},
+      description = "Show a deleted file and a similar added file as a rename.")
+  private boolean findsRenames;
+
   @Mixin private JsonOption json;
 
   @Override
@@ -76,7 +83,9 @@ public final class DiffCommand implements Subcommand {
         PagedListing.of(
             request -> {
               DiffPage page =
-                  invocation.getQueries().diffFiles(oldRevision, newRevision, paths, request);
+                  invocation
+                      .getQueries()
+                      .diffFiles(oldRevision, newRevision, paths, findsRenames, request);
               page.files().forEach(file -> absentPaths.removeFile(file.path()));
               return page;
             },
@@ -85,12 +94,16 @@ public final class DiffCommand implements Subcommand {
     if (json.isEnabled()) {
       listing.printJson(invocation.getStdout());
     } else if (isListing) {
-      listing.printText(
-          invocation.getStdout(), file -> StatusCommand.formatLine(file.status(), file.path()));
+      listing.printText(invocation.getStdout(), ChangesetText::formatFile);
     } else {
       invocation
           .getQueries()
-          .writePatch(oldRevision, newRevision, paths, openPatchStream(invocation.getStdout()));
+          .writePatch(
+              oldRevision,
+              newRevision,
+              paths,
+              findsRenames,
+              openPatchStream(invocation.getStdout()));
     }
     absentPaths
         .removePresentAt(newRevision)
@@ -122,6 +135,7 @@ public final class DiffCommand implements Subcommand {
             status.scan().changes().stream()
                 .filter(change -> selection.contains(change.path()))
                 .toList(),
+            findsRenames ? status.renameSources() : Map.of(),
             localFiles,
             openPatchStream(invocation.getStdout()));
       }

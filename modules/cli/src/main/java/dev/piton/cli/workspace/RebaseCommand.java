@@ -22,7 +22,7 @@ public final class RebaseCommand implements Subcommand {
   @Option(
       names = "--onto",
       paramLabel = "REV",
-      description = "main (the default), a changeset id or a sequence number.")
+      description = "main (the default), a changeset id, a sequence number or git:COMMIT.")
   private Revision onto = Revision.main();
 
   @Option(

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
       "A workspace moves to the draft, so that piton land lands it."
     })
 public final class RevertCommand implements Subcommand {
-  @Parameters(paramLabel = "ID", description = "A changeset id or a sequence number.")
+  @Parameters(paramLabel = "ID", description = "A changeset id, a sequence number or git:COMMIT.")
   private Revision reverted;
 
   @Option(

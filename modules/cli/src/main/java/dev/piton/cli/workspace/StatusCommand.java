@@ -6,7 +6,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
-import dev.piton.cli.framework.TerminalText;
+import dev.piton.cli.read.ChangesetText;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
@@ -99,13 +99,12 @@ public final class StatusCommand implements Subcommand {
   static String formatFile(File file) {
     boolean isModeChanged =
         file.mode() != null && file.oldMode() != null && !file.mode().equals(file.oldMode());
-    return formatLine(file.status(), file.path())
-        + (file.from() == null ? "" : " (from " + TerminalText.quotePath(file.from()) + ")")
+    return ChangesetText.formatStatus(file.status(), file.path(), file.from())
         + (isModeChanged ? " (" + file.oldMode() + " -> " + file.mode() + ")" : "");
   }
 
   static String formatLine(String status, Object path) {
-    return "%-11s %s".formatted(status, TerminalText.quotePath(path));
+    return ChangesetText.formatStatus(status, path, null);
   }
 
   private static void printText(Output output, Report report) {

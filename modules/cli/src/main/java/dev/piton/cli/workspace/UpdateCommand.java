@@ -23,7 +23,7 @@ public final class UpdateCommand implements Subcommand {
   @Option(
       names = "--rev",
       paramLabel = "REV",
-      description = "main (the default), a changeset id or a sequence number.")
+      description = "main (the default), a changeset id, a sequence number or git:COMMIT.")
   private @Nullable Revision revision;
 
   @Option(

@@ -1,6 +1,9 @@
 package dev.piton.client.wire;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.DraftState;
+import dev.piton.api.query.DiffPage;
+import dev.piton.api.query.LogEntry;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileMode;
@@ -27,6 +30,19 @@ import tools.jackson.databind.module.SimpleModule;
 public final class Json {
   public static final JsonMapper MAPPER = createMapper();
 
+  /** Omits the fields of an option that was not requested. */
+  @SuppressWarnings("UnusedMethod") // Jackson matches the methods by name.
+  private interface OptionalLogFields {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    Object files();
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    Object filesNext();
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private interface OptionalDiffFields {}
+
   private Json() {}
 
   private static JsonMapper createMapper() {
@@ -45,6 +61,8 @@ public final class Json {
     // A newer server may add fields.
     return JsonMapper.builder()
         .addModule(module)
+        .addMixIn(LogEntry.class, OptionalLogFields.class)
+        .addMixIn(DiffPage.File.class, OptionalDiffFields.class)
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .build();

@@ -7,14 +7,11 @@ import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.history.read.TreeScanner;
-import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
-import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
-import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds where the files of a base went on the side onto which a change is applied. It follows
@@ -154,35 +150,10 @@ final class RenameFinder {
       Map<RepositoryPath, RepositoryPath> renames) {
     Set<RepositoryPath> paired = new HashSet<>(renames.keySet());
     paired.addAll(renames.values());
-    Map<RepositoryPath, TreeValue.File> values = new HashMap<>();
-    List<RenameDetector.File> deleted = new ArrayList<>();
-    List<RenameDetector.File> added = new ArrayList<>();
-    for (Difference change : differences) {
-      TreeValue value =
-          change.oldValue() == null
-              ? change.newValue()
-              : change.newValue() == null ? change.oldValue() : null;
-      if (value instanceof TreeValue.File file && !paired.contains(change.path())) {
-        values.put(change.path(), file);
-        (change.oldValue() == null ? added : deleted)
-            .add(
-                new RenameDetector.File(
-                    change.path(),
-                    file.blob().id(),
-                    file.sizeBytes(),
-                    file.mode() == FileMode.SYMLINK));
-      }
-    }
-    RenameDetector.detectRenames(
-            deleted,
-            added,
+    TreeRenames.detectRenames(
+            differences.stream().filter(change -> !paired.contains(change.path())).toList(),
             sources::contains,
-            order -> {
-              Function<BlobRef, byte[]> reader =
-                  content.openReader(
-                      order.stream().<@Nullable TreeValue>map(file -> values.get(file.path())));
-              return file -> reader.apply(requireNonNull(values.get(file.path())).blob());
-            })
+            content::openReader)
         .forEach((target, source) -> {
           if (sources.contains(source)) {
             renames.put(source, target);

@@ -6,6 +6,7 @@ import dev.piton.api.Repository;
 import dev.piton.history.read.BlobPrefetcher;
 import dev.piton.history.read.Interruptions;
 import dev.piton.history.read.TreeScanner;
+import dev.piton.history.text.ContentFingerprint;
 import dev.piton.history.text.Lines;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
@@ -21,6 +22,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class PatchWriter {
   private static final class Side {
     private final PatchFile file;
     private final String gitId;
+    private final byte @Nullable [] bytes;
     private final byte @Nullable [] text;
 
     Side(@Nullable PatchFile source) throws IOException {
@@ -48,6 +51,7 @@ public final class PatchWriter {
         content.content().copyTo(buffer);
         bytes = buffer.toByteArray();
       }
+      this.bytes = bytes;
       file = bytes == null ? content : PatchFile.of(content.mode(), bytes);
       text = bytes != null && Lines.isDiffable(bytes) ? bytes : null;
       gitId = source == null ? ABSENT_ID : computeGitId(file);
@@ -57,21 +61,32 @@ public final class PatchWriter {
   private PatchWriter() {}
 
   /** Writes every difference that {@code scanner} yields. */
-  public static void writePatch(Repository repository, TreeScanner scanner, OutputStream output)
+  public static void writePatch(
+      Repository repository, TreeScanner scanner, DiffRenames renames, OutputStream output)
       throws IOException {
     BufferedOutputStream buffered = new BufferedOutputStream(output, BUFFER_BYTES);
     for (List<Difference> batch = scanner.readDifferences(TreeScanner.BATCH_COUNT);
         !batch.isEmpty();
         batch = scanner.readDifferences(TreeScanner.BATCH_COUNT)) {
+      List<FilePair> files = renames.pairFiles(batch);
       BlobPrefetcher blobs =
           new BlobPrefetcher(
               repository,
-              batch.stream().flatMap(file -> Stream.of(file.oldValue(), file.newValue())));
-      for (Difference file : batch) {
+              files.stream()
+                  .filter(file -> !Objects.equals(file.oldValue(), file.newValue()))
+                  .flatMap(file -> Stream.of(file.oldValue(), file.newValue())));
+      for (FilePair file : files) {
         Interruptions.yieldOrCancel("a patch");
+        if (Objects.equals(file.oldValue(), file.newValue())) {
+          // A file that only moved needs no content.
+          writeDiffLine(file.oldPath(), file.path(), buffered);
+          writeRenameLines(file.oldPath(), file.path(), 100, buffered);
+          continue;
+        }
         writeFile(
-            file.path(),
+            file.oldPath(),
             readFile(repository, blobs, file.oldValue()),
+            file.path(),
             readFile(repository, blobs, file.newValue()),
             buffered);
       }
@@ -86,10 +101,14 @@ public final class PatchWriter {
         : PatchFile.of(repository, value);
   }
 
-  /** Writes one file's change, in many small writes. A null side is absent. */
+  /**
+   * Writes one file's change, in many small writes. A null side is absent, and paths that differ
+   * are a rename.
+   */
   public static void writeFile(
-      RepositoryPath path,
+      RepositoryPath oldPath,
       @Nullable PatchFile oldFile,
+      RepositoryPath path,
       @Nullable PatchFile newFile,
       OutputStream output)
       throws IOException {
@@ -98,26 +117,31 @@ public final class PatchWriter {
         && oldFile.mode() != newFile.mode()
         && !(isRegular(oldFile) && isRegular(newFile))) {
       // The format has no change of type.
-      writeFile(path, oldFile, null, output);
-      writeFile(path, null, newFile, output);
+      writeFile(oldPath, oldFile, oldPath, null, output);
+      writeFile(path, null, path, newFile, output);
       return;
     }
     Side oldSide = new Side(oldFile);
     Side newSide = new Side(newFile);
-    String oldName = quoteName("a/" + path);
+    String oldName = quoteName("a/" + oldPath);
     String newName = quoteName("b/" + path);
     boolean isModeKept = oldFile != null && newFile != null && oldFile.mode() == newFile.mode();
     boolean isContentKept = oldSide.gitId.equals(newSide.gitId);
-    if (isContentKept && (isModeKept || oldFile == null)) {
+    boolean isRename = !oldPath.equals(path);
+    if (!isRename && isContentKept && (isModeKept || oldFile == null)) {
       return;
     }
-    writeLine("diff --git " + oldName + " " + newName, output);
+    writeDiffLine(oldPath, path, output);
     if (oldFile == null) {
       writeLine("new file mode " + formatMode(newSide.file), output);
     } else if (newFile == null) {
       writeLine("deleted file mode " + formatMode(oldFile), output);
     } else if (!isModeKept) {
       writeLine("old mode " + formatMode(oldFile) + "\nnew mode " + formatMode(newFile), output);
+    }
+    if (isRename) {
+      writeRenameLines(
+          oldPath, path, isContentKept ? 100 : measureSimilarity(oldSide, newSide), output);
     }
     if (isContentKept) {
       return;
@@ -138,6 +162,30 @@ public final class PatchWriter {
       writeLine("+++ " + (newFile == null ? ABSENT_NAME : terminateName(newName)), output);
       new TextHunkWriter(oldSide.text, newSide.text, output).writeHunks();
     }
+  }
+
+  private static void writeDiffLine(
+      RepositoryPath oldPath, RepositoryPath path, OutputStream output) throws IOException {
+    writeLine("diff --git " + quoteName("a/" + oldPath) + " " + quoteName("b/" + path), output);
+  }
+
+  private static void writeRenameLines(
+      RepositoryPath oldPath, RepositoryPath path, int similarityPercent, OutputStream output)
+      throws IOException {
+    writeLine("similarity index " + similarityPercent + "%", output);
+    writeLine("rename from " + quoteName(oldPath.toString()), output);
+    writeLine("rename to " + quoteName(path.toString()), output);
+  }
+
+  /** Returns a percentage below 100, for sides that differ. */
+  private static int measureSimilarity(Side oldSide, Side newSide) {
+    if (oldSide.bytes == null || newSide.bytes == null) {
+      return 0;
+    }
+    double similarity =
+        new ContentFingerprint(oldSide.bytes)
+            .measureSimilarity(new ContentFingerprint(newSide.bytes));
+    return Math.min((int) (100 * similarity), 99);
   }
 
   private static boolean isRegular(PatchFile file) {

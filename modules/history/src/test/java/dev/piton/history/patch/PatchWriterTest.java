@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
+import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
 import dev.piton.history.Fixtures;
@@ -109,6 +110,63 @@ class PatchWriterTest {
     }
   }
 
+  @Test
+  void gitAppliesRenamesInBothDirections() throws Exception {
+    String oddName = " a \"b\"\\\n\té";
+    String binary = "\0" + createLines("binary", 40);
+    repository.landFiles(
+        writeText("moved", createLines("moved", 5000)),
+        writeText("edited", createLines("edited", 40)),
+        writeText("to-directory", createLines("directory", 40)),
+        writeText("mode", "mode\n"),
+        writeText("binary", binary),
+        writeText(oddName, "odd\n"),
+        writeText("with space", createLines("space", 40)),
+        writeText("to-link", "target"),
+        writeBytes("link", "x".getBytes(UTF_8), FileMode.SYMLINK));
+    assertPatchApplies(0, 1, true);
+    List<FileEdit> edits = new ArrayList<>();
+    Stream.of(
+            "moved",
+            "edited",
+            "to-directory",
+            "mode",
+            "binary",
+            oddName,
+            "with space",
+            "to-link",
+            "link")
+        .forEach(path -> edits.add(deleteFile(path)));
+    edits.addAll(
+        List.of(
+            writeText("a/moved", createLines("moved", 5000)),
+            writeText("z/other", createLines("edited", 38)),
+            writeText("to-directory/f", createLines("directory", 40)),
+            writeBytes("z/mode", "mode\n".getBytes(UTF_8), FileMode.EXECUTABLE),
+            writeText("z/binary", binary + "more"),
+            writeText("z/" + oddName, "odd\n"),
+            writeText("z/with space ", createLines("space", 41)),
+            writeBytes("z/to-link", "target".getBytes(UTF_8), FileMode.SYMLINK),
+            writeBytes("z/link", "x".getBytes(UTF_8), FileMode.SYMLINK)));
+    repository.landFiles(edits);
+
+    for (String patch : List.of(assertPatchApplies(1, 2, true), assertPatchApplies(2, 1, true))) {
+      assertThat(patch.lines().filter(line -> line.startsWith("rename from "))).hasSize(8);
+      assertThat(patch).hasSizeLessThan(4000);
+    }
+    List<DiffPage.File> files =
+        Fixtures.readAllPages(
+            2,
+            page ->
+                queries.diffFiles(new Revision.Sequence(1), Revision.main(), List.of(), true, page),
+            DiffPage::files);
+    assertThat(files)
+        .hasSize(10)
+        .contains(
+            new DiffPage.File(
+                RepositoryPath.of("z/other"), DiffPage.File.RENAMED, RepositoryPath.of("edited")));
+  }
+
   private static FileEdit writeSubmodule(String digit) {
     return FileEdit.of(
         RepositoryPath.of("module"),
@@ -117,9 +175,14 @@ class PatchWriterTest {
   }
 
   private void assertPatchApplies(long from, long to) throws IOException, InterruptedException {
+    assertPatchApplies(from, to, false);
+  }
+
+  private String assertPatchApplies(long from, long to, boolean findsRenames)
+      throws IOException, InterruptedException {
     Revision target = new Revision.Sequence(to);
     ByteArrayOutputStream patch = new ByteArrayOutputStream();
-    queries.writePatch(new Revision.Sequence(from), target, List.of(), patch);
+    queries.writePatch(new Revision.Sequence(from), target, List.of(), findsRenames, patch);
     runGit(patch.toByteArray(), "apply", "--cached", "--whitespace=nowarn");
 
     List<String> actual = new ArrayList<>();
@@ -147,6 +210,7 @@ class PatchWriterTest {
     assertThat(queries.listFiles(target, RepositoryPath.ROOT, true, PageRequest.FIRST).entries())
         .map(entry -> entry.path() + " " + entry.mode() + " " + entry.id())
         .containsExactlyInAnyOrderElementsOf(actual);
+    return patch.toString(UTF_8);
   }
 
   private byte[] runGit(byte[] input, String... arguments)

@@ -7,6 +7,7 @@ import static dev.piton.server.admission.RequestClass.STREAM;
 
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.api.query.LogOptions;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
 import dev.piton.api.query.QueryResult;
@@ -48,9 +49,19 @@ public final class QueryEndpoints {
         Route.ofGet(
             "/v1/list", BULK, this::serveList, "rev", "path", "recursive", "limit", "cursor"),
         Route.ofGet("/v1/show", BULK, this::serveShow, "rev", "limit", "cursor"),
-        Route.ofGet("/v1/log", BULK, this::serveLog, "rev", "path", "limit", "cursor"),
         Route.ofGet(
-            "/v1/diff", QUERY, this::serveDiff, "from", "to", "path", "format", "limit", "cursor"),
+            "/v1/log", BULK, this::serveLog, "rev", "path", "follow", "files", "limit", "cursor"),
+        Route.ofGet(
+            "/v1/diff",
+            QUERY,
+            this::serveDiff,
+            "from",
+            "to",
+            "path",
+            "format",
+            "renames",
+            "limit",
+            "cursor"),
         Route.ofGet(
             "/v1/grep", QUERY, this::serveGrep, "rev", "path", "pattern", "limit", "cursor"),
         Route.ofGet("/v1/watch", STREAM, this::serveWatch, "after", "path"));
@@ -82,7 +93,9 @@ public final class QueryEndpoints {
   private void serveLog(Exchange exchange) throws IOException {
     QueryParameters query = exchange.getQuery();
     PageRequest page = getPage(query, PageRequest.DEFAULT_LOG_LIMIT);
-    sendResult(exchange, () -> queries.readLog(query.getRevision("rev"), query.getPaths(), page));
+    LogOptions options = new LogOptions(query.getFlag("follow"), query.getFlag("files"));
+    sendResult(
+        exchange, () -> queries.readLog(query.getRevision("rev"), query.getPaths(), options, page));
   }
 
   private void serveGrep(Exchange exchange) throws IOException {
@@ -104,7 +117,9 @@ public final class QueryEndpoints {
     String format = Objects.requireNonNullElse(query.findText("format"), "json");
     switch (format) {
       case "json" ->
-          sendResult(exchange, () -> queries.diffFiles(from, to, query.getPaths(), page));
+          sendResult(
+              exchange,
+              () -> queries.diffFiles(from, to, query.getPaths(), query.getFlag("renames"), page));
       case "patch" -> sendPatch(exchange, from, to);
       default ->
           throw PitonException.invalidRequest(
@@ -119,7 +134,11 @@ public final class QueryEndpoints {
     exchange.setRevisionHeaders(toId, repository.readChangeset(toId).sequence());
     Revision pinnedTo = new Revision.Id(toId);
     queries.writePatch(
-        from.equals(to) ? pinnedTo : from, pinnedTo, paths, exchange.openResponse("text/plain"));
+        from.equals(to) ? pinnedTo : from,
+        pinnedTo,
+        paths,
+        exchange.getQuery().getFlag("renames"),
+        exchange.openResponse("text/plain"));
   }
 
   private void serveWatch(Exchange exchange) {

@@ -6,21 +6,28 @@ import dev.piton.history.patch.PatchFile;
 import dev.piton.history.patch.PatchWriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes local changes as a patch that {@code git apply} accepts. */
 public final class LocalPatch {
   private LocalPatch() {}
 
+  /** {@code renameSources} has deletions by new path; one counts if both are in {@code changes}. */
   public static void writePatch(
       Repository repository,
       ChangesetId base,
       List<LocalChange> changes,
+      Map<RepositoryPath, LocalChange> renameSources,
       LocalFiles files,
       OutputStream output)
       throws IOException {
@@ -33,13 +40,25 @@ public final class LocalPatch {
                 .map(LocalChange::path)
                 .toList());
     TreeId root = trees.readChangeset(base).root();
+    Set<LocalChange> unpaired = new HashSet<>(changes);
+    Map<LocalChange, LocalChange> sources = new HashMap<>();
+    for (LocalChange change : changes) {
+      LocalChange source = renameSources.get(change.path());
+      if (source != null && unpaired.remove(source)) {
+        sources.put(change, source);
+      }
+    }
     for (LocalChange change : changes) {
       WorkspaceException.checkNotInterrupted();
-      PatchFile oldFile =
-          change.base() == null
-              ? null
-              : PatchFile.of(repository, trees.findValue(root, change.path()));
-      PatchWriter.writeFile(change.path(), oldFile, getLocalFile(change, files), output);
+      if (unpaired.contains(change)) {
+        LocalChange source = sources.getOrDefault(change, change);
+        PatchFile oldFile =
+            source.base() == null
+                ? null
+                : PatchFile.of(repository, trees.findValue(root, source.path()));
+        PatchWriter.writeFile(
+            source.path(), oldFile, change.path(), getLocalFile(change, files), output);
+      }
     }
   }
 

@@ -1,0 +1,85 @@
+# The Git mirror, and imports beside lands
+
+Figures are from a 32-core machine that other builds and tests shared; the load average is given.
+
+## An import that stopped for good
+
+An import refused any commit that touched a path which a land had ever touched. A revert is one more land, so nothing cured it.
+The rule was about history, and the danger is about content. Now main must have the content of the commit or of its parent.
+
+Commits convert in parallel and know nothing of main, and the check needs main as of the previous commit. Options:
+
+| Option | Verdict |
+|---|---|
+| Diff main's tree with Git's at the start | Reads every landed blob on every run of a job that runs each minute |
+| Check in the store | The store would need Git's parent content for each file |
+| Convert as before, and check the few overlapping files in order on the landing thread | Chosen. A commit that needs a check starts a batch, so all before a conflict has landed |
+
+Files that main already has must leave the changeset, since deleting an absent file is an error. Such a commit is converted twice.
+
+JGit ignores `info/grafts` and `refs/replace`, so a grafted history was cut at its root without a word. Both are now applied in
+one place, the object reader. Each was compared with `git log`.
+
+## Names that Git rejects
+
+Git 2.56's `fast-import` refuses `.GIT`, `git~1` and a symlink named `.gitmodules`; Git 2.39's accepts them, which is why no test saw
+it. The tests therefore judge with `git fsck --strict`, which both have. One more member of the kind was the import's own escape:
+anyone could land `%%.git`, which export turned into `.git`.
+
+The first idea was to reuse that escape. It is a bijection onto all Git names, so no name is left over. Changing it would also have
+broken every import in progress, whose next commit may delete `.GIT`. Export has a second, one-way prefix instead. A deletion does
+not know the mode of what it deletes, so it deletes every spelling; Git ignores the absent ones.
+
+## Incremental export
+
+The mirror keeps no state: its tip's trailer, or `git:COMMIT` for the original tip, names the changeset to continue from. A
+`fast-import` stream cannot assert the parent's tree, so a wrong pair of arguments would give a wrong mirror silently. Where the parent
+was imported, the pair is checked. An imported parent also lacks any land that preceded its import, and the first new commit adds those.
+
+An import that is left running after the switch would import each mirror commit as an empty changeset, which would be exported, and so on.
+Skipping commits with a trailer was rejected, because an amended one would be lost. The import refuses instead.
+
+On pytest, imported by the previous release, 302 random lands (edits, moves, modes, symlinks, files that become directories) were mirrored
+in steps of random length. At all 8,281 changesets, `git ls-tree` equalled `/v1/list` in paths, modes and content hashes.
+
+| 50 changesets | Load | `piton export` | `git fast-export` |
+|---|---|---|---|
+| pytest, 8,281 in all, 52 KB | 24 | 1,131, 1,174, 1,156 ms | 21, 22, 20 ms |
+| Git's own repository, 24,652 in all, 17 MB | 23 | 1,279 ms (worst 1,531) | 208 ms (211) |
+| Generated, 200,000 in all, 13 KB | 14 | 703 ms (727) | 18 ms (21) |
+
+One changeset takes 694 to 906 ms, nearly all of it the start of a JVM. Export stays out of the daemon, since a full one holds tens of
+megabytes for minutes.
+
+## Resolving `git:COMMIT`
+
+| Option | Verdict |
+|---|---|
+| Scan main for each lookup | A million reads for a miss |
+| An index that catches up at each lookup, like the reference index | No migration, but the first lookup after a busy day misses its deadline |
+| A record written with each imported changeset, and a migration | Chosen. A land writes nothing |
+
+The migration of 200,000 changesets took 1.1 s at a load of about 25, once. Short ids are not resolved: a prefix that is unique among first-parent
+commits may name a side commit in Git.
+
+## Log with files
+
+A changeset lists its files, but not whether each is new. The first version walked each changeset's parent along its paths, all in one
+fetch. It read the upper trees again for every changeset. A log holds every change of its selected paths, so the second version looks
+each path up once, before the page's oldest changeset, and replays forward.
+
+| `log --name-status`, median | A walk for each changeset | Git, then | One lookup | Git, then |
+|---|---|---|---|---|
+| pytest, 50 | 60 ms | 14 ms | 28 ms | 13 ms |
+| pytest, 1,000 | 197 ms | 92 ms | 87 ms | 82 ms |
+| Git, 50 | 97 ms | 30 ms | 36 ms | 24 ms |
+| Git, 1,000 | 513 ms | 240 ms | 107 ms | 243 ms |
+
+The first two columns had a load of 47 to 69 and 11 runs, the others 27 and 21 runs, so compare each with its own Git. The files equal Git's at
+all 32,631 commits of both repositories, with renames counted as a deletion and an addition.
+
+`--follow` uses the recorded sources, so it agrees with blame and needs no diff. It equalled Git for 37 of 40 random Python files of pytest.
+For the other 3, Git went on into a file that it took for the source of a copy.
+
+Renames in a patch are an option, not the default as in Git, so that programs which parse today's patches keep working. Detection needs the whole
+diff first, so the trees are compared twice. That is still faster than the plain patch of a move, since a file that only moved is never read.
