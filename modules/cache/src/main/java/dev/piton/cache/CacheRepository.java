@@ -6,6 +6,7 @@ import dev.piton.api.Change;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
+import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
@@ -45,6 +46,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
   private static final long MIN_PREFETCH_LATENCY_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final int MAX_PREFETCH_COUNT = 32;
+  private static final int MAX_PREFETCHED_DRAFT_FILE_COUNT = 256;
   private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(30);
   private static final int SMALL_ANSWER_BYTES = 200;
 
@@ -181,24 +183,31 @@ public final class CacheRepository implements Repository, AutoCloseable {
   }
 
   private void startPrefetch(ReadHint hint) {
-    if (mainReader.getMeanLatencyNanos() >= MIN_PREFETCH_LATENCY_NANOS
-        && prefetchPermits.tryAcquire()) {
-      Thread.startVirtualThread(() -> prefetch(hint));
+    if (mainReader.getMeanLatencyNanos() >= MIN_PREFETCH_LATENCY_NANOS) {
+      startPrefetchTask(() -> prefetch(hint));
+    }
+  }
+
+  private void startPrefetchTask(Runnable task) {
+    if (prefetchPermits.tryAcquire()) {
+      Thread.startVirtualThread(() -> {
+        try {
+          task.run();
+        } catch (PitonException _) {
+          // If the failure also concerns the read that follows, that read reports it.
+        } finally {
+          prefetchPermits.release();
+        }
+      });
     }
   }
 
   private void prefetch(ReadHint hint) {
-    try {
-      ChangesetId recent = readRecentTip().changeset();
-      switch (hint) {
-        case ReadHint.Files files ->
-            fetcher.prefetch(new Want.Walk(recent, files.paths(), files.depth()));
-        case ReadHint.BlameOf blame -> readBlame(recent, blame.path());
-      }
-    } catch (PitonException _) {
-      // If the failure also concerns the real tip, the read that follows reports it.
-    } finally {
-      prefetchPermits.release();
+    ChangesetId recent = readRecentTip().changeset();
+    switch (hint) {
+      case ReadHint.Files files ->
+          fetcher.prefetch(new Want.Walk(recent, files.paths(), files.depth()));
+      case ReadHint.BlameOf blame -> readBlame(recent, blame.path());
     }
   }
 
@@ -316,7 +325,14 @@ public final class CacheRepository implements Repository, AutoCloseable {
 
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
-    return upstream.beginRequest().createDraft(caller, change);
+    ChangesetId draft = upstream.beginRequest().createDraft(caller, change);
+    if (feed != null && change.files().size() <= MAX_PREFETCHED_DRAFT_FILE_COUNT) {
+      // The feed carries no drafts. A draft's new trees are those along its paths, so one request
+      // loads what its author's next command would otherwise miss level by level.
+      PathSelection paths = PathSelection.of(change.files().stream().map(FileEdit::path).toList());
+      startPrefetchTask(() -> fetcher.prefetch(new Want.Walk(draft, paths, Want.Depth.PATH)));
+    }
+    return draft;
   }
 
   @Override

@@ -2,8 +2,10 @@ package dev.piton.workspace.update;
 
 import dev.piton.api.Revision;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where to move a workspace.
@@ -13,12 +15,23 @@ import java.util.function.Predicate;
  *     leaving other local files as they are
  * @param isCommitted selects the paths whose local content the target was made from, which stay as
  *     they are on disk
+ * @param draftDifferences if not null, the target is a draft that differs from the base by exactly
+ *     these, in path order, so that the update need not read it
  */
 public record UpdateRequest(
     Revision revision,
     List<RepositoryPath> addedPaths,
     boolean keepsConflicts,
-    Predicate<RepositoryPath> isCommitted) {
+    Predicate<RepositoryPath> isCommitted,
+    @Nullable List<TreeDiff.Difference> draftDifferences) {
+  public UpdateRequest(
+      Revision revision,
+      List<RepositoryPath> addedPaths,
+      boolean keepsConflicts,
+      Predicate<RepositoryPath> isCommitted) {
+    this(revision, addedPaths, keepsConflicts, isCommitted, null);
+  }
+
   public static UpdateRequest of(Revision revision, boolean keepsConflicts) {
     return new UpdateRequest(revision, List.of(), keepsConflicts, _ -> false);
   }

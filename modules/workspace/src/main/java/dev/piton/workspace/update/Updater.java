@@ -52,14 +52,19 @@ public final class Updater {
     if (target.equals(state.base().changeset()) && request.addedPaths().isEmpty()) {
       return new UpdateResult(state.base(), 0, List.of(), List.of());
     }
-    Changeset changeset = repository.readChangeset(target);
-    Base base = new Base(target, changeset.sequence());
+    List<TreeDiff.Difference> differences = request.draftDifferences();
+    Base base =
+        new Base(target, differences == null ? repository.readChangeset(target).sequence() : null);
     List<RepositoryPath> addedPaths = new ArrayList<>(request.addedPaths());
-    List<TreeDiff.Difference> differences = listDifferences(repository, state, target, addedPaths);
+    if (differences == null) {
+      differences = listDifferences(repository, state, target, addedPaths);
+    }
     try (Transaction transaction = new Transaction(workspace);
         LocalMerge merge = new LocalMerge(workspace, state, repository, transaction.getStaging())) {
       UpdatePlan plan = createPlan(workspace, request, differences, LocalMerge.Result.EMPTY);
-      if (plan.needsMerge(merge::getBase, () -> new PathValues(repository, changeset.root()))) {
+      if (plan.needsMerge(
+          merge::getBase,
+          () -> new PathValues(repository, repository.readChangeset(target).root()))) {
         LocalMerge.Result result =
             merge.mergeChanges(target, request.isCommitted(), plan.unexpectedFiles);
         // A local edit follows its file, and a conflict needs review, outside the paths too.
