@@ -10,9 +10,6 @@ import dev.piton.model.BlobId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -153,10 +150,11 @@ final class Fetcher {
         coldPaths = prediction.coldPaths();
         hints = prediction.changes();
       }
-      Deque<Iterator<WalkStep>> stack = new ArrayDeque<>(List.of(walker.iteratePendingSteps()));
       List<ObjectLoader.Miss> misses;
       do {
-        misses = new MissScanner(objects, window, coldPaths, unknownSizeBytes).scanSteps(stack);
+        misses =
+            new MissScanner(objects, window, coldPaths, unknownSizeBytes)
+                .scanSteps(walker.iteratePendingSteps());
         loader.loadMisses(misses, hints, window);
         hints = List.of();
         unknownSizeBytes = window.getMeanObjectBytes(unknownSizeBytes);

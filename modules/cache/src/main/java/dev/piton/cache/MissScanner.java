@@ -7,6 +7,7 @@ import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
@@ -29,7 +30,6 @@ final class MissScanner {
   private final PathSelection coldPaths;
   private final long unknownSizeBytes;
   private final Map<ObjectId, ObjectLoader.Miss> misses = new LinkedHashMap<>();
-  private final List<WalkStep> missedSteps = new ArrayList<>();
   private long missingBytes;
 
   /**
@@ -44,11 +44,9 @@ final class MissScanner {
     this.unknownSizeBytes = unknownSizeBytes;
   }
 
-  /**
-   * Scans at least one step of {@code stack}, depth first. It leaves there what the next pass has
-   * to scan: the steps that missed, and then those that were not reached.
-   */
-  List<ObjectLoader.Miss> scanSteps(Deque<Iterator<WalkStep>> stack) {
+  /** Scans at least one of {@code steps}, depth first. */
+  List<ObjectLoader.Miss> scanSteps(Iterator<WalkStep> steps) {
+    Deque<Iterator<WalkStep>> stack = new ArrayDeque<>(List.of(steps));
     for (boolean isFirst = true; !stack.isEmpty() && (isFirst || getFreeBytes() > 0); ) {
       Iterator<WalkStep> siblings = stack.getFirst();
       if (!siblings.hasNext()) {
@@ -61,7 +59,6 @@ final class MissScanner {
         }
       }
     }
-    stack.addFirst(missedSteps.iterator());
     return List.copyOf(misses.values());
   }
 
@@ -74,11 +71,7 @@ final class MissScanner {
         misses.put(step.id(), new ObjectLoader.Miss(step.id(), planWants(step)));
       }
     }
-    if (cached == null) {
-      missedSteps.add(step);
-      return List.of();
-    }
-    return cached.expandStep(step);
+    return cached == null ? List.of() : cached.expandStep(step);
   }
 
   private List<Want> planWants(WalkStep.Read step) {

@@ -31,9 +31,6 @@ public final class Main {
     disableLibraryProbes();
     openJarsLater();
     boolean isDaemon = arguments.length == 2 && arguments[0].equals("--daemon");
-    if (isDaemon || (arguments.length > 0 && arguments[0].equals("checkout"))) {
-      Preloading.startPreloading();
-    }
     if (isDaemon) {
       Daemon.serveCommands(Path.of(arguments[1]), getHome());
       System.exit(0);
@@ -56,8 +53,6 @@ public final class Main {
 
   /** See journal/interfaces.md for what each probe adds to a JVM's first command. */
   private static void disableLibraryProbes() {
-    // picocli looks for Groovy, which opens every jar.
-    System.setProperty("picocli.disable.closures", "true");
     // Jetty starts the platform MBean server to learn the size of a reference. The value only pads
     // its queues, and 16 references fill a cache line at either size.
     System.setProperty("org.eclipse.jetty.util.referencesPerCacheLine", "16");

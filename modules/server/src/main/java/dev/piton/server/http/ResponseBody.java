@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * A buffered response body. Nothing is sent until the buffer overflows, ages or is flushed, so an
@@ -13,8 +14,10 @@ import java.time.Duration;
  * thread-safe.
  */
 final class ResponseBody extends OutputStream {
-  private static final int MAX_BUFFER_BYTES = ResponseBuffers.BUFFER_BYTES;
-  private static final int MAX_UNPOOLED_BYTES = ClientChannel.SMALL_WRITE_BYTES;
+  /** With its framing, a write fits in four TLS records and in one TCP segment of 64 KiB. */
+  private static final int MAX_BUFFER_BYTES = ClientChannel.PROGRESS_BYTES - 512;
+
+  private static final int MAX_SMALL_BUFFER_BYTES = ClientChannel.SMALL_WRITE_BYTES;
 
   /** The tier below takes a second of silence for a failure, however well the objects compress. */
   private static final long MAX_DELAY_NANOS = Duration.ofMillis(250).toNanos();
@@ -69,13 +72,13 @@ final class ResponseBody extends OutputStream {
   @Override
   public void flush() throws IOException {
     sendBuffer(false);
-    releaseBuffer();
+    buffer = NO_BYTES;
   }
 
   /** Ends the body. Closing does not, because a failed writer may close its stream too. */
   void finishBody() throws IOException {
     sendBuffer(true);
-    releaseBuffer();
+    buffer = NO_BYTES;
   }
 
   long getSentBytes() {
@@ -83,18 +86,12 @@ final class ResponseBody extends OutputStream {
   }
 
   private void growBuffer(int minBytes) {
-    byte[] larger =
-        minBytes > MAX_UNPOOLED_BYTES
-            ? ResponseBuffers.acquireBuffer()
-            : new byte[Math.max(minBytes, Math.min(4 * buffer.length, MAX_UNPOOLED_BYTES))];
-    System.arraycopy(buffer, 0, larger, 0, bufferedBytes);
-    buffer = larger;
-  }
-
-  /** Only after a successful write: Jetty may still read the buffer of one that was abandoned. */
-  private void releaseBuffer() {
-    ResponseBuffers.releaseBuffer(buffer);
-    buffer = NO_BYTES;
+    buffer =
+        Arrays.copyOf(
+            buffer,
+            minBytes > MAX_SMALL_BUFFER_BYTES
+                ? MAX_BUFFER_BYTES
+                : Math.clamp(4L * buffer.length, minBytes, MAX_SMALL_BUFFER_BYTES));
   }
 
   private void sendBuffer(boolean isLast) throws IOException {
