@@ -103,7 +103,7 @@ static int run_command(char **command) {
   if (child == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     check_call(mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, NULL) == 0, "mount", "/proc");
-    execv(command[0], command);
+    execvp(command[0], command);
     check_call(false, "run", command[0]);
   }
   int status;

@@ -56,7 +56,7 @@ final class BenchCommand implements Subcommand {
       paramLabel = "NAME",
       split = ",",
       description =
-          "Among import, checkout, cold, queries, watch, lands, large, hot, aged and floors (default: all).")
+          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all).")
   @Nullable List<Section> sections;
 
   @Option(
@@ -155,6 +155,7 @@ final class BenchCommand implements Subcommand {
       BenchmarkOptions options =
           new BenchmarkOptions(
               Objects.requireNonNullElse(executable, invocation.getExecutable()),
+              invocation.getExecutable(),
               Objects.requireNonNullElse(repository, work.path().resolve("repo.git")),
               work.path(),
               jobs.path(),

@@ -63,7 +63,7 @@ public final class Benchmark {
                 Files.getFileStore(options.jobDirectory()).type()));
     Set<Section> sections = options.sections();
     List<CheckoutJob> jobs =
-        sections.contains(Section.CHECKOUT) || sections.contains(Section.COLD)
+        !Collections.disjoint(sections, Set.of(Section.CHECKOUT, Section.CONTAINER, Section.COLD))
             ? CheckoutJob.drawJobs(origin.directory(), ColdHostBenchmark.JOB_COUNT)
             : List.of();
     progress.accept("Starting the cluster");
@@ -73,6 +73,14 @@ public final class Benchmark {
     // Reads come first: their expected files are those of the imported tip.
     if (sections.contains(Section.CHECKOUT)) {
       compareCheckouts(jobs.subList(0, CheckoutBenchmark.JOB_COUNT));
+    }
+    if (sections.contains(Section.CONTAINER)) {
+      startSection("containers");
+      List<CheckoutJob> warmJobs = jobs.subList(0, CheckoutBenchmark.JOB_COUNT);
+      setup.put("container_jobs", describeJobs(warmJobs));
+      comparisons.addAll(
+          new ContainerBenchmark(options, origin, cluster.createHostCommands(), warmJobs)
+              .compareJobs());
     }
     if (sections.contains(Section.COLD)) {
       compareColdHosts(jobs);

@@ -10,6 +10,7 @@ import java.util.Set;
  * The inputs of a benchmark run.
  *
  * @param executable the {@code bin/piton} under test, which runs every node and command
+ * @param simulator the {@code bin/piton} that runs the benchmark, whose distribution has its tools
  * @param repository a Git repository, which is only read
  * @param workDirectory an empty directory for the cluster and the peers' repositories
  * @param jobDirectory an empty directory for the files of checkouts
@@ -19,6 +20,7 @@ import java.util.Set;
  */
 public record BenchmarkOptions(
     Path executable,
+    Path simulator,
     Path repository,
     Path workDirectory,
     Path jobDirectory,

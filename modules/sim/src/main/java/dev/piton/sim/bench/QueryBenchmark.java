@@ -6,15 +6,10 @@ import dev.piton.api.Revision;
 import dev.piton.api.query.Page;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
-import dev.piton.sim.bench.BenchmarkReport.Figure;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,22 +29,14 @@ final class QueryBenchmark {
   private static final int LOG_LIMIT = 100;
   private static final int DIFF_DISTANCE = 1000;
   private static final int GREP_FILE_COUNT = 500;
-  private static final int STATUS_FILE_COUNT = 5000;
   private static final int MODIFIED_FILE_COUNT = 10;
-  private static final int WARM_UP_RUNS_PER_SAMPLE = 2;
   private static final Revision MAIN = Revision.main();
-
-  /** One checked run, which returns its duration in nanoseconds. */
-  private interface Run {
-    long timeRun() throws IOException, InterruptedException;
-  }
 
   private final BenchmarkOptions options;
   private final GitOrigin origin;
   private final Commands commands;
   private final Queries queries;
-  private final Map<String, Integer> fileCountByDirectory = new TreeMap<>();
-  private final List<String> files;
+  private final FileCatalog catalog;
 
   /** {@code commands} and {@code queries} reach the same host. */
   QueryBenchmark(BenchmarkOptions options, GitOrigin origin, Commands commands, Queries queries)
@@ -59,16 +45,7 @@ final class QueryBenchmark {
     this.origin = origin;
     this.commands = commands;
     this.queries = queries;
-    files = splitFields(origin.runGit("ls-tree", "-rz", "--name-only", GitOrigin.MAIN));
-    for (String file : files) {
-      for (int end = file.indexOf('/'); end >= 0; end = file.indexOf('/', end + 1)) {
-        fileCountByDirectory.merge(file.substring(0, end), 1, Integer::sum);
-      }
-    }
-    if (fileCountByDirectory.isEmpty()) {
-      throw PitonException.invalidRequest(
-          "repository=" + options.repository() + " has no directory to query");
-    }
+    catalog = FileCatalog.read(origin);
   }
 
   List<Comparison> compareQueries(Map<String, String> setup)
@@ -77,7 +54,8 @@ final class QueryBenchmark {
         origin.runGit("rev-list", "--first-parent", "--reverse", GitOrigin.MAIN).lines().toList();
     String directory = findDirectory(GREP_FILE_COUNT);
     setup.put(
-        "query_directory", fileCountByDirectory.get(directory) + " of " + files.size() + " files");
+        "query_directory",
+        catalog.fileCountByDirectory().get(directory) + " of " + catalog.files().size() + " files");
     return List.of(
         compareLogs(directory, commits),
         compareDiffs(commits),
@@ -88,7 +66,7 @@ final class QueryBenchmark {
 
   private String findDirectory(int fileCount) {
     return Collections.min(
-            fileCountByDirectory.entrySet(),
+            catalog.fileCountByDirectory().entrySet(),
             Comparator.comparingInt(entry -> Math.abs(entry.getValue() - fileCount)))
         .getKey();
   }
@@ -126,7 +104,7 @@ final class QueryBenchmark {
     String commit = commits.get(from - 1);
     return compareQuery(
         "diff",
-        splitFields(
+        FileCatalog.splitFields(
             origin.runGit("diff", "-z", "--name-only", "--no-renames", commit, GitOrigin.MAIN)),
         () ->
             readAllPages(
@@ -171,7 +149,7 @@ final class QueryBenchmark {
       List<String> gitArguments)
       throws IOException, InterruptedException {
     Set<String> expectedItems = new HashSet<>(expected);
-    Map<String, Run> runs = new LinkedHashMap<>();
+    Map<String, TimedRun> runs = new LinkedHashMap<>();
     runs.put(
         "piton",
         createRun(
@@ -205,66 +183,27 @@ final class QueryBenchmark {
   /** Git's work tree holds only the workspace's files, so its index is as small as Piton's. */
   private Comparison compareStatus(Map<String, String> setup)
       throws IOException, InterruptedException {
-    List<String> paths = selectWorkspace();
     String executable = options.executable().toString();
-    Path workspace = Files.createTempDirectory(options.jobDirectory(), "workspace");
-    Path workTree = Files.createTempDirectory(options.jobDirectory(), "work-tree");
-    for (Path directory : List.of(workspace, workTree)) {
-      commands.runCommand(
-          directory, Commands.buildCommand(paths, executable, "checkout", "--", "."));
-    }
-    origin
-        .commands()
-        .runCommand(
-            workTree,
-            List.of(
-                "sh",
-                "-ec",
-                "rm -r .piton; git init -q; git add -Af; git -c user.name=Benchmark -c user.email=benchmark@example.com commit -qm files"));
-    List<String> modified =
-        files.stream()
-            .filter(file -> paths.stream().anyMatch(path -> file.startsWith(path + "/")))
-            .filter(file -> Files.isRegularFile(workspace.resolve(file), LinkOption.NOFOLLOW_LINKS))
-            .limit(MODIFIED_FILE_COUNT)
-            .toList();
-    for (String file : modified) {
-      Files.writeString(workspace.resolve(file), "\n", StandardOpenOption.APPEND);
-      Files.writeString(workTree.resolve(file), "\n", StandardOpenOption.APPEND);
-    }
-    setup.put(
-        "status_workspace",
-        paths.stream().mapToInt(path -> fileCountByDirectory.getOrDefault(path, 0)).sum()
-            + " files");
-    Map<String, Run> runs = new LinkedHashMap<>();
+    WorkspacePair pair = WorkspacePair.create(options, origin, commands, catalog);
+    List<String> modified = pair.files().stream().limit(MODIFIED_FILE_COUNT).toList();
+    pair.editFiles(modified);
+    setup.put("status_workspace", pair.files().size() + " files");
+    Map<String, TimedRun> runs = new LinkedHashMap<>();
     // Piton's first line names the changeset.
     runs.put(
         "piton",
-        createRun(commands, workspace, List.of(executable, "status"), modified.size() + 1));
+        createRun(commands, pair.workspace(), List.of(executable, "status"), modified.size() + 1));
     runs.put(
         "git",
         createRun(
-            origin.commands(), workTree, List.of("git", "status", "--short"), modified.size()));
+            origin.commands(),
+            pair.workTree(),
+            List.of("git", "status", "--short"),
+            modified.size()));
     return compareRuns("status", runs, modified.size());
   }
 
-  /** Returns disjoint directories with at most {@link #STATUS_FILE_COUNT} files, largest first. */
-  private List<String> selectWorkspace() {
-    List<String> paths = new ArrayList<>();
-    int remainingCount = STATUS_FILE_COUNT;
-    for (Map.Entry<String, Integer> entry :
-        fileCountByDirectory.entrySet().stream()
-            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-            .toList()) {
-      if (entry.getValue() <= remainingCount
-          && paths.stream().noneMatch(path -> entry.getKey().startsWith(path + "/"))) {
-        paths.add(entry.getKey());
-        remainingCount -= entry.getValue();
-      }
-    }
-    return paths;
-  }
-
-  private static Run createRun(
+  private static TimedRun createRun(
       Commands runner, Path directory, List<String> command, long expectedLineCount) {
     return () -> {
       Commands.Result result = runner.tryCommand(directory, command);
@@ -278,29 +217,9 @@ final class QueryBenchmark {
     };
   }
 
-  /** The methods alternate. Git has no code to compile, so one untimed run warms it. */
-  private Comparison compareRuns(String name, Map<String, Run> runs, int itemCount)
+  private Comparison compareRuns(String name, Map<String, TimedRun> runs, int itemCount)
       throws IOException, InterruptedException {
-    Map<String, Latencies> latencies = new LinkedHashMap<>();
-    for (Map.Entry<String, Run> run : runs.entrySet()) {
-      latencies.put(run.getKey(), new Latencies());
-      int warmUpCount =
-          run.getKey().equals("git") ? 1 : WARM_UP_RUNS_PER_SAMPLE * options.sampleCount();
-      for (int index = 0; index < warmUpCount; index++) {
-        run.getValue().timeRun();
-      }
-    }
-    for (int sample = 0; sample < options.sampleCount(); sample++) {
-      for (Map.Entry<String, Run> run : runs.entrySet()) {
-        requireNonNull(latencies.get(run.getKey())).addNanos(run.getValue().timeRun());
-      }
-    }
-    List<Figure> figures =
-        latencies.entrySet().stream()
-            .map(entry -> entry.getValue().toFigure(entry.getKey()))
-            .toList();
-    figures.getFirst().details().put("items", (double) itemCount);
-    return Comparison.of(name, "p50 ms", figures.getFirst(), figures.subList(1, figures.size()));
+    return TimedRun.compareRuns(name, runs, options.sampleCount(), itemCount);
   }
 
   private static <P extends Page> List<String> readAllPages(
@@ -320,9 +239,5 @@ final class QueryBenchmark {
   /** Unlike {@link String#lines}, it does not split at a CR. */
   private static Stream<String> splitLines(String text) {
     return Stream.of(text.split("\n", -1)).filter(line -> !line.isEmpty());
-  }
-
-  private static List<String> splitFields(String text) {
-    return Stream.of(text.split("\0", -1)).filter(field -> !field.isEmpty()).toList();
   }
 }

@@ -4,6 +4,7 @@ package dev.piton.sim.bench;
 public enum Section {
   IMPORT,
   CHECKOUT,
+  CONTAINER,
   COLD,
   QUERIES,
   WATCH,

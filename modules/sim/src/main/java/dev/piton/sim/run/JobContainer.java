@@ -8,24 +8,31 @@ import java.util.List;
 import java.util.Map;
 
 /** Wraps a job's command in {@code piton-container}; see {@code launcher/sim/container.c}. */
-record JobContainer(Path tool, Path distribution) {
+public record JobContainer(Path tool, Path distribution) {
   private static final String PRIVATE_DIRECTORY = "/tmp";
   private static final String SOCKET_SCHEME = "unix://";
 
   static JobContainer of(Path executable) throws IOException {
+    return of(executable, executable);
+  }
+
+  /**
+   * The tool comes from the distribution of {@code simulator}, and runs that of {@code executable}.
+   */
+  public static JobContainer of(Path simulator, Path executable) throws IOException {
     return new JobContainer(
-        NativeTools.findTool(executable, "piton-container"), NativeTools.findHome(executable));
+        NativeTools.findTool(simulator, "piton-container"), NativeTools.findHome(executable));
   }
 
   /** Points every directory in which a job may keep state at the container's own {@code /tmp}. */
-  static void isolateVariables(Map<String, String> variables) {
+  public static void isolateVariables(Map<String, String> variables) {
     variables.keySet().removeIf(name -> name.startsWith("XDG_"));
     List.of("HOME", "TMPDIR", "XDG_RUNTIME_DIR")
         .forEach(name -> variables.put(name, PRIVATE_DIRECTORY));
   }
 
   /** The job sees the distribution, {@code jobDirectory} and the socket of {@code url}. */
-  List<String> wrapCommand(List<String> command, Path jobDirectory, String url) {
+  public List<String> wrapCommand(List<String> command, Path jobDirectory, String url) {
     List<String> wrapped =
         new ArrayList<>(List.of(tool.toString(), distribution.toString(), jobDirectory.toString()));
     if (url.startsWith(SOCKET_SCHEME)) {
