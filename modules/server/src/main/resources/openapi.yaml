@@ -190,6 +190,12 @@ paths:
       parameters:
         - {$ref: '#/components/parameters/rev'}
         - {$ref: '#/components/parameters/paths'}
+        - name: exclude
+          in: query
+          description: Files or directories to skip.
+          schema:
+            type: array
+            items: {type: string}
         - name: pattern
           in: query
           required: true

@@ -154,9 +154,14 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
 
   @Override
   public GrepPage grepFiles(
-      Revision revision, List<RepositoryPath> paths, String pattern, PageRequest page) {
+      Revision revision,
+      List<RepositoryPath> paths,
+      List<RepositoryPath> excludedPaths,
+      String pattern,
+      PageRequest page) {
     return getJson(
         createTarget("/v1/grep", revision, paths)
+            .addPaths("exclude", excludedPaths)
             .addParameter("pattern", pattern)
             .addPage(page)
             .toString(),

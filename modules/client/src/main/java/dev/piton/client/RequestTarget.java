@@ -30,7 +30,11 @@ final class RequestTarget {
   }
 
   RequestTarget addPaths(List<RepositoryPath> paths) {
-    paths.forEach(path -> addParameter("path", path.isRoot() ? "." : path));
+    return addPaths("path", paths);
+  }
+
+  RequestTarget addPaths(String name, List<RepositoryPath> paths) {
+    paths.forEach(path -> addParameter(name, path.isRoot() ? "." : path));
     return this;
   }
 

@@ -105,8 +105,12 @@ public final class RepositoryQueries implements Queries {
 
   @Override
   public GrepPage grepFiles(
-      Revision revision, List<RepositoryPath> paths, String pattern, PageRequest page) {
-    return trees.grepFiles(revision, selectPaths(paths), pattern, page);
+      Revision revision,
+      List<RepositoryPath> paths,
+      List<RepositoryPath> excludedPaths,
+      String pattern,
+      PageRequest page) {
+    return trees.grepFiles(revision, selectPaths(paths), excludedPaths, pattern, page);
   }
 
   @Override

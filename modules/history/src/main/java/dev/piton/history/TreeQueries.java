@@ -138,7 +138,11 @@ final class TreeQueries {
   }
 
   GrepPage grepFiles(
-      Revision revision, List<RepositoryPath> paths, String pattern, PageRequest page) {
+      Revision revision,
+      List<RepositoryPath> paths,
+      List<RepositoryPath> excludedPaths,
+      String pattern,
+      PageRequest page) {
     LinePattern linePattern = new LinePattern(pattern);
     Cursor<GrepScan.Position> cursor = grepCursors.decodeCursor(page);
     Snapshot snapshot = resolveSnapshot(revision, cursor, paths);
@@ -148,7 +152,7 @@ final class TreeQueries {
             linePattern,
             cursor == null ? GrepScan.Position.START : cursor.position(),
             page.limit());
-    GrepScan.Position end = scan.scanFiles(snapshot.root(), paths);
+    GrepScan.Position end = scan.scanFiles(snapshot.root(), paths, excludedPaths);
     String next = end == null ? null : grepCursors.encodeCursor(snapshot.changeset(), end);
     return new GrepPage(snapshot.changeset(), snapshot.sequence(), scan.getMatches(), next);
   }

@@ -71,8 +71,18 @@ public interface Queries {
   }
 
   /** Returns the lines of text files that match {@code pattern}, which has RE2 syntax. */
+  default GrepPage grepFiles(
+      Revision revision, List<RepositoryPath> paths, String pattern, PageRequest page) {
+    return grepFiles(revision, paths, List.of(), pattern, page);
+  }
+
+  /** As above, without the files at or below {@code excludedPaths}. */
   GrepPage grepFiles(
-      Revision revision, List<RepositoryPath> paths, String pattern, PageRequest page);
+      Revision revision,
+      List<RepositoryPath> paths,
+      List<RepositoryPath> excludedPaths,
+      String pattern,
+      PageRequest page);
 
   /**
    * Passes each changeset after {@code afterSequence} that touches {@code paths} to {@code

@@ -121,8 +121,10 @@ public final class GrepScan {
   }
 
   /** Returns where the next page starts, which is past this one's start, or null at the end. */
-  public @Nullable Position scanFiles(TreeId root, List<RepositoryPath> paths) {
-    TreeScanner scanner = TreeScanner.listRoot(repository, root, paths, after, true);
+  public @Nullable Position scanFiles(
+      TreeId root, List<RepositoryPath> paths, List<RepositoryPath> excludedPaths) {
+    TreeScanner scanner =
+        TreeScanner.listFilesExcept(repository, root, paths, excludedPaths, after);
     for (List<Difference> files = scanner.readDifferences(TreeScanner.BATCH_COUNT);
         !files.isEmpty();
         files = scanner.readDifferences(TreeScanner.BATCH_COUNT)) {

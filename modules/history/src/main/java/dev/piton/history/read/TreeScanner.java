@@ -24,6 +24,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ public final class TreeScanner {
   private final Repository repository;
   private final RepositoryPath after;
   private final boolean isRecursive;
+  private final Set<RepositoryPath> excludedPaths;
 
   /** The rest of the answer, in path order. */
   private final Deque<Item> frontier = new ArrayDeque<>();
@@ -84,13 +86,15 @@ public final class TreeScanner {
       TreeId oldRoot,
       TreeId newRoot,
       List<RepositoryPath> paths,
+      Set<RepositoryPath> excludedPaths,
       RepositoryPath after,
       boolean isRecursive) {
+    this.excludedPaths = excludedPaths;
     this.repository = repository;
     this.after = after;
     this.isRecursive = isRecursive;
     roots = List.of(oldRoot, newRoot);
-    if (!oldRoot.equals(newRoot)) {
+    if (!oldRoot.equals(newRoot) && !excludedPaths.contains(RepositoryPath.ROOT)) {
       TreeSpan span =
           TreeSpan.ofDirectories(
               RepositoryPath.ROOT,
@@ -115,7 +119,7 @@ public final class TreeScanner {
       TreeId newRoot,
       List<RepositoryPath> paths,
       RepositoryPath after) {
-    return new TreeScanner(repository, oldRoot, newRoot, paths, after, true);
+    return new TreeScanner(repository, oldRoot, newRoot, paths, Set.of(), after, true);
   }
 
   /** As {@link #compareRoots}; on a cold cache, its round trips do not grow with the depth. */
@@ -137,7 +141,18 @@ public final class TreeScanner {
       List<RepositoryPath> paths,
       RepositoryPath after,
       boolean isRecursive) {
-    return new TreeScanner(repository, Tree.EMPTY_ID, root, paths, after, isRecursive);
+    return new TreeScanner(repository, Tree.EMPTY_ID, root, paths, Set.of(), after, isRecursive);
+  }
+
+  /** Scans every file as an addition, and does not descend into {@code excludedPaths}. */
+  public static TreeScanner listFilesExcept(
+      Repository repository,
+      TreeId root,
+      List<RepositoryPath> paths,
+      List<RepositoryPath> excludedPaths,
+      RepositoryPath after) {
+    return new TreeScanner(
+        repository, Tree.EMPTY_ID, root, paths, Set.copyOf(excludedPaths), after, true);
   }
 
   /** Returns the next differences; fewer than {@code maxCount} only at the end. */
@@ -311,6 +326,9 @@ public final class TreeScanner {
     TreeValue newValue = part.newMembers().isEmpty() ? null : part.newMembers().getFirst().value();
     String name = (oldValue != null ? part.oldMembers() : part.newMembers()).getFirst().firstName();
     RepositoryPath path = part.directory().resolve(name);
+    if (excludedPaths.contains(path)) {
+      return;
+    }
     PathSelection selection = requireNonNull(part.selection().getRecursiveChild(name));
     boolean isDescended = isRecursive || !part.selection().isSelected();
     TreeValue oldFile = isDescended && oldValue instanceof TreeValue.Directory ? null : oldValue;

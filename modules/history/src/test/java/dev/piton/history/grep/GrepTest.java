@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,28 @@ class GrepTest {
   }
 
   @Test
+  void skipsExcludedPathsOnEveryPage() {
+    repository.landFiles(
+        Stream.of("a/1", "a/2", "a/vendor/3", "a/vendor2/4", "b/5", "c/6")
+            .map(path -> writeText(path, "key"))
+            .toList());
+
+    assertThat(
+            Fixtures.readAllPages(
+                1,
+                page ->
+                    queries.grepFiles(
+                        Revision.main(),
+                        toPaths("a", "b/5"),
+                        toPaths("a/2", "a/vendor", "b"),
+                        "key",
+                        page),
+                GrepPage::matches))
+        .extracting(match -> match.path().toString())
+        .containsExactly("a/1", "a/vendor2/4");
+  }
+
+  @Test
   void resumesInsideAChunkedFile() {
     repository.landFiles(
         writeText("large", createLines("line", 500_000) + "x".repeat(3 << 20) + "00000;"));
@@ -263,7 +286,7 @@ class GrepTest {
               Decoder.decodeAll(cursor.toByteArray(), GrepScan.Position::readFrom),
               1,
               Duration.ofSeconds(-1));
-      position = scan.scanFiles(root, toPaths("a"));
+      position = scan.scanFiles(root, toPaths("a"), List.of());
       scan.getMatches().forEach(match -> actual.add(match.line() + ":" + match.text()));
     }
     assertThat(actual).as(source).isEqualTo(expected);

@@ -63,7 +63,15 @@ public final class QueryEndpoints {
             "limit",
             "cursor"),
         Route.ofGet(
-            "/v1/grep", QUERY, this::serveGrep, "rev", "path", "pattern", "limit", "cursor"),
+            "/v1/grep",
+            QUERY,
+            this::serveGrep,
+            "rev",
+            "path",
+            "exclude",
+            "pattern",
+            "limit",
+            "cursor"),
         Route.ofGet("/v1/watch", STREAM, this::serveWatch, "after", "path"));
   }
 
@@ -105,7 +113,11 @@ public final class QueryEndpoints {
         exchange,
         () ->
             queries.grepFiles(
-                query.getRevision("rev"), query.getPaths(), query.getText("pattern"), page));
+                query.getRevision("rev"),
+                query.getPaths(),
+                query.getPaths("exclude"),
+                query.getText("pattern"),
+                page));
   }
 
   private void serveDiff(Exchange exchange) throws IOException {

@@ -96,7 +96,11 @@ public final class QueryParameters {
   }
 
   public List<RepositoryPath> getPaths() {
-    return values.getOrDefault("path", List.of()).stream()
+    return getPaths("path");
+  }
+
+  public List<RepositoryPath> getPaths(String name) {
+    return values.getOrDefault(name, List.of()).stream()
         .map(RepositoryPath::parseSelector)
         .toList();
   }

@@ -62,6 +62,13 @@ class ReadCommandsTest {
   }
 
   @Test
+  void grepExcludesPathsInEachSpelling() {
+    assertThat(runText("grep", "^[o0x]", "--exclude", "large", "--", ":!wide", ":(exclude)odd"))
+        .isEqualTo("src/a.txt:1:one\n");
+    assertThat(runText("grep", "one", "src", ":^src/a.txt")).isEmpty();
+  }
+
+  @Test
   void optionsOfOneCommandDoNotReachTheNext() {
     runText("log", "odd", "--rev", 1, "--oneline", "-n", 1, "--json");
     assertThat(runText("log").lines().filter(line -> line.startsWith("sequence ")))
