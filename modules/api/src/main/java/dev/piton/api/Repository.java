@@ -95,12 +95,9 @@ public interface Repository extends ObjectSource {
    */
   void streamFeed(long afterSequence, Consumer<FeedEvent> sink);
 
-  /**
-   * As {@link #streamFeed}, but only from the second of several equivalent nodes. Throws
-   * UNAVAILABLE if there is no second node.
-   */
-  default void streamStandbyFeed(long afterSequence, Consumer<FeedEvent> sink) {
-    throw PitonException.unavailable("there is no standby node");
+  /** Returns how many concurrent calls of {@link #streamFeed} are served by different nodes. */
+  default int getFeedSourceCount() {
+    return 1;
   }
 
   /**

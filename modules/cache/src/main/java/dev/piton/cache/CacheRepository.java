@@ -125,19 +125,19 @@ public final class CacheRepository implements Repository, AutoCloseable {
     if (feed != null) {
       // Platform threads, so that a flood of requests on the virtual threads' carriers cannot delay
       // the feed.
-      FeedFollower follower =
-          new FeedFollower(
+      FeedApplier applier =
+          new FeedApplier(
               cache.upstream,
               cache.objects,
               cache.tips,
               feed.history(),
               feed.warmer(),
               feed.relay());
-      cache.threads.add(Thread.ofPlatform().name("feed-follower").daemon().start(follower));
-      if (feed.relay() == null) {
-        // Only a region cache: a new object leaves the stores once per central cache.
-        StandbyFeed standby = new StandbyFeed(cache.upstream, follower);
-        cache.threads.add(Thread.ofPlatform().name("standby-feed").daemon().start(standby));
+      // A central cache has one subscription, so that a new object leaves the stores once for it.
+      int subscriptionCount = feed.relay() == null ? 2 : 1;
+      for (int index = 0; index < subscriptionCount; index++) {
+        Runnable subscription = new FeedSubscription(index, cache.upstream, cache.tips, applier);
+        cache.threads.add(Thread.ofPlatform().name("feed-" + index).daemon().start(subscription));
       }
       cache.threads.add(Thread.ofPlatform().name("tip-warmer").daemon().start(feed.warmer()));
     }

@@ -1,11 +1,9 @@
 package dev.piton.cache;
 
-import dev.piton.api.FeedEvent;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 
 /** The tier above, with counts of the traffic to it. Thread-safe. */
 final class Upstream {
@@ -32,9 +30,8 @@ final class Upstream {
     return repository;
   }
 
-  /** Not counted, since it fails without a request where there is no standby. */
-  void streamStandbyFeed(long afterSequence, Consumer<FeedEvent> sink) {
-    repository.streamStandbyFeed(afterSequence, sink);
+  int getFeedSourceCount() {
+    return repository.getFeedSourceCount();
   }
 
   void recordObject(StoredObject object) {

@@ -12,7 +12,6 @@ import java.util.function.BooleanSupplier;
  */
 abstract sealed class Attempt extends InputStream permits AsyncAttempt, SocketAttempt {
   private final Endpoint endpoint;
-  private final long startNanos = System.nanoTime();
 
   Attempt(Endpoint endpoint) {
     this.endpoint = endpoint;
@@ -20,10 +19,6 @@ abstract sealed class Attempt extends InputStream permits AsyncAttempt, SocketAt
 
   Endpoint getEndpoint() {
     return endpoint;
-  }
-
-  long getStartNanos() {
-    return startNanos;
   }
 
   /**

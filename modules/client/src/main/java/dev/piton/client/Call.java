@@ -31,6 +31,7 @@ record Call(
   enum Lane {
     CONTROL,
     FETCH,
+    FEED,
     BULK
   }
 
@@ -42,8 +43,8 @@ record Call(
     LONG_POLL(Lane.CONTROL, false),
     FETCH(Lane.FETCH, true),
     QUERY(Lane.FETCH, true),
-    FEED(Lane.BULK, true),
-    STANDBY_FEED(Lane.BULK, false),
+    WATCH(Lane.BULK, true),
+    FEED(Lane.FEED, false),
     BULK(Lane.BULK, false);
 
     final Lane lane;

@@ -17,30 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param affinityKey if not null, ranks {@code urls} by rendezvous hashing; otherwise they are
  *     tried in order
  * @param timeout how long a call may go without an answer
- * @param monitorsConnections whether quiet connections are probed twice a second, and silent ones
- *     redialed. It suits the few central and region caches; the handshakes of a thousand hosts
- *     would overload a cache that had only paused. See journal/upstream-failover.md
  */
 public record ClientOptions(
     List<String> urls,
     @Nullable String token,
     @Nullable String epoch,
     @Nullable String affinityKey,
-    RetryPolicy retryPolicy,
-    Duration timeout,
-    boolean monitorsConnections) {
-  /** Which failures a call retries until its timeout. Every policy fails over to the other URLs. */
-  public enum RetryPolicy {
-    NONE,
-    /** Failures to get an answer, which put no load on the tier above. */
-    UNANSWERED,
-    /**
-     * Also UNAVAILABLE answers. Only the tier below the stores does this, so retries do not
-     * multiply.
-     */
-    UNAVAILABLE
-  }
-
+    RoutingPolicy policy,
+    Duration timeout) {
   /**
    * Longer than the 10 seconds within which a node answers, so that the node's own error arrives.
    */
@@ -67,19 +51,14 @@ public record ClientOptions(
         token,
         null,
         null,
-        RetryPolicy.NONE,
-        DEFAULT_TIMEOUT,
-        false);
+        RoutingPolicy.APPLICATION,
+        DEFAULT_TIMEOUT);
   }
 
   /** Returns the options of the node {@code name} for the tier above it. */
   public static ClientOptions ofNode(
-      String name, List<String> urls, String epoch, RetryPolicy retryPolicy, Duration timeout) {
-    return new ClientOptions(urls, null, epoch, name, retryPolicy, timeout, false);
-  }
-
-  public ClientOptions withConnectionMonitoring() {
-    return new ClientOptions(urls, token, epoch, affinityKey, retryPolicy, timeout, true);
+      String name, List<String> urls, String epoch, RoutingPolicy policy, Duration timeout) {
+    return new ClientOptions(urls, null, epoch, name, policy, timeout);
   }
 
   /** Omits the token, which must not reach a log. */

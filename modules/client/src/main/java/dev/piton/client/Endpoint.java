@@ -2,7 +2,6 @@ package dev.piton.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.Deadline;
 import dev.piton.client.wire.Headers;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -12,69 +11,46 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.client.Result;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Transport;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One node's connections and health. A node that failed or went silent is suspect, and so ranks
- * last, until a probe in the background succeeds; no caller pays for finding out that it is still
- * down. Thread-safe.
- */
+/** The connections to one node. Thread-safe. */
 final class Endpoint {
-  static final Duration MONITOR_INTERVAL = Duration.ofMillis(400);
+  /** A monitored lane that has been idle for this long is probed. */
+  private static final long IDLE_PROBE_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long PROBE_TIMEOUT_NANOS = LanePool.PROBE_TIMEOUT.toNanos();
+  /** A probe has then been unanswered for at least {@link #IDLE_PROBE_NANOS}. */
+  private static final long RECONNECT_IDLE_NANOS = 2 * IDLE_PROBE_NANOS;
 
-  /** A probe has then been unanswered for at least one {@link #MONITOR_INTERVAL}. */
-  private static final long REDIAL_SILENCE_NANOS = Duration.ofMillis(1250).toNanos();
+  private static final long MIN_RECONNECT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long MAX_URGENT_RECONNECT_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long MAX_RECONNECT_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** The node times out this much sooner than its caller, so that its own error arrives. */
   private static final long ERROR_MARGIN_MILLIS = 500;
-
-  /** Clients return to a node that was down at random times within this, while its JVM is cold. */
-  private static final long MAX_RETURN_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
-
-  private static final List<Call.Lane> JOB_LANES = List.of(Call.Lane.CONTROL, Call.Lane.FETCH);
-
-  /** In the order of preference. */
-  enum Health {
-    HEALTHY,
-    /** It answers probes again, and is a standby until this client's time to return. */
-    RETURNING,
-    SUSPECT
-  }
 
   private final String url;
   private final ClientOptions options;
   private final HttpClient client;
   private final @Nullable SocketPool socketPool;
-  private final Consumer<Endpoint> leaderListener;
   private final Map<Call.Lane, LanePool> pools = new EnumMap<>(Call.Lane.class);
-  private final AtomicLong nextProbeNanos = new AtomicLong(System.nanoTime());
-  private final Set<Call.Lane> warmLanes = new CopyOnWriteArraySet<>(JOB_LANES);
-  private volatile boolean isSuspect;
-  private volatile boolean hasFailedProbe;
-  private volatile Deadline returnTime = new Deadline(System.nanoTime());
 
-  /** {@code leaderListener} is called after each probe that finds this node leading the stores. */
-  Endpoint(
-      String url,
-      ClientOptions options,
-      HttpTransport httpTransport,
-      Consumer<Endpoint> leaderListener) {
-    this.leaderListener = leaderListener;
+  /** The lanes that jobs wait on, other than the control lane, which carries the health probes. */
+  private final List<Call.Lane> dataLanes;
+
+  private volatile boolean hasLostConnection;
+
+  Endpoint(String url, ClientOptions options, HttpTransport httpTransport) {
+    this.dataLanes =
+        isMonitored(options) ? List.of(Call.Lane.FETCH, Call.Lane.FEED) : List.of(Call.Lane.FETCH);
     this.url = url;
     this.options = options;
     String unixPrefix = "unix://";
@@ -90,6 +66,10 @@ final class Endpoint {
           new LanePool(
               client, target -> client.newRequest(origin).transport(transport).path(target)));
     }
+  }
+
+  private static boolean isMonitored(ClientOptions options) {
+    return options.policy().probing == RoutingPolicy.Probing.CONTINUOUS;
   }
 
   private static URI parseOrigin(String url) {
@@ -148,102 +128,79 @@ final class Endpoint {
     return requireNonNull(pools.get(lane));
   }
 
-  boolean isSuspect() {
-    return isSuspect;
-  }
-
-  /** Returns whether the last probe went unanswered or found the node not ready. */
-  boolean hasFailedProbe() {
-    return hasFailedProbe;
-  }
-
-  Health getHealth() {
-    return isSuspect ? Health.SUSPECT : returnTime.isExpired() ? Health.HEALTHY : Health.RETURNING;
-  }
-
-  /** Returns the time since the node last sent part of an answer. */
-  long getSilenceNanos() {
-    return pools.values().stream().mapToLong(LanePool::getSilenceNanos).min().orElseThrow();
-  }
-
-  void markSuspect() {
-    isSuspect = true;
-  }
-
-  /** Starts a probe if the node is suspect and none is due later. */
-  void probeIfSuspect() {
-    long dueNanos = nextProbeNanos.get();
-    if (isSuspect
-        && System.nanoTime() - dueNanos >= 0
-        && nextProbeNanos.compareAndSet(dueNanos, System.nanoTime() + PROBE_TIMEOUT_NANOS)) {
-      sendProbe(Call.Lane.CONTROL);
-    }
-  }
-
-  /** Opens or refreshes the connections of the lanes that jobs wait on. */
-  void warmConnections() {
-    warmLanes.forEach(this::sendProbe);
-  }
-
-  void keepLaneWarm(Call.Lane lane) {
-    if (warmLanes.add(lane)) {
-      sendProbe(lane);
-    }
-  }
-
-  /**
-   * Probes the lanes that jobs wait on if they are quiet, and redials those that stay silent. The
-   * bulk lane is left alone, since an upload can delay a probe and cannot be repeated.
-   */
-  void monitorConnections() {
-    for (Call.Lane lane : JOB_LANES) {
-      long silenceNanos = getPool(lane).getSilenceNanos();
-      if (silenceNanos > REDIAL_SILENCE_NANOS) {
-        markSuspect();
-        getPool(lane).redial();
-      }
-      if (silenceNanos > MONITOR_INTERVAL.toNanos()) {
-        sendProbe(lane);
-      }
-    }
-  }
-
-  private void sendProbe(Call.Lane lane) {
-    getPool(lane)
+  /** {@code listener} may run on a thread of the transport, and must not block. */
+  void sendProbe(Consumer<ProbeResult> listener) {
+    getPool(Call.Lane.CONTROL)
         .sendProbe(result -> {
-          recordProbe(result.isSucceeded() && result.getResponse().getStatus() == 200);
-          nextProbeNanos.set(System.nanoTime() + PROBE_INTERVAL_NANOS);
-          if (result.isSucceeded() && result.getResponse().getHeaders().contains(Headers.LEADER)) {
-            leaderListener.accept(this);
+          if (result.isSucceeded() && hasLostConnection) {
+            client.getExecutor().execute(this::warmDataLanes);
           }
-          // After a partition, TCP's retransmission backoff can keep an old connection silent for
+          hasLostConnection = !result.isSucceeded();
+          // After a partition, TCP's retransmission backoff can keep an old connection idle for
           // minutes.
           if (result.getFailure() instanceof TimeoutException
-              && getSilenceNanos() >= PROBE_TIMEOUT_NANOS) {
-            client.getExecutor().execute(this::closeSilentConnections);
+              && getIdleNanos() >= LanePool.PROBE_TIMEOUT.toNanos()) {
+            client.getExecutor().execute(this::closeIdleConnections);
           }
+          listener.accept(parseProbe(result));
         });
   }
 
-  private void recordProbe(boolean isHealthy) {
-    boolean isReturning = isHealthy && hasFailedProbe;
-    hasFailedProbe = !isHealthy;
-    if (isReturning && options.affinityKey() != null) {
-      returnTime =
-          Deadline.after(
-              Duration.ofNanos(ThreadLocalRandom.current().nextLong(MAX_RETURN_DELAY_NANOS)));
-      // The probe has opened only one lane.
-      client.getExecutor().execute(this::warmConnections);
+  private static ProbeResult parseProbe(Result result) {
+    if (!result.isSucceeded()) {
+      return ProbeResult.NO_RESPONSE;
     }
-    isSuspect = !isHealthy;
+    if (result.getResponse().getStatus() != 200) {
+      return ProbeResult.UNREADY;
+    }
+    HttpFields headers = result.getResponse().getHeaders();
+    if (headers.contains(Headers.ISOLATED)) {
+      return ProbeResult.ISOLATED;
+    }
+    return headers.contains(Headers.LEADER) ? ProbeResult.LEADER : ProbeResult.READY;
   }
 
-  /** Monitoring replaces the other lanes' connections itself, and closing would end its redials. */
-  private void closeSilentConnections() {
-    if (options.monitorsConnections()) {
-      getPool(Call.Lane.BULK).closeSilentConnections();
+  /** Returns the time since the node last sent part of a response. */
+  private long getIdleNanos() {
+    return pools.values().stream().mapToLong(LanePool::getIdleNanos).min().orElseThrow();
+  }
+
+  /** Opens or refreshes the connections of the data lanes. */
+  void warmDataLanes() {
+    dataLanes.forEach(lane -> getPool(lane).sendProbe(_ -> {}));
+  }
+
+  /**
+   * Replaces the connections that do not respond to probes. A paused node accepts each connection
+   * and has all their handshakes to do when it resumes. So the data lanes wait for the control
+   * lane, and the interval grows with the outage, but stays short if {@code isUrgent}. The bulk
+   * lane is left alone, since an upload can delay a probe and cannot be repeated.
+   */
+  void repairConnections(boolean isUrgent, Runnable onControlLaneReplaced) {
+    LanePool control = getPool(Call.Lane.CONTROL);
+    long idleNanos = control.getIdleNanos();
+    if (idleNanos > RECONNECT_IDLE_NANOS) {
+      long maxNanos = isUrgent ? MAX_URGENT_RECONNECT_INTERVAL_NANOS : MAX_RECONNECT_INTERVAL_NANOS;
+      control.reconnect(
+          Math.clamp(idleNanos / 20, MIN_RECONNECT_INTERVAL_NANOS, maxNanos),
+          onControlLaneReplaced);
+      return;
+    }
+    for (Call.Lane lane : dataLanes) {
+      LanePool pool = getPool(lane);
+      if (pool.getIdleNanos() > RECONNECT_IDLE_NANOS) {
+        pool.reconnect(RECONNECT_IDLE_NANOS, () -> {});
+      }
+      pool.probeIfIdle(IDLE_PROBE_NANOS);
+    }
+  }
+
+  /** Monitoring replaces the other lanes' connections, and closing would end its reconnections. */
+  private void closeIdleConnections() {
+    if (isMonitored(options)) {
+      getPool(Call.Lane.BULK).closeIdleConnections();
     } else {
-      pools.values().forEach(LanePool::closeSilentConnections);
+      pools.values().forEach(LanePool::closeIdleConnections);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
+import dev.piton.api.LandRefusals;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
@@ -16,7 +17,6 @@ import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.client.wire.Bodies;
 import dev.piton.client.wire.ContentUploader;
-import dev.piton.client.wire.FeedProtocol;
 import dev.piton.client.wire.FetchProtocol;
 import dev.piton.client.wire.Headers;
 import dev.piton.client.wire.Json;
@@ -26,7 +26,6 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.Manifest;
 import dev.piton.model.PitonException;
@@ -39,14 +38,11 @@ import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Repository} primitives over HTTP. Thread-safe. */
 public class HttpRepository implements Repository {
-  private static final Duration FEED_STALL_TIMEOUT = Duration.ofMillis(2500);
-
   /** After this, the node probably knows a tip that is much closer to main. */
   private static final Duration KNOWN_TIP_LIFETIME = Duration.ofSeconds(5);
 
@@ -134,7 +130,7 @@ public class HttpRepository implements Repository {
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     ResumableStream.readStream(
         router,
-        Dispatch.STALL_TIMEOUT,
+        CallExecutor.STALL_TIMEOUT,
         new ResumableStream.Reader() {
           private long objectCount;
 
@@ -171,38 +167,12 @@ public class HttpRepository implements Repository {
   /** Does not resume, because only the reader knows which sequence it has applied. */
   @Override
   public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
-    router.keepLaneWarm(Call.Kind.FEED.lane);
-    Attempt attempt = openFeed(Call.Kind.FEED, afterSequence);
-    router.abandonIfQuietOnStandby(attempt);
-    // Calls have moved to another node by then, and its tips would be ahead of this node's feed.
-    readFeed(attempt, sink, () -> router.hasBetterEndpoint(attempt.getEndpoint()));
+    FeedStream.readFeed(router, afterSequence, sink);
   }
 
   @Override
-  public void streamStandbyFeed(long afterSequence, Consumer<FeedEvent> sink) {
-    readFeed(openFeed(Call.Kind.STANDBY_FEED, afterSequence), sink, () -> false);
-  }
-
-  private Attempt openFeed(Call.Kind kind, long afterSequence) {
-    byte[] body = Rpc.SEQUENCE.encode(afterSequence);
-    return router.openStream(
-        Call.ofBody("POST", FeedProtocol.PATH, kind, Headers.BINARY_TYPE, body, null));
-  }
-
-  private static void readFeed(
-      Attempt attempt, Consumer<FeedEvent> sink, BooleanSupplier isSourceSuspect) {
-    try (attempt) {
-      attempt.setReadTimeout(FEED_STALL_TIMEOUT);
-      while (!isSourceSuspect.getAsBoolean()) {
-        sink.accept(FeedProtocol.readEvent(attempt));
-      }
-      throw PitonException.unavailable(
-          "the feed's source " + attempt.getEndpoint() + " is suspect");
-    } catch (IOException e) {
-      attempt.getEndpoint().markSuspect();
-      throw PitonException.unavailable(
-          "the feed from " + attempt.getEndpoint() + " failed: " + e.getMessage(), e);
-    }
+  public int getFeedSourceCount() {
+    return router.getEndpointCount();
   }
 
   @Override
@@ -252,22 +222,23 @@ public class HttpRepository implements Repository {
             ? new LandRequest.OfChange(
                 land.idempotencyKey(), ContentUploader.uploadContent(this, caller, land.change()))
             : request;
-    Dispatch dispatch = new Dispatch(router, createCall(Rpc.LAND, caller, compact));
+    CallExecutor executor = new CallExecutor(router, createCall(Rpc.LAND, caller, compact));
     byte[] answer;
     try {
-      answer = dispatch.readAnswer();
+      answer = executor.readResponse();
     } catch (PitonException e) {
-      // Of the refusals, only INVALID_REQUEST holds for every attempt with this key.
-      if (dispatch.hasUnansweredAttempt() && e.getCode() != ErrorCode.INVALID_REQUEST) {
-        return new LandResult.Unknown(String.valueOf(e.getMessage()));
-      }
-      throw e;
+      return LandRefusals.resolveRefusal(e, executor.hasUnansweredAttempt());
     }
     try {
       return Rpc.LAND.answerCodec().decode(answer);
     } catch (CorruptDataException e) {
       return new LandResult.Unknown("malformed answer: " + e.getMessage());
     }
+  }
+
+  /** Returns whether the probes find every node down or itself isolated. */
+  public boolean isIsolated() {
+    return router.getContext().selector().isEveryEndpointDown();
   }
 
   /** Calls {@code rpc} with the token of {@code caller}, or if that is null, the client's own. */

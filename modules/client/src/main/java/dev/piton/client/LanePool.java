@@ -1,6 +1,5 @@
 package dev.piton.client;
 
-import dev.piton.api.Deadline;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,8 +13,6 @@ import org.eclipse.jetty.client.Result;
 final class LanePool {
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final long MAX_REDIAL_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
-
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
   /** Jetty keeps one connection pool per distinct tag. */
@@ -24,10 +21,11 @@ final class LanePool {
   private final HttpClient client;
   private final Function<String, Request> requestFactory;
   private long generationCount;
-  private Deadline nextRedial = Deadline.after(Duration.ZERO);
   private volatile PoolTag currentTag = new PoolTag(this, 0);
   private volatile long resetNanos = System.nanoTime();
   private volatile long lastDataNanos = resetNanos;
+  private volatile long lastProbeNanos = resetNanos;
+  private long lastReconnectNanos = resetNanos;
 
   /** {@code requestFactory} takes the path and the encoded query. */
   LanePool(HttpClient client, Function<String, Request> requestFactory) {
@@ -43,39 +41,52 @@ final class LanePool {
     lastDataNanos = System.nanoTime();
   }
 
-  /** Returns the time since the node last sent part of an answer here. */
-  long getSilenceNanos() {
+  /** Returns the time since the node last sent part of a response here. */
+  long getIdleNanos() {
     return System.nanoTime() - lastDataNanos;
   }
 
+  /** Probes if there has been neither data nor a probe for {@code intervalNanos}. */
+  void probeIfIdle(long intervalNanos) {
+    if (getIdleNanos() > intervalNanos && System.nanoTime() - lastProbeNanos > intervalNanos) {
+      sendProbe(_ -> {});
+    }
+  }
+
   void sendProbe(Consumer<Result> listener) {
+    lastProbeNanos = System.nanoTime();
     createProbe(currentTag).onResponseBegin(_ -> recordData()).send(listener::accept);
   }
 
   /**
-   * Probes on a new connection, which replaces the current one if that has stayed silent meanwhile.
-   * After a partition, TCP's retransmission backoff keeps an old connection silent for up to as
-   * long again. Calls on the replaced connection fail, and are retried.
+   * Probes on a new connection, at most once in {@code intervalNanos}. It replaces the current one
+   * if that has stayed idle meanwhile: after a partition, TCP's retransmission backoff keeps an old
+   * connection idle for up to as long again. Calls on the replaced connection fail, and are
+   * retried.
    */
-  synchronized void redial() {
-    if (!nextRedial.isExpired()) {
+  synchronized void reconnect(long intervalNanos, Runnable onReplaced) {
+    long startNanos = System.nanoTime();
+    if (startNanos - lastReconnectNanos < intervalNanos) {
       return;
     }
-    // A paused node accepts each connection, and has all their handshakes to do when it resumes.
-    nextRedial =
-        Deadline.after(
-            Duration.ofNanos(Math.min(getSilenceNanos() / 20, MAX_REDIAL_INTERVAL_NANOS)));
+    lastReconnectNanos = startNanos;
     PoolTag tag = new PoolTag(this, ++generationCount);
-    long startNanos = System.nanoTime();
     createProbe(tag)
         .send(result -> {
-          PoolTag unused = result.isSucceeded() ? replaceIfSilent(tag, startNanos) : tag;
-          client.getExecutor().execute(() -> closePools(unused::equals));
+          PoolTag unused = result.isSucceeded() ? replaceIfIdle(tag, startNanos) : tag;
+          client
+              .getExecutor()
+              .execute(() -> {
+                closePools(unused::equals);
+                if (!unused.equals(tag)) {
+                  onReplaced.run();
+                }
+              });
         });
   }
 
   /** Returns the tag that is not current afterwards. */
-  private synchronized PoolTag replaceIfSilent(PoolTag candidate, long sinceNanos) {
+  private synchronized PoolTag replaceIfIdle(PoolTag candidate, long sinceNanos) {
     if (lastDataNanos - sinceNanos >= 0) {
       return candidate;
     }
@@ -86,10 +97,10 @@ final class LanePool {
   }
 
   /**
-   * Closes connections that have gone silent. Those that never answered get longer: when a whole
+   * Closes connections that no longer respond. Those that never answered get longer: when a whole
    * fleet starts, handshakes queue, and starting them again only lengthens that queue.
    */
-  void closeSilentConnections() {
+  void closeIdleConnections() {
     long ageNanos = System.nanoTime() - resetNanos;
     if (lastDataNanos - resetNanos > 0 || ageNanos > HANDSHAKE_TIMEOUT.toNanos()) {
       resetNanos = System.nanoTime();

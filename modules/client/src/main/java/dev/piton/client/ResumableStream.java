@@ -35,13 +35,13 @@ final class ResumableStream {
       try (attempt) {
         attempt.setReadTimeout(
             router.getEndpointCount() > 1 && failureCount == 0 ? stallTimeout : options.timeout());
-        if (failureCount == 0) {
-          router.abandonIfSilent(attempt);
+        if (failureCount == 0 && router.getEndpointCount() > 1) {
+          attempt.setReplaceable(() -> router.shouldFailOver(attempt.getEndpoint()));
         }
         reader.readAnswer(attempt);
         return;
       } catch (IOException e) {
-        attempt.getEndpoint().markSuspect();
+        router.recordFailure(attempt.getEndpoint());
         failureCount = reader.getProgress() == progress ? failureCount + 1 : 0;
         boolean hasTimedOut = e instanceof SocketTimeoutException && router.getEndpointCount() == 1;
         if (failureCount > 1 || hasTimedOut || Thread.currentThread().isInterrupted()) {

@@ -33,7 +33,7 @@ final class SocketAttempt extends Attempt {
     return call.target().length() <= MAX_TARGET_LENGTH
         && switch (call.kind()) {
           case MAIN, LOOKUP, FETCH, QUERY -> true;
-          case LAND, LONG_POLL, FEED, STANDBY_FEED, BULK -> false;
+          case LAND, LONG_POLL, WATCH, FEED, BULK -> false;
         };
   }
 

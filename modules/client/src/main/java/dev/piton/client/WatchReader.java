@@ -36,7 +36,7 @@ final class WatchReader implements ResumableStream.Reader {
   public Call createCall() {
     return Call.ofGet(
         new RequestTarget("/v1/watch").addParameter("after", sequence).addPaths(paths).toString(),
-        Call.Kind.FEED);
+        Call.Kind.WATCH);
   }
 
   /** A failed stream throws instead of ending, so a partial line is never parsed. */

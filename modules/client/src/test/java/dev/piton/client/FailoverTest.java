@@ -335,7 +335,7 @@ class FailoverTest {
     PitonClient client =
         new PitonClient(
             new ClientOptions(
-                List.of(urls), "token", null, null, ClientOptions.RetryPolicy.NONE, timeout, false),
+                List.of(urls), "token", null, null, RoutingPolicy.APPLICATION, timeout),
             transport);
     resources.add(client);
     return client;

@@ -22,6 +22,7 @@ final class MockNode implements AutoCloseable {
   final AtomicInteger probeCount = new AtomicInteger();
   volatile boolean isReady;
   volatile boolean isLeader;
+  volatile boolean isIsolated;
 
   private final HttpServer server;
   private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -36,6 +37,9 @@ final class MockNode implements AutoCloseable {
           probeCount.incrementAndGet();
           if (isLeader) {
             exchange.getResponseHeaders().set(Headers.LEADER, "true");
+          }
+          if (isIsolated) {
+            exchange.getResponseHeaders().set(Headers.ISOLATED, "true");
           }
           sendAnswer(exchange, isReady ? 200 : 503, new byte[1]);
         });

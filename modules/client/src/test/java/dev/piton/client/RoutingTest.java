@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The load that nodes put on the tier above them. */
+/** The router's I/O, over sockets. Its decisions have scripted tests. */
 @Timeout(60)
 class RoutingTest {
   private static final MockNode.Handler GENESIS_TIP =
@@ -68,52 +67,13 @@ class RoutingTest {
   }
 
   @Test
-  void startingHostWarmsTwoConnectionsToEachCache() throws IOException {
+  void startingHostMeasuresEachCacheAndOpensItsFetchLane() throws IOException {
     List<MockNode> nodes = List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP));
     connectHost("host-0", nodes);
 
-    waitUntil(() -> nodes.stream().allMatch(node -> node.probeCount.get() == 2));
-  }
-
-  @Test
-  void slowTierGetsFewHedges() throws Exception {
-    CompletableFuture<Boolean> released = new CompletableFuture<>();
-    MockNode.Handler slow =
-        (body, exchange) -> {
-          released.join();
-          GENESIS_TIP.handleRequest(body, exchange);
-        };
-    List<MockNode> nodes = List.of(startNode(slow), startNode(slow));
-    LongSupplier requestCount =
-        () -> nodes.stream().mapToLong(node -> node.getRequestBodies().size()).sum();
-    PitonClient host = connectHost("host-0", nodes);
-    int callCount = 200;
-    long startNanos = System.nanoTime();
-    List<CompletableFuture<Tip>> reads = startReads(host, callCount);
-    waitUntil(() -> requestCount.getAsLong() > callCount);
-    Thread.sleep(1000);
-
-    // Once one node answers and the other does not, failovers follow, which have no budget.
-    long hedgeCount = requestCount.getAsLong() - callCount;
-    long freeCount = 1 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
-    released.complete(true);
-    assertThat(hedgeCount)
-        .isLessThanOrEqualTo(
-            ExtraAttemptBudget.BURST_COUNT
-                + callCount / ExtraAttemptBudget.CALLS_PER_ATTEMPT
-                + freeCount);
-    assertThat(reads).allMatch(read -> read.join().equals(Tip.GENESIS));
-  }
-
-  @Test
-  void callsBeyondTheHedgeBudgetLeaveASilentNode() throws Exception {
-    List<MockNode> nodes = List.of(startNode((_, _) -> {}), startNode(GENESIS_TIP));
-    nodes.getFirst().isReady = false;
-    PitonClient client = connectInOrder(nodes);
-    IntStream.rangeClosed(0, ExtraAttemptBudget.BURST_COUNT)
-        .forEach(_ -> client.router.tryAcquireExtraAttempt());
-
-    assertThat(startReads(client, 50)).allMatch(read -> read.join().equals(Tip.GENESIS));
+    waitUntil(() ->
+        nodes.stream()
+            .allMatch(node -> node.probeCount.get() == EndpointHealth.MIN_SAMPLE_COUNT + 1));
   }
 
   @Test
@@ -130,7 +90,7 @@ class RoutingTest {
     try (Attempt stream = client.router.openStream(Call.ofGet("/v1/watch", Call.Kind.BULK))) {
       streaming.countDown();
       stream.setReadTimeout(Duration.ofHours(1));
-      client.router.abandonIfSilent(stream);
+      stream.setReplaceable(() -> client.router.shouldFailOver(stream.getEndpoint()));
       client.readMain();
 
       assertThatThrownBy(stream::read).isInstanceOf(SocketTimeoutException.class);
@@ -153,7 +113,7 @@ class RoutingTest {
   }
 
   @Test
-  void redialReplacesASilentConnectionAndRetriesItsCalls() throws IOException {
+  void reconnectReplacesAnIdleConnectionAndRetriesItsCalls() throws IOException {
     AtomicBoolean isFirst = new AtomicBoolean(true);
     MockNode node =
         startNode((body, exchange) -> {
@@ -165,121 +125,42 @@ class RoutingTest {
     CompletableFuture<Tip> read = startReads(client, 1).getFirst();
     waitUntil(() -> !isFirst.get());
 
-    client.router.rankEndpoints().getFirst().getPool(Call.Lane.CONTROL).redial();
+    client.router.rankEndpoints().getFirst().getPool(Call.Lane.CONTROL).reconnect(0, () -> {});
     assertThat(read.join()).isEqualTo(Tip.GENESIS);
   }
 
   @Test
-  void quietFeedLeavesAStandbyNode() throws IOException {
-    MockNode preferred = startNode(GENESIS_TIP);
-    preferred.isReady = false;
-    MockNode standby = startNode(OPEN_STREAM);
-    PitonClient client = connectInOrder(List.of(preferred, standby));
-    client.router.rankEndpoints().getFirst().markSuspect();
-    try (Attempt feed = client.router.openStream(Call.ofGet("/v1/feed", Call.Kind.BULK))) {
-      assertThat(feed.getEndpoint()).hasToString(standby.getUrl());
-      feed.setReadTimeout(Duration.ofHours(1));
-      client.router.abandonIfQuietOnStandby(feed);
-      preferred.isReady = true;
-      waitUntil(
-          () -> client.router.rankEndpoints().getFirst().toString().equals(preferred.getUrl()));
-
-      assertThatThrownBy(feed::read).isInstanceOf(SocketTimeoutException.class);
-    }
-  }
-
-  @Test
-  void callsFollowTheLeaderUnlessItIsSuspect() throws IOException {
-    List<MockNode> stores =
-        List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP), startNode(GENESIS_TIP));
-    PitonClient client = connectInOrder(stores);
-
-    for (MockNode leader : List.of(stores.get(2), stores.get(1))) {
-      stores.forEach(store -> store.isLeader = store.equals(leader));
-      client.router.rankEndpoints().forEach(Endpoint::warmConnections);
-      waitUntil(() -> client.router.rankEndpoints().getFirst().toString().equals(leader.getUrl()));
-      client.readMain();
-      assertThat(leader.getRequestBodies()).isNotEmpty();
-    }
-
-    stores.get(1).isReady = false;
-    client.router.rankEndpoints().getFirst().warmConnections();
-    waitUntil(
-        () -> client.router.rankEndpoints().getLast().toString().equals(stores.get(1).getUrl()));
-  }
-
-  @Test
-  void readsOfMainAlternateBetweenTwoHealthyCachesButStayOnALeader() throws IOException {
-    List<MockNode> nodes =
-        List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP), startNode(GENESIS_TIP));
-    ClientOptions options =
-        ClientOptions.of(
-            nodes.stream().map(MockNode::getUrl).collect(Collectors.joining(",")), "token");
-    PitonClient client = new PitonClient(options.withConnectionMonitoring(), transport);
-    resources.add(client);
-    Router router = client.router;
-    List<Endpoint> ranked = router.rankEndpoints();
-
-    assertThat(listFirstChoices(router, Call.Kind.MAIN))
-        .containsExactlyInAnyOrderElementsOf(ranked.subList(0, 2));
-    assertThat(listFirstChoices(router, Call.Kind.LAND)).containsExactly(ranked.getFirst());
-    assertThat(listFirstChoices(connectInOrder(nodes).router, Call.Kind.MAIN)).hasSize(1);
-
-    nodes.subList(1, 3).forEach(node -> node.isReady = false);
-    ranked.subList(1, 3).forEach(Endpoint::markSuspect);
-    assertThat(listFirstChoices(router, Call.Kind.MAIN)).containsExactly(ranked.getFirst());
-
-    nodes.forEach(node -> node.isReady = true);
-    nodes.getLast().isLeader = true;
-    waitUntil(
-        () -> router.rankEndpoints().equals(List.of(ranked.get(2), ranked.get(0), ranked.get(1))));
-    assertThat(listFirstChoices(router, Call.Kind.MAIN)).containsExactly(ranked.getLast());
-  }
-
-  private static List<Endpoint> listFirstChoices(Router router, Call.Kind kind) {
-    return IntStream.range(0, 4)
-        .mapToObj(_ -> router.startCall(kind).getFirst())
-        .distinct()
-        .toList();
-  }
-
-  @Test
-  void standbyFeedStaysOnTheSecondNodeWhateverItsHealth() throws IOException {
+  void probesReportTheLeaderAndIsolation() throws IOException {
     List<MockNode> nodes = List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP));
-    Router router = connectInOrder(nodes).router;
-    List<Endpoint> ranked = router.rankEndpoints();
-    nodes.getFirst().isReady = false;
-    ranked.getFirst().markSuspect();
+    PitonClient client = connectNode("central", nodes, RoutingPolicy.CENTRAL);
 
-    assertThat(router.startCall(Call.Kind.STANDBY_FEED)).containsExactly(ranked.getLast());
-    assertThatThrownBy(() -> connectInOrder(nodes.subList(0, 1)).streamStandbyFeed(0, _ -> {}))
-        .hasMessageContaining("no standby");
+    for (MockNode leader : nodes) {
+      nodes.forEach(node -> node.isLeader = node.equals(leader));
+      waitUntil(() -> client.router.rankEndpoints().getFirst().toString().equals(leader.getUrl()));
+    }
+    nodes.forEach(node -> node.isIsolated = true);
+    waitUntil(client::isIsolated);
+    nodes.getFirst().isIsolated = false;
+    waitUntil(() -> !client.isIsolated());
   }
 
   @Test
-  void hedgeDelayIgnoresAFewSlowAnswers() {
-    HedgeDelay delay = new HedgeDelay();
-    IntStream.range(0, 30)
-        .forEach(
-            index -> delay.recordLatency(Duration.ofMillis(index % 4 == 0 ? 5000 : 80).toNanos()));
+  void concurrentFeedsUseDifferentNodesAndLeaveAnIsolatedOne() throws IOException {
+    List<MockNode> nodes =
+        List.of(startNode(OPEN_STREAM), startNode(OPEN_STREAM), startNode(OPEN_STREAM));
+    PitonClient client = connectInOrder(nodes);
+    List<CompletableFuture<Void>> feeds = new ArrayList<>();
+    for (MockNode node : nodes.subList(0, 2)) {
+      feeds.add(
+          CompletableFuture.runAsync(
+              () -> client.streamFeed(0, _ -> {}), Thread::startVirtualThread));
+      waitUntil(() -> node.getRequestBodies().size() == 1);
+    }
 
-    assertThat(Duration.ofNanos(delay.getNanos())).hasMillis(120);
-  }
+    nodes.getFirst().isIsolated = true;
+    client.router.recordFailure(client.router.rankEndpoints().getFirst());
 
-  @Test
-  void hostsReturnToARestartedCacheGradually() throws IOException {
-    MockNode restarted = startNode(GENESIS_TIP);
-    restarted.isReady = false;
-    List<Router> hosts =
-        IntStream.range(0, 20)
-            .mapToObj(index -> connectHost("host-" + index, List.of(restarted)).router)
-            .toList();
-    waitUntil(() -> countHosts(hosts, Endpoint.Health.SUSPECT) == hosts.size());
-
-    restarted.isReady = true;
-    waitUntil(() -> countHosts(hosts, Endpoint.Health.SUSPECT) == 0);
-    assertThat(countHosts(hosts, Endpoint.Health.RETURNING)).isPositive();
-    waitUntil(() -> countHosts(hosts, Endpoint.Health.HEALTHY) > 0);
+    assertThatThrownBy(feeds.getFirst()::join).hasMessageContaining("moves from");
   }
 
   @Test
@@ -304,12 +185,6 @@ class RoutingTest {
         .toList();
   }
 
-  private static long countHosts(List<Router> hosts, Endpoint.Health health) {
-    return hosts.stream()
-        .filter(host -> host.rankEndpoints().getFirst().getHealth() == health)
-        .count();
-  }
-
   private MockNode startNode(MockNode.Handler handler) throws IOException {
     MockNode node = new MockNode(handler);
     node.isReady = true;
@@ -325,12 +200,14 @@ class RoutingTest {
   }
 
   private PitonClient connectHost(String name, List<MockNode> nodes) {
+    return connectNode(name, nodes, RoutingPolicy.HOST);
+  }
+
+  private PitonClient connectNode(String name, List<MockNode> nodes, RoutingPolicy policy) {
     List<String> urls = nodes.stream().map(MockNode::getUrl).toList();
     PitonClient client =
         new PitonClient(
-            ClientOptions.ofNode(
-                name, urls, "epoch", ClientOptions.RetryPolicy.UNANSWERED, Duration.ofSeconds(30)),
-            transport);
+            ClientOptions.ofNode(name, urls, "epoch", policy, Duration.ofSeconds(30)), transport);
     resources.add(client);
     return client;
   }

@@ -215,8 +215,7 @@ class SocketAttemptTest {
   private Router createRouter(Duration timeout) {
     List<String> urls = List.of("unix://" + directory.resolve("socket"));
     return new Router(
-        new ClientOptions(
-            urls, "token", null, null, ClientOptions.RetryPolicy.NONE, timeout, false),
+        new ClientOptions(urls, "token", null, null, RoutingPolicy.APPLICATION, timeout),
         transport);
   }
 

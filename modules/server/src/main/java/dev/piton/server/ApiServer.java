@@ -74,7 +74,7 @@ final class ApiServer implements AutoCloseable {
             connections,
             () -> {
               NodeStatus status = backend.getStatus();
-              return new ApiHandler.Health(status.ready(), status.leader());
+              return new ApiHandler.Health(status.ready(), status.leader(), backend.isIsolated());
             },
             new RequestObserver(registry));
     try {

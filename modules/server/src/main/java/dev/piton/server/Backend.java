@@ -16,6 +16,11 @@ interface Backend extends AutoCloseable {
   /** Contacts no other node. */
   NodeStatus getStatus();
 
+  /** Returns whether this is a cache that reaches none of its upstream nodes. */
+  default boolean isIsolated() {
+    return false;
+  }
+
   /** Returns the time by which tokens expire, or nothing while it is in doubt. */
   default Optional<Instant> findTime() {
     return Optional.of(Instant.now());

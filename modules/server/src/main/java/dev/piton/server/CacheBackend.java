@@ -9,6 +9,7 @@ import dev.piton.cache.Tier;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
+import dev.piton.client.RoutingPolicy;
 import dev.piton.config.NodeConfig;
 import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;
@@ -49,18 +50,14 @@ final class CacheBackend implements Backend {
   }
 
   private static ClientOptions createUpstreamOptions(NodeConfig config, Tier tier) {
-    ClientOptions.RetryPolicy policy =
-        tier == Tier.CENTRAL
-            ? ClientOptions.RetryPolicy.UNAVAILABLE
-            : ClientOptions.RetryPolicy.UNANSWERED;
-    ClientOptions options =
-        ClientOptions.ofNode(
-            config.name(),
-            listUpstreamUrls(config),
-            config.epoch(),
-            policy,
-            RequestContext.TIMEOUT);
-    return tier == Tier.HOST ? options : options.withConnectionMonitoring();
+    RoutingPolicy policy =
+        switch (tier) {
+          case HOST -> RoutingPolicy.HOST;
+          case REGION -> RoutingPolicy.REGION;
+          case CENTRAL -> RoutingPolicy.CENTRAL;
+        };
+    return ClientOptions.ofNode(
+        config.name(), listUpstreamUrls(config), config.epoch(), policy, RequestContext.TIMEOUT);
   }
 
   private static List<String> listUpstreamUrls(NodeConfig config) {
@@ -89,6 +86,11 @@ final class CacheBackend implements Backend {
         status.upstreamRequests(),
         status.upstreamObjects(),
         null);
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return upstream.isIsolated();
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
+import dev.piton.client.RoutingPolicy;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.Voter;
 import dev.piton.model.PitonException;
@@ -48,7 +49,7 @@ final class StorePeers implements AutoCloseable {
       } else if (!peer.name().equals(newConfig.name())) {
         ClientOptions options =
             ClientOptions.ofNode(
-                newConfig.name(), urls, newConfig.epoch(), ClientOptions.RetryPolicy.NONE, TIMEOUT);
+                newConfig.name(), urls, newConfig.epoch(), RoutingPolicy.STORE_PEER, TIMEOUT);
         clients.put(peer.name(), new PitonClient(options, transport));
       }
     }

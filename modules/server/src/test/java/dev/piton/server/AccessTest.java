@@ -11,6 +11,7 @@ import dev.piton.api.Tip;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
+import dev.piton.client.RoutingPolicy;
 import dev.piton.client.wire.Headers;
 import dev.piton.client.wire.Json;
 import dev.piton.model.Changeset;
@@ -243,10 +244,6 @@ class AccessTest {
 
   private ClientOptions createNodeOptions(String epoch) {
     return ClientOptions.ofNode(
-        "host-0",
-        List.of(getTlsUrl()),
-        epoch,
-        ClientOptions.RetryPolicy.NONE,
-        Duration.ofSeconds(20));
+        "host-0", List.of(getTlsUrl()), epoch, RoutingPolicy.STORE_PEER, Duration.ofSeconds(20));
   }
 }

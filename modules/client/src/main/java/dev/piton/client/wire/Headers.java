@@ -16,6 +16,9 @@ public final class Headers {
   /** In the answer to a node's probe of {@code /healthz}, marks the store that leads. */
   public static final String LEADER = "Piton-Leader";
 
+  /** In the response to {@code /healthz}, marks a cache that reaches none of its upstream nodes. */
+  public static final String ISOLATED = "Piton-Isolated";
+
   public static final String BINARY_TYPE = "application/octet-stream";
   public static final String JSON_TYPE = "application/json";
 

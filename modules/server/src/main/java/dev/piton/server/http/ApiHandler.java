@@ -47,7 +47,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(UTF_8);
 
   /** What {@code /healthz} reports. */
-  public record Health(boolean isReady, boolean isLeader) {}
+  public record Health(boolean isReady, boolean isLeader, boolean isIsolated) {}
 
   private final Router router;
   private final Authenticator authenticator;
@@ -107,10 +107,13 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   }
 
   private void reportHealth(Request request, Response response, Callback callback) {
-    Health current = isDraining ? new Health(false, false) : health.get();
+    Health current = isDraining ? new Health(false, false, false) : health.get();
     if (current.isReady()) {
       if (current.isLeader() && Authenticator.findCertificate(request) != null) {
         response.getHeaders().put(Headers.LEADER, "true");
+      }
+      if (current.isIsolated()) {
+        response.getHeaders().put(Headers.ISOLATED, "true");
       }
       response.getHeaders().put(HttpHeader.CONTENT_TYPE, Headers.JSON_TYPE);
       response.write(true, ByteBuffer.wrap(READY_BODY), callback);

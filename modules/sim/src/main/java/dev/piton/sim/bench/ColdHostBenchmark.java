@@ -7,6 +7,7 @@ import dev.piton.cache.Tier;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
+import dev.piton.client.RoutingPolicy;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
 import dev.piton.config.Role;
@@ -65,7 +66,7 @@ final class ColdHostBenchmark {
             "cold-hosts",
             List.of(region.tlsUrl().toString()),
             cluster.readConfig(region.name()).epoch(),
-            ClientOptions.RetryPolicy.UNANSWERED,
+            RoutingPolicy.HOST,
             UPSTREAM_TIMEOUT);
     try (HttpTransport transport =
         new HttpTransport(TlsContexts.createNodeContext(cluster.issueHostKeys("cold-hosts")))) {

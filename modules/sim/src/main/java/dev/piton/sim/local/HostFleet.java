@@ -7,6 +7,7 @@ import dev.piton.cache.SharedObjectPool;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
+import dev.piton.client.RoutingPolicy;
 import dev.piton.cluster.LocalNode;
 import dev.piton.config.Role;
 import dev.piton.security.TlsContexts;
@@ -68,7 +69,7 @@ final class HostFleet implements AutoCloseable {
             "host-" + number,
             wiring.routeHost(number, regionCaches),
             epoch,
-            ClientOptions.RetryPolicy.UNANSWERED,
+            RoutingPolicy.HOST,
             RequestContext.TIMEOUT);
     return new PackedHost(
         number, () -> new PitonClient(options, transport), cacheBytes, objectPool);

@@ -1,12 +1,10 @@
 package dev.piton.store.land;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
+import dev.piton.api.LandRefusals;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.Quorum;
@@ -48,10 +46,7 @@ public final class Lander implements AutoCloseable {
     } catch (PitonException e) {
       // A forwarded attempt that has not started yet sees the negative count, and does not start.
       boolean isSettled = unsettledCount.getAndSet(Integer.MIN_VALUE) == 0;
-      if (isSettled || e.getCode() == ErrorCode.INVALID_REQUEST) {
-        throw e;
-      }
-      return new LandResult.Unknown(requireNonNull(e.getMessage()));
+      return LandRefusals.resolveRefusal(e, !isSettled);
     }
   }
 

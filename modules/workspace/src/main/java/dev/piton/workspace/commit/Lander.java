@@ -3,13 +3,13 @@ package dev.piton.workspace.commit;
 import dev.piton.api.Blobs;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
+import dev.piton.api.LandRefusals;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.history.merge.DraftRewriter;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -149,13 +149,11 @@ public final class Lander {
     try {
       result = workspace.getRepository().land(request.caller(), record.request());
     } catch (PitonException e) {
-      // A refusal applies only to its own attempt, unless the request itself is invalid.
-      if (Thread.currentThread().isInterrupted()
-          || (isRetry && e.getCode() != ErrorCode.INVALID_REQUEST)) {
-        return new LandOutcome(new LandResult.Unknown(String.valueOf(e.getMessage())), null);
+      boolean hasUnsettledAttempt = isRetry || Thread.currentThread().isInterrupted();
+      if (LandRefusals.isFinal(e, hasUnsettledAttempt)) {
+        workspace.writeState(workspace.getState().withPendingLand(null));
       }
-      workspace.writeState(workspace.getState().withPendingLand(null));
-      throw e;
+      result = LandRefusals.resolveRefusal(e, hasUnsettledAttempt);
     }
     if (result instanceof LandResult.Conflict) {
       workspace.writeState(workspace.getState().withPendingLand(null));

@@ -19,27 +19,26 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class StandbyFeedTest {
+class FeedSubscriptionTest {
   private static final int LAND_COUNT = 60;
   private static final RepositoryPath FILE = RepositoryPath.of("src/hot.txt");
 
   /** Each permit lets one event with changesets through. */
   private final Semaphore firstPermits = new Semaphore(0);
 
-  private final Semaphore standbyPermits = new Semaphore(0);
+  private final Semaphore secondPermits = new Semaphore(0);
   private final AtomicInteger streamCount = new AtomicInteger();
   private final InMemoryRepository origin =
       new InMemoryRepository() {
         @Override
-        public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
-          streamCount.incrementAndGet();
-          super.streamFeed(afterSequence, delayEvents(firstPermits, sink));
+        public int getFeedSourceCount() {
+          return 2;
         }
 
         @Override
-        public void streamStandbyFeed(long afterSequence, Consumer<FeedEvent> sink) {
-          streamCount.incrementAndGet();
-          super.streamFeed(afterSequence, delayEvents(standbyPermits, sink));
+        public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+          Semaphore permits = streamCount.incrementAndGet() == 1 ? firstPermits : secondPermits;
+          super.streamFeed(afterSequence, delayEvents(permits, sink));
         }
       };
 
@@ -54,10 +53,10 @@ class StandbyFeedTest {
       for (int index = 0; index < LAND_COUNT; index++) {
         origin.landFiles(FileEdit.writeText(FILE.toString(), "version " + index));
         Tip tip = origin.readMain();
-        (random.nextBoolean() ? firstPermits : standbyPermits).release(LAND_COUNT);
+        (random.nextBoolean() ? firstPermits : secondPermits).release(LAND_COUNT);
         waitUntil(() -> region.getStatus().sequence() == tip.sequence());
         firstPermits.drainPermits();
-        standbyPermits.drainPermits();
+        secondPermits.drainPermits();
 
         Want walk = createWalk(tip, "src");
         assertThat(fetchIds(region, walk)).isEqualTo(fetchIds(origin, walk));
@@ -68,7 +67,7 @@ class StandbyFeedTest {
       assertThat(region.getStatus().upstreamRequests()).isEqualTo(requestCount);
     } finally {
       firstPermits.release(LAND_COUNT);
-      standbyPermits.release(LAND_COUNT);
+      secondPermits.release(LAND_COUNT);
     }
   }
 

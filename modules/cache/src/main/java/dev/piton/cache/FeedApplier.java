@@ -18,20 +18,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies the upstream's feed to a central or region cache, so that a tip's objects are here before
- * jobs learn of it. It reconnects indefinitely; nothing but latency depends on it. One thread runs
- * it. The monitor guards the position, which a {@link StandbyFeed} also advances.
+ * jobs learn of it. Of the copies of an event that the subscriptions deliver, the first is applied,
+ * so one slow or failed source delays no job. Thread-safe.
  */
-final class FeedFollower implements Runnable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);
-  private static final long MAX_BACKOFF_MILLIS = 1000;
+final class FeedApplier {
+  /** The state of one connected subscription. */
+  private static final class Source {
+    /** Whether its last event did not continue the position. */
+    boolean hasGap;
+
+    Tip tipAtHeartbeat = Tip.GENESIS;
+    long positionAtHeartbeat;
+  }
 
   /** A larger changeset is not indexed, which restarts the recent history after it. */
   private static final int MAX_INDEXED_FILE_COUNT = 10_000;
@@ -42,13 +44,10 @@ final class FeedFollower implements Runnable {
   private final RecentHistory history;
   private final TipWarmer warmer;
   private final @Nullable FeedRelay relay;
+  private final Map<FeedSubscription, Source> sources = new HashMap<>();
   private volatile @Nullable Tip position;
-  private boolean isConnected;
-  private boolean isStandbyConnected;
-  private Tip tipAtLastHeartbeat = Tip.GENESIS;
-  private long backoffMillis = 1;
 
-  FeedFollower(
+  FeedApplier(
       Upstream upstream,
       ObjectCache objects,
       TipTracker tips,
@@ -63,105 +62,67 @@ final class FeedFollower implements Runnable {
     this.relay = relay;
   }
 
-  @Override
-  public void run() {
-    try {
-      while (true) {
-        followFeed();
-        Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
-        backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 4 * backoffMillis);
-      }
-    } catch (InterruptedException _) {
-      // The cache is closed.
-    }
-  }
-
-  private void followFeed() {
-    try {
-      if (position != null) {
-        // Concurrent, since jobs miss for as long as a change of source takes.
-        var _ = CompletableFuture.runAsync(this::observeRecentTip, Thread::startVirtualThread);
-      }
-      tipAtLastHeartbeat = Tip.GENESIS;
-      Tip start = position != null ? position : skipTo(observeRecentTip());
-      upstream.beginFeedRequest().streamFeed(start.sequence(), this::applyEvent);
-    } catch (RuntimeException e) {
-      if (backoffMillis == 1 && !Thread.currentThread().isInterrupted()) {
-        LOGGER.warn("the feed stopped and will reconnect: {}", e.toString());
-      }
-    } finally {
-      recordDisconnection();
-    }
-  }
-
-  private synchronized void recordDisconnection() {
-    isConnected = false;
-    publishPosition();
-  }
-
-  synchronized void recordStandbyDisconnection() {
-    isStandbyConnected = false;
-    publishPosition();
-  }
-
-  private void publishPosition() {
-    tips.setFedTip(isConnected || isStandbyConnected ? position : null);
-  }
-
-  /** Returns the newest tip that was applied or skipped to; null before the first. */
+  /** Returns the newest tip that was applied or skipped to; null before {@link #startAt}. */
   @Nullable Tip findPosition() {
     return position;
   }
 
-  /**
-   * Applies {@code event} if it continues the position. Only the first feed skips a gap, since it
-   * may still deliver the missing events.
-   */
-  synchronized void offerStandbyEvent(FeedEvent event) {
-    if (!event.changesets().isEmpty()
-        && decodeSequence(event.changesets().getFirst())
-            <= requireNonNull(position).sequence() + 1) {
-      applyChangesets(event);
-      isStandbyConnected = true;
-      publishPosition();
+  /** Sets the position unless another subscription has, and returns it. */
+  synchronized Tip startAt(Tip tip) {
+    Tip current = position;
+    return current != null ? current : skipTo(tip);
+  }
+
+  synchronized void recordDisconnection(FeedSubscription subscription) {
+    if (sources.remove(subscription) != null && sources.isEmpty()) {
+      tips.setFedTip(null);
     }
   }
 
-  private static long decodeSequence(StoredObject header) {
-    return Changeset.decode(header).getLandedSequence();
-  }
-
-  /** The tip shows a gap for which the source has no events. */
-  private Tip observeRecentTip() {
-    Tip recent = upstream.beginFeedRequest().readRecentTip();
-    tips.observeTip(recent);
-    return recent;
-  }
-
-  private synchronized void applyEvent(FeedEvent event) {
+  /**
+   * Skipping a gap discards the recent history, so it waits until no connected subscription can
+   * deliver the missing events.
+   */
+  synchronized void applyEvent(FeedSubscription subscription, FeedEvent event) {
+    Source source = sources.computeIfAbsent(subscription, _ -> new Source());
     if (event.changesets().isEmpty()) {
-      applyHeartbeat();
+      applyHeartbeat(source);
     } else {
-      applyChangesets(event);
+      source.hasGap =
+          decodeTip(event.changesets().getFirst()).sequence()
+              > requireNonNull(position).sequence() + 1;
+      if (!source.hasGap) {
+        applyChangesets(event);
+      } else if (sources.values().stream().allMatch(other -> other.hasGap)) {
+        applyChangesets(event);
+        sources.values().forEach(other -> other.hasGap = false);
+      } else {
+        tips.observeTip(decodeTip(event.changesets().getLast()));
+      }
     }
-    isConnected = true;
-    publishPosition();
-    backoffMillis = 1;
+    tips.setFedTip(position);
+  }
+
+  private static Tip decodeTip(StoredObject header) {
+    return Tip.of((ChangesetId) header.id(), Changeset.decode(header));
   }
 
   /**
-   * A source that is idle for two heartbeats while behind a known tip has no events for the gap.
+   * If the position stays behind a known tip between two heartbeats of a source, no source has the
+   * events for the gap.
    */
-  private void applyHeartbeat() {
-    if (tipAtLastHeartbeat.sequence() > requireNonNull(position).sequence()) {
-      skipTo(tipAtLastHeartbeat);
+  private void applyHeartbeat(Source source) {
+    long sequence = requireNonNull(position).sequence();
+    if (source.tipAtHeartbeat.sequence() > sequence && source.positionAtHeartbeat == sequence) {
+      sequence = skipTo(source.tipAtHeartbeat).sequence();
     }
-    tipAtLastHeartbeat = tips.getNewestTip();
+    source.tipAtHeartbeat = tips.getNewestTip();
+    source.positionAtHeartbeat = sequence;
   }
 
   private void applyChangesets(FeedEvent event) {
     long previousSequence = requireNonNull(position).sequence();
-    if (decodeSequence(event.changesets().getLast()) <= previousSequence) {
+    if (decodeTip(event.changesets().getLast()).sequence() <= previousSequence) {
       return;
     }
     // Children before parents and headers last, so a reader that finds an object also finds what
