@@ -19,6 +19,7 @@ import dev.piton.server.observability.Meters;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A cache of any tier over the nodes of the tier above. */
@@ -26,15 +27,21 @@ final class CacheBackend implements Backend {
   private final NodeConfig config;
   private final PitonClient upstream;
   private final CacheRepository cache;
+  private final BooleanSupplier isWarmingUp;
 
-  private CacheBackend(NodeConfig config, PitonClient upstream, CacheRepository cache) {
+  private CacheBackend(
+      NodeConfig config, PitonClient upstream, CacheRepository cache, BooleanSupplier isWarmingUp) {
     this.config = config;
     this.upstream = upstream;
     this.cache = cache;
+    this.isWarmingUp = isWarmingUp;
   }
 
   static CacheBackend open(
-      NodeConfig config, @Nullable Path stateDirectory, HttpTransport transport) {
+      NodeConfig config,
+      @Nullable Path stateDirectory,
+      HttpTransport transport,
+      BooleanSupplier isWarmingUp) {
     Tier tier =
         switch (config.role()) {
           case CENTRAL -> Tier.CENTRAL;
@@ -46,7 +53,7 @@ final class CacheBackend implements Backend {
     CacheOptions options =
         new CacheOptions(
             tier, config.getCacheMemoryBytes(), stateDirectory, config.getCacheDiskBytes());
-    return new CacheBackend(config, upstream, CacheRepository.open(upstream, options));
+    return new CacheBackend(config, upstream, CacheRepository.open(upstream, options), isWarmingUp);
   }
 
   private static ClientOptions createUpstreamOptions(NodeConfig config, Tier tier) {
@@ -79,7 +86,7 @@ final class CacheBackend implements Backend {
     CacheStatus status = cache.getStatus();
     return NodeStatus.of(
         config,
-        status.isReady(),
+        status.isReady() && !isWarmingUp.getAsBoolean(),
         false,
         false,
         status.sequence(),

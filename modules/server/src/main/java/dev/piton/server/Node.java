@@ -60,9 +60,11 @@ public final class Node {
   /**
    * Serves until the calling thread is interrupted, then drains and returns.
    *
+   * @param launcher the distribution's {@code bin/piton}, whose jobs warm up a host
    * @throws IOException if the node cannot start or cannot continue
    */
-  public static void runNode(ReloadingFile<NodeConfig> configFile, HostRoutes hostRoutes)
+  public static void runNode(
+      ReloadingFile<NodeConfig> configFile, HostRoutes hostRoutes, Path launcher)
       throws IOException {
     NodeConfig config = configFile.getValue();
     SSLContext tlsContext = TlsContexts.createNodeContext(config.keys());
@@ -73,7 +75,7 @@ public final class Node {
           node.runStore(directory.getStateDirectory());
         }
       } else {
-        node.runCache();
+        node.runCache(launcher);
       }
     } catch (InterruptedException e) {
       LOG.info("interrupted before the node had started or drained");
@@ -86,11 +88,18 @@ public final class Node {
     LOG.info("stopped");
   }
 
-  private void runCache() throws IOException, InterruptedException {
+  private void runCache(Path launcher) throws IOException, InterruptedException {
     try (DataDirectory directory = openCacheDirectory();
+        HostWarmUp warmUp = new HostWarmUp(config, hostRoutes, launcher);
         Backend backend =
             CacheBackend.open(
-                config, directory == null ? null : directory.getStateDirectory(), transport)) {
+                config,
+                directory == null ? null : directory.getStateDirectory(),
+                transport,
+                warmUp::isRunning)) {
+      if (directory != null) {
+        warmUp.start();
+      }
       serveUntilStopped(backend, new CompletableFuture<>());
     }
   }

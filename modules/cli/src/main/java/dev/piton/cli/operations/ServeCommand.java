@@ -53,7 +53,7 @@ public final class ServeCommand implements Subcommand {
         config.getValue().name(),
         invocation.getStderr().getStream(),
         logsRequests || invocation.getVariable("PITON_DEBUG").isPresent());
-    Node.runNode(config, hostRoutes);
+    Node.runNode(config, hostRoutes, invocation.getExecutable());
   }
 
   /** The launcher chose the JVM's options, among them the heap size, without a TOML parser. */

@@ -1,0 +1,42 @@
+# Warming up a host before it is ready
+
+## Problem
+
+A new one-core host reported that it was ready as soon as it listened. Its first jobs then loaded classes and ran in the interpreter,
+while the compiler took the same core. On 30 machines the checkout p99 of the first 30 s was 3.3 s or more, against a required 500 ms.
+[Running jobs in the host cache](../docs/jobs.md) removed the daemon's start, but not the host's own: it still took 2.4 s of CPU in
+its first 5 s, against 0.5 s once warm. JDK 25's AOT cache holds no compiled code, so only running the code helps.
+
+## Options
+
+| Option | Why or why not |
+|---|---|
+| Check out a real directory through the real cache | Not built. It fails while the upstream is down or the repository is empty, fills the cache with what nobody asked for, and changes the counters of three tiers. A miss happens once, so warming that path needs 50 different directories for each of 1,000 hosts |
+| Call the command classes directly, with a simulated job | Not built. It skips Jetty, TLS, authentication and admission, and the simulated job would repeat the launcher's protocol |
+| **A second host cache and its upstream in the same process** | Compiled code is the only state that they share with the real host. No other node sees a request |
+
+The upstream serves generated files over TLS on loopback. Keys and the token are made for the occasion, so the host holds no credential
+that it lacked, and neither listener reaches the real repository. Each round advances main and runs three processes of the real launcher at
+once: `cat`, `blame`, and a checkout of 50 files, half of them misses. A read of main takes 12 ms, since the prefetch runs only above 10.
+The real upstream connections needed no change: the client opens them when it is created, and now has several seconds to finish.
+
+## Measurement
+
+The host and its jobs are pinned to one core, with 22 MiB for objects and no disk cache. Its region cache is on the same machine, with no
+added delay and no merges. It replays one host's share of the `peak` trace for 30 s from the moment that `/healthz` succeeds: 150 to 190
+jobs, stampedes included. The variants ran at the same time on two cores, which were swapped between rounds. The machine's load average
+was 39 to 68 on 32 cores, so the pinned processes had the highest scheduling weight. Every job succeeded.
+
+| Rounds | Ready after, s | Host CPU in the first 5 s, ms | In 30 s | Of that, compilers | Slowest checkout of up to 500 files, ms |
+|---|---|---|---|---|---|
+| None | 1.8 to 2.1 | 2,320, 2,410, 2,460, 2,390, 2,330 | 5,090 to 5,860 | 2,000 to 2,150 | 1,080, 377, 911, 1,363, 1,480 |
+| 10 | 5.4 to 6.3 | 760, 980, 800 | 3,080 to 3,430 | 667 to 698 | 162, 254, 127 |
+| **50** | 8.5 to 10.3 | 480, 400, 570, 490, 520 | 2,050 to 2,720 | 150 to 170 | **108, 143, 195, 121, 128** |
+| 100 | 11.2 to 13.6 | 340, 580, 440 | 2,030 to 2,500 | 59 to 83 | 121, 227, 188 |
+
+The rows with 10 and 100 rounds replay the second to fourth traces of the others. A method that runs once per request is compiled after 32 calls, so 50
+rounds cover it and 100 add little. Ten rounds already remove most of the tail: much of it was class loading and linking, and the
+methods that run once per file. The median checkout fell from 62 ms to 46.
+
+The costs are 7 s until readiness, and 27 MB more resident memory after 30 s. Hosts with several cores skip the warm-up, so a local cluster
+starts as fast as before.
