@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 /* Short client commands. The others own their process: they start children or run for long. */
@@ -35,6 +36,14 @@ static bool find_home(const char *program_name, char home[static PATH_MAX]) {
     *separator = '\0';
   }
   return true;
+}
+
+/* A copy of this program in /tmp/x must not run what another user put in /tmp/libexec. */
+static bool is_part_of_distribution(const char *path) {
+  struct stat file, program;
+  return stat(path, &file) == 0 &&
+         (file.st_uid == 0 || file.st_uid == geteuid() ||
+          (stat("/proc/self/exe", &program) == 0 && file.st_uid == program.st_uid));
 }
 
 bool is_listed(const char *name, const char *const *names, size_t name_count) {
@@ -77,7 +86,7 @@ int main(int argument_count, char **arguments) {
   char home[PATH_MAX];
   char java_script[PATH_MAX + sizeof "/libexec/piton-java"] = "";
   if (find_home(arguments[0], home)) strcpy(stpcpy(java_script, home), "/libexec/piton-java");
-  bool has_jvm = access(java_script, F_OK) == 0;
+  bool has_jvm = is_part_of_distribution(java_script);
   open_closed_standard_streams();
   char working_directory[PATH_MAX];
   bool has_working_directory = getcwd(working_directory, sizeof working_directory) != NULL;

@@ -57,8 +57,8 @@ public final class BundledObjects implements ObjectSource {
   }
 
   @Override
-  public byte[] decodeContent(StoredObject object) {
-    return fallback.decodeContent(object);
+  public void decodeContent(StoredObject object, byte[] content) {
+    fallback.decodeContent(object, content);
   }
 
   @Override
@@ -67,7 +67,8 @@ public final class BundledObjects implements ObjectSource {
     return object == null ? fallback.readTree(id) : parseTree(object);
   }
 
-  private Tree parseTree(StoredObject object) {
-    return trees.computeIfAbsent(object.id(), _ -> Tree.decode(object));
+  @Override
+  public Tree parseTree(StoredObject object) {
+    return trees.computeIfAbsent(object.id(), _ -> fallback.parseTree(object));
   }
 }

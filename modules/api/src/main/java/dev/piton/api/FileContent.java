@@ -88,7 +88,9 @@ public final class FileContent {
 
           @Override
           public void visitContent(StoredObject content) {
-            visitor.visitChunk(source.decodeContent(content));
+            byte[] bytes = new byte[content.getSizeBytes()];
+            source.decodeContent(content, bytes);
+            visitor.visitChunk(bytes);
           }
         });
     if (found.isEmpty()) {

@@ -8,7 +8,6 @@ import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
-import dev.piton.model.Tree;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
@@ -120,9 +119,4 @@ public interface Repository extends ObjectSource {
 
   /** Returns the draft index, without a request. */
   DraftService getDrafts();
-
-  /** As {@link Tree#decode}. A cache returns its own parsed copy, and never goes upstream. */
-  default Tree parseTree(StoredObject object) {
-    return Tree.decode(object);
-  }
 }

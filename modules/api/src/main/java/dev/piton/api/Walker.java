@@ -58,7 +58,7 @@ public final class Walker implements Consumer<StoredObject> {
 
   /** Fetches {@code want} in one request, and reports its entries and contents. */
   public static void visitWalk(ObjectSource source, Want.Walk want, Visitor visitor) {
-    Walker walker = new Walker(List.of(want), visitor, Tree::decode);
+    Walker walker = new Walker(List.of(want), visitor, source::parseTree);
     source.fetch(List.of(want), walker);
     Decoder.check(walker.getNextId() == null, "the answer to a fetch ended early");
   }

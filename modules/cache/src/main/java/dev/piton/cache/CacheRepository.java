@@ -267,9 +267,13 @@ public final class CacheRepository implements Repository, AutoCloseable {
   }
 
   @Override
-  public byte[] decodeContent(StoredObject object) {
+  public void decodeContent(StoredObject object, byte[] content) {
     CachedObject cached = objects.peekObject(object.id());
-    return cached == null ? object.decode() : cached.object().decodeVerified();
+    if (cached != null && cached.object().getSizeBytes() == object.getSizeBytes()) {
+      cached.object().decodeVerifiedInto(content);
+    } else {
+      object.decodeInto(content);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.piton.cli.framework;
 
+import dev.piton.api.RequestContext;
 import dev.piton.api.query.Continuable;
 import dev.piton.api.query.PageRequest;
 import java.util.List;
@@ -31,7 +32,7 @@ public record PagedListing<P extends Continuable, T>(
   public void printJson(Output output) {
     // After a failure the generator is not closed, since that would complete a partial document.
     JsonGenerator generator = Json.MAPPER.createGenerator(output.getStream());
-    visitItems(firstPage -> writeHeader(generator, firstPage), generator::writePOJO);
+    visitItems(output, firstPage -> writeHeader(generator, firstPage), generator::writePOJO);
     generator.writeEndArray().writeEndObject().close();
     output.print("\n");
   }
@@ -44,6 +45,7 @@ public record PagedListing<P extends Continuable, T>(
   public void printText(
       Output output, Function<P, String> headerFormatter, Function<T, String> itemFormatter) {
     visitItems(
+        output,
         firstPage -> output.print(headerFormatter.apply(firstPage)),
         item -> output.printLine(itemFormatter.apply(item)));
   }
@@ -58,11 +60,15 @@ public record PagedListing<P extends Continuable, T>(
     generator.writeArrayPropertyStart(itemsField);
   }
 
-  private void visitItems(Consumer<P> firstPageVisitor, Consumer<T> itemVisitor) {
+  private void visitItems(Output output, Consumer<P> firstPageVisitor, Consumer<T> itemVisitor) {
     long remainingCount = maxItemCount;
     String cursor = null;
     do {
-      P page = query.apply(new PageRequest((int) Math.min(pageSize, remainingCount), cursor));
+      if (cursor != null) {
+        output.reportProgress();
+      }
+      PageRequest request = new PageRequest((int) Math.min(pageSize, remainingCount), cursor);
+      P page = RequestContext.getCurrent().computeWithMemory(() -> query.apply(request));
       if (cursor == null) {
         firstPageVisitor.accept(page);
       }

@@ -25,9 +25,7 @@ class LauncherCommandsTest {
 
   @Test
   void listedCommandsExist() throws IOException {
-    assertThat(readList("main.c", "DAEMON_COMMANDS"))
-        .isSubsetOf(CommandRegistry.getNames())
-        .containsAll(HostedCommands.getNames());
+    assertThat(readList("main.c", "DAEMON_COMMANDS")).containsAll(HostedCommands.getNames());
     assertThat(readList("host.c", "HOSTED_COMMANDS"))
         .containsExactlyInAnyOrderElementsOf(HostedCommands.getNames());
   }

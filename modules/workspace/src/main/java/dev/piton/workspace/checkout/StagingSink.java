@@ -27,10 +27,11 @@ import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
   }
 
   private final Directory root;
-  private final Function<StoredObject, byte[]> decoder;
+  private final BiConsumer<StoredObject, byte[]> decoder;
   private final Directory metadata;
   private final long generation = WorkspaceState.createGeneration();
   private final List<BufferedEntry> entries = new ArrayList<>();
@@ -68,11 +69,11 @@ public final class StagingSink implements FileSink, AutoCloseable {
   private long offset;
 
   public StagingSink(Directory root) {
-    this(root, StoredObject::decode);
+    this(root, StoredObject::decodeInto);
   }
 
-  /** {@code decoder} returns an object's verified content, on any thread. */
-  StagingSink(Directory root, Function<StoredObject, byte[]> decoder) {
+  /** {@code decoder} writes an object's verified content into an array, on any thread. */
+  StagingSink(Directory root, BiConsumer<StoredObject, byte[]> decoder) {
     this.decoder = decoder;
     this.root = root;
     this.metadata = root.ensureDirectory(Layout.METADATA);
@@ -127,20 +128,20 @@ public final class StagingSink implements FileSink, AutoCloseable {
             version.sizeBytes(),
             offset,
             content.getSizeBytes(),
-            () -> checkContent(file.entry, decoder.apply(content))),
+            bytes -> decodeContent(file.entry, content, bytes)),
         status -> recordStatus(file, status));
     offset += content.getSizeBytes();
   }
 
-  private static byte[] checkContent(IndexEntry entry, byte[] content) {
+  private void decodeContent(IndexEntry entry, StoredObject content, byte[] bytes) {
+    decoder.accept(content, bytes);
     if (entry.version().mode() == FileMode.SYMLINK) {
       try {
-        SymlinkTargets.checkTarget(entry.path(), content);
+        SymlinkTargets.checkTarget(entry.path(), Arrays.copyOf(bytes, content.getSizeBytes()));
       } catch (PitonException e) {
         throw new WorkspaceException(String.valueOf(e.getMessage()));
       }
     }
-    return content;
   }
 
   private void recordStatus(BufferedEntry file, FileStatus status) {

@@ -6,7 +6,6 @@ import dev.piton.model.RepositoryPath;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Operations on many paths below one directory. They run in batches and in any order, and never
@@ -18,7 +17,8 @@ public interface FilePipeline extends AutoCloseable {
   /**
    * A whole file, one chunk of a file, or a submodule. The chunks of a file are submitted in order.
    *
-   * @param content may be called on any thread, and not for a submodule
+   * @param content fills the first {@code sizeBytes} of an array. It may be called on any thread,
+   *     and not for a submodule
    */
   record Piece(
       RepositoryPath path,
@@ -26,9 +26,9 @@ public interface FilePipeline extends AutoCloseable {
       long fileSizeBytes,
       long offset,
       int sizeBytes,
-      Supplier<byte[]> content) {
+      Consumer<byte[]> content) {
     public static Piece ofSubmodule(RepositoryPath path) {
-      return new Piece(path, FileMode.SUBMODULE, 0, 0, 0, () -> new byte[0]);
+      return new Piece(path, FileMode.SUBMODULE, 0, 0, 0, _ -> {});
     }
 
     public boolean isWhole() {

@@ -60,7 +60,18 @@ public final class JobChannel {
 
   /** One operation. {@code name} has the encoding of {@link FileNames}. */
   record Request(
-      JobOperation operation, int handle, String name, int otherHandle, int value, byte[] data) {
+      JobOperation operation,
+      int handle,
+      String name,
+      int otherHandle,
+      int value,
+      byte[] data,
+      int dataBytes) {
+    Request(
+        JobOperation operation, int handle, String name, int otherHandle, int value, byte[] data) {
+      this(operation, handle, name, otherHandle, value, data, data.length);
+    }
+
     Request(JobOperation operation, int handle, String name) {
       this(operation, handle, name, 0, 0, NO_DATA);
     }
@@ -275,7 +286,7 @@ public final class JobChannel {
   }
 
   private void writeRequest(Request request, int flags) {
-    writeRequest(request, flags, 0, request.data().length);
+    writeRequest(request, flags, 0, request.dataBytes());
   }
 
   private void writeRequest(Request request, int flags, int dataOffset, int dataBytes) {

@@ -56,7 +56,8 @@ final class NativePipeline implements FilePipeline {
             parent.createDirectory(name, 0777);
             return () -> {};
           }
-          byte[] content = piece.content().get();
+          byte[] content = new byte[piece.sizeBytes()];
+          piece.content().accept(content);
           if (piece.mode() == FileMode.SYMLINK) {
             parent.createSymlink(name, content);
           } else {

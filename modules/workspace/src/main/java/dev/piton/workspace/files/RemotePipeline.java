@@ -20,9 +20,13 @@ final class RemotePipeline implements FilePipeline {
 
   private final JobChannel channel;
   private final RemoteDirectory root;
+  private final int rootHandle;
 
   /** For the files that are too large for one operation. */
   private final DirectoryCursor cursor;
+
+  /** Each file passes through here. Arrays of their own were 43% of a host's allocation. */
+  private byte[] buffer = JobChannel.NO_DATA;
 
   private @Nullable OpenFile chunkedFile;
   private @Nullable RuntimeException failure;
@@ -31,33 +35,38 @@ final class RemotePipeline implements FilePipeline {
   RemotePipeline(JobChannel channel, RemoteDirectory root) {
     this.channel = channel;
     this.root = root;
+    this.rootHandle = RemoteDirectory.getHandle(root);
     this.cursor = new DirectoryCursor(root);
   }
 
   @Override
   public void writePiece(Piece piece, Consumer<FileStatus> listener) {
-    String path = piece.path().toString();
-    if (piece.mode() == FileMode.SUBMODULE) {
-      submitRequest(
-          JobOperation.CREATE_DIRECTORY,
-          path,
-          0,
-          0777,
-          JobChannel.NO_DATA,
-          result -> result == -Errno.EEXIST,
-          _ -> {});
-    } else if (piece.isWhole()) {
-      submitRequest(
-          piece.mode() == FileMode.SYMLINK ? JobOperation.CREATE_SYMLINK : JobOperation.WRITE_FILE,
-          path,
-          0,
-          piece.mode() == FileMode.EXECUTABLE ? 1 : 0,
-          piece.content().get(),
-          _ -> false,
-          reply -> listener.accept(FileStatus.readFrom(reply.wrapBytes())));
-    } else {
+    if (!piece.isWhole()) {
       writeChunk(piece);
+      return;
     }
+    if (buffer.length < piece.sizeBytes()) {
+      buffer =
+          new byte
+              [Math.max(piece.sizeBytes(), Math.min(2 * buffer.length, JobChannel.MAX_DATA_BYTES))];
+    }
+    piece.content().accept(buffer);
+    JobOperation operation =
+        switch (piece.mode()) {
+          case SYMLINK -> JobOperation.CREATE_SYMLINK;
+          case SUBMODULE, DIRECTORY -> JobOperation.CREATE_DIRECTORY;
+          case FILE, EXECUTABLE -> JobOperation.WRITE_FILE;
+        };
+    int value = piece.mode() == FileMode.FILE ? 0 : 0777;
+    submitRequest(
+        new Request(
+            operation, rootHandle, piece.path().toString(), 0, value, buffer, piece.sizeBytes()),
+        result -> result == -Errno.EEXIST && operation == JobOperation.CREATE_DIRECTORY,
+        reply -> {
+          if (operation != JobOperation.CREATE_DIRECTORY) {
+            listener.accept(FileStatus.readFrom(reply.wrapBytes()));
+          }
+        });
   }
 
   private void writeChunk(Piece piece) {
@@ -67,7 +76,9 @@ final class RemotePipeline implements FilePipeline {
               .ensureParent(piece.path())
               .createFile(piece.path().getName(), piece.mode() == FileMode.EXECUTABLE);
     }
-    chunkedFile.writeBytes(piece.content().get());
+    byte[] chunk = new byte[piece.sizeBytes()];
+    piece.content().accept(chunk);
+    chunkedFile.writeBytes(chunk);
     if (piece.offset() + piece.sizeBytes() == piece.fileSizeBytes()) {
       closeChunkedFile();
       confirmOperations();
@@ -89,11 +100,13 @@ final class RemotePipeline implements FilePipeline {
   public void linkFiles(Directory source, RepositoryPath directory, List<String> names) {
     for (String name : names) {
       submitRequest(
-          JobOperation.LINK_FILE,
-          directory.resolve(name).toString(),
-          RemoteDirectory.getHandle(source),
-          0,
-          JobChannel.NO_DATA,
+          new Request(
+              JobOperation.LINK_FILE,
+              rootHandle,
+              directory.resolve(name).toString(),
+              RemoteDirectory.getHandle(source),
+              0,
+              JobChannel.NO_DATA),
           _ -> false,
           _ -> {});
     }
@@ -102,11 +115,8 @@ final class RemotePipeline implements FilePipeline {
   @Override
   public void listDirectory(RepositoryPath path, Consumer<Map<String, FileStatus>> listener) {
     submitRequest(
-        JobOperation.LIST_STATUSES,
-        path.toString(),
-        0,
-        0,
-        JobChannel.NO_DATA,
+        new Request(
+            JobOperation.LIST_STATUSES, rootHandle, path.toString(), 0, 0, JobChannel.NO_DATA),
         Directory::isNoDirectory,
         reply -> {
           Map<String, FileStatus> children = new HashMap<>();
@@ -124,13 +134,15 @@ final class RemotePipeline implements FilePipeline {
     if (status.sizeBytes() < MAX_BATCHED_READ_BYTES) {
       // One more byte reveals a file that has grown.
       submitRequest(
-          status.getFileMode() == FileMode.SYMLINK
-              ? JobOperation.READ_SYMLINK
-              : JobOperation.READ_FILE,
-          path.toString(),
-          0,
-          (int) status.sizeBytes() + 1,
-          JobChannel.NO_DATA,
+          new Request(
+              status.getFileMode() == FileMode.SYMLINK
+                  ? JobOperation.READ_SYMLINK
+                  : JobOperation.READ_FILE,
+              rootHandle,
+              path.toString(),
+              0,
+              (int) status.sizeBytes() + 1,
+              JobChannel.NO_DATA),
           result -> result != -Errno.ECANCELED,
           reply -> listener.accept(Digest.compute(reply.bytes())));
     } else {
@@ -145,11 +157,8 @@ final class RemotePipeline implements FilePipeline {
   @Override
   public void removeFile(RepositoryPath path) {
     submitRequest(
-        JobOperation.REMOVE_FILE,
-        path.toString(),
-        0,
-        0,
-        JobChannel.NO_DATA,
+        new Request(
+            JobOperation.REMOVE_FILE, rootHandle, path.toString(), 0, 0, JobChannel.NO_DATA),
         result -> Directory.isNoDirectory(result) || result == -Errno.EISDIR,
         _ -> {});
   }
@@ -157,20 +166,15 @@ final class RemotePipeline implements FilePipeline {
   /**
    * {@code listener} gets only a success. A failure is thrown later, unless {@code isTolerated}.
    */
-  private void submitRequest(
-      JobOperation operation,
-      String path,
-      int otherHandle,
-      int value,
-      byte[] data,
-      IntPredicate isTolerated,
-      Consumer<Reply> listener) {
+  private void submitRequest(Request request, IntPredicate isTolerated, Consumer<Reply> listener) {
     if (failure != null) {
       flush();
     }
+    JobOperation operation = request.operation();
+    String path = request.name();
     channel.sendBatched(
-        new Request(operation, RemoteDirectory.getHandle(root), path, otherHandle, value, data),
-        operation == JobOperation.READ_FILE ? value : 0,
+        request,
+        operation == JobOperation.READ_FILE ? request.value() : 0,
         reply -> {
           try {
             if (failure == null
