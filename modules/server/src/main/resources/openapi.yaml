@@ -43,7 +43,9 @@ paths:
     get:
       operationId: readArchive
       summary: A tar stream of paths, named from the repository root.
-      description: Needs HTTP/1.1 or later, as does a patch.
+      description: >-
+        Needs HTTP/1.1 or later, as does a patch. Accept-Encoding selects zstd, gzip or identity, and one that
+        excludes all three gets a 406.
       parameters:
         - {$ref: '#/components/parameters/rev'}
         - {$ref: '#/components/parameters/paths'}
