@@ -38,6 +38,14 @@ final class AttemptPlanner<E> {
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(320).toNanos();
   private static final long SETTLE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /**
+   * A short call is hedged before its delay is over if a probe of its node is this late. A read of
+   * main from another region would otherwise wait for longer than the round trip between regions.
+   */
+  private static final long LATE_PROBE_NANOS = Duration.ofMillis(30).toNanos();
+
+  private static final long LATE_PROBE_CHECK_NANOS = Duration.ofMillis(40).toNanos();
+
   /** A call that is too costly to hedge checks this often whether its node is down. */
   private static final long FAILOVER_CHECK_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -59,6 +67,7 @@ final class AttemptPlanner<E> {
   private long originNanos;
   private long timeoutNanos;
   private long nextAttemptNanos;
+  private long hedgeNanos;
   private boolean hasUnansweredAttempt;
   private @Nullable PitonException lastError;
   private @Nullable PitonException finalRefusal;
@@ -96,7 +105,13 @@ final class AttemptPlanner<E> {
         call.bodyStream() == null
             && pending.size() < ranked.size()
             && (endpoint == null || hasUntriedEndpoint() || retry == Retry.UNAVAILABLE);
-    nextAttemptNanos = mayHedge ? getElapsedNanos() + getHedgeDelayNanos() : NEVER;
+    if (endpoint != null || getElapsedNanos() >= hedgeNanos) {
+      hedgeNanos = getElapsedNanos() + getHedgeDelayNanos();
+    }
+    nextAttemptNanos = mayHedge ? hedgeNanos : NEVER;
+    if (mayHedge && call.kind().isHedged && getElapsedNanos() < HedgeBudget.MIN_DELAY_NANOS) {
+      nextAttemptNanos = Math.min(hedgeNanos, getElapsedNanos() + LATE_PROBE_CHECK_NANOS);
+    }
     return endpoint;
   }
 
@@ -107,14 +122,19 @@ final class AttemptPlanner<E> {
             .filter(endpoint -> !pending.containsKey(endpoint))
             .sorted(Comparator.comparingInt(endpoint -> Collections.frequency(attempted, endpoint)))
             .toList();
-    long minWaitNanos = call.kind().isHedged ? 0 : LONG_CALL_WAIT_NANOS;
+    long minDelayNanos = call.kind().isHedged ? 0 : LONG_CALL_WAIT_NANOS;
     for (E next : candidates) {
       if (pending.keySet().stream()
-          .allMatch(current -> selector.shouldFailOver(current, next, minWaitNanos))) {
+          .allMatch(current -> selector.shouldFailOver(current, next, minDelayNanos))) {
         return next;
       }
     }
-    boolean isHedged = !candidates.isEmpty() && call.kind().isHedged && tryAcquireExtraAttempt();
+    boolean isLate =
+        getElapsedNanos() >= hedgeNanos
+            || pending.keySet().stream()
+                .allMatch(current -> selector.getProbeDelayNanos(current) > LATE_PROBE_NANOS);
+    boolean isHedged =
+        isLate && !candidates.isEmpty() && call.kind().isHedged && tryAcquireExtraAttempt();
     return isHedged ? candidates.getFirst() : null;
   }
 
@@ -204,6 +224,7 @@ final class AttemptPlanner<E> {
             : Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(retryCount - 1, 8));
     nextAttemptNanos =
         getElapsedNanos() + context.random().nextLong(backoffNanos / 2, backoffNanos + 1);
+    hedgeNanos = nextAttemptNanos;
   }
 
   /** Throws the call's error if it has timed out, or if no attempt is pending or planned. */

@@ -28,12 +28,15 @@ final class EndpointHealth {
     }
   }
 
-  /** This many slow samples change the median of the window. */
+  /**
+   * A node's latency is the value that this many of its recent samples reach. The median would miss
+   * a node that stalls for half of the time.
+   */
   static final int MIN_SAMPLE_COUNT = 3;
 
-  private static final int WINDOW_SAMPLE_COUNT = 2 * MIN_SAMPLE_COUNT - 1;
+  private static final int WINDOW_SAMPLE_COUNT = 8;
 
-  /** A probe is overdue after this plus two round trips without any response from the node. */
+  /** The {@link #getProbeDelayNanos probe delay} at which a node is unresponsive. */
   private static final long OVERDUE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Stands for the round trip before the first sample, which includes a handshake. */
@@ -68,8 +71,7 @@ final class EndpointHealth {
   }
 
   Status getStatus(long nowNanos) {
-    if (lastProbe == ProbeResult.NO_RESPONSE
-        || getProbeWaitNanos(nowNanos) > OVERDUE_NANOS + 2 * getLatencyNanos()) {
+    if (lastProbe == ProbeResult.NO_RESPONSE || getProbeDelayNanos(nowNanos) > OVERDUE_NANOS) {
       return Status.UNRESPONSIVE;
     }
     if (!lastProbe.isReady()) {
@@ -107,9 +109,13 @@ final class EndpointHealth {
     return !lastProbe.isReady();
   }
 
-  /** Returns how long the current probe has waited without any response from the node. */
-  long getProbeWaitNanos(long nowNanos) {
-    return isProbing ? Math.min(nowNanos - probeStartNanos, nowNanos - lastResponseNanos) : 0;
+  /**
+   * Returns how long the current probe has waited without any response from the node, beyond two
+   * round trips.
+   */
+  long getProbeDelayNanos(long nowNanos) {
+    long waitNanos = Math.min(nowNanos - probeStartNanos, nowNanos - lastResponseNanos);
+    return isProbing ? waitNanos - 2 * getLatencyNanos() : 0;
   }
 
   /** Returns whether the node has enough samples to be compared with another. */
@@ -118,7 +124,9 @@ final class EndpointHealth {
   }
 
   long getLatencyNanos() {
-    return latencies.getSampleCount() == 0 ? DEFAULT_LATENCY_NANOS : latencies.getMedian();
+    return latencies.getSampleCount() == 0
+        ? DEFAULT_LATENCY_NANOS
+        : latencies.getHighest(MIN_SAMPLE_COUNT - 1);
   }
 
   void requestProbes(int probeCount) {
@@ -166,13 +174,13 @@ final class EndpointHealth {
   }
 
   /**
-   * A node becomes slow by its median, and stops being slow only when every sample is below {@code
-   * limitNanos}, or when it is the fastest.
+   * A slow node stops being slow only when every sample is below {@code limitNanos}, or when it is
+   * the fastest.
    */
   void compareLatency(long fastestNanos, long limitNanos) {
     if (isMeasured()) {
-      long comparedNanos = isSlow ? latencies.getMax() : latencies.getMedian();
-      isSlow = comparedNanos > limitNanos && latencies.getMedian() > fastestNanos;
+      long comparedNanos = isSlow ? latencies.getHighest(0) : getLatencyNanos();
+      isSlow = comparedNanos > limitNanos && getLatencyNanos() > fastestNanos;
     }
   }
 

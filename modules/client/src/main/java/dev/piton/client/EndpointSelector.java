@@ -76,7 +76,9 @@ final class EndpointSelector<E> {
     int choiceCount = kind == Call.Kind.MAIN ? policy.mainReadChoiceCount : 1;
     for (int index = 1; index < Math.min(choiceCount, ranked.size()); index++) {
       Candidate<E> other = ranked.get(index);
-      if (other.status() == Status.HEALTHY
+      if (other.status() == ranked.getFirst().status()
+          && !other.health().isEjected()
+          && !other.status().isDown()
           && other.health().mainReadCount < ranked.getFirst().health().mainReadCount) {
         Collections.swap(ranked, 0, index);
       }
@@ -107,15 +109,22 @@ final class EndpointSelector<E> {
 
   /**
    * Returns whether a call that waits for {@code current} should fail over to {@code next}. An
-   * overdue probe counts only after {@code minWaitNanos}.
+   * overdue probe counts only after {@code minDelayNanos}.
    */
-  synchronized boolean shouldFailOver(E current, E next, long minWaitNanos) {
+  synchronized boolean shouldFailOver(E current, E next, long minDelayNanos) {
     EndpointHealth health = endpoints.get(current);
     Status status = getStatus(current);
     return health != null
         && status.isDown()
         && getStatus(next).compareTo(status) < 0
-        && (health.hasFailedProbe() || health.getProbeWaitNanos(clock.getAsLong()) > minWaitNanos);
+        && (health.hasFailedProbe()
+            || health.getProbeDelayNanos(clock.getAsLong()) > minDelayNanos);
+  }
+
+  /** Returns by how much the current probe of {@code endpoint} is late; at most 0 if it is not. */
+  synchronized long getProbeDelayNanos(E endpoint) {
+    EndpointHealth health = endpoints.get(endpoint);
+    return health == null ? 0 : health.getProbeDelayNanos(clock.getAsLong());
   }
 
   /** Returns whether every node is down, so that this client is itself isolated. */
@@ -139,7 +148,10 @@ final class EndpointSelector<E> {
 
   private long getProbeIntervalNanos(List<Candidate<E>> ranked, int rank) {
     Status status = ranked.get(rank).status();
-    if (status.isDown() || policy.probing == Probing.CONTINUOUS) {
+    if (status.isDown()) {
+      return policy.probing.downIntervalNanos;
+    }
+    if (policy.probing == Probing.CONTINUOUS) {
       return policy.probing.intervalNanos;
     }
     if (!measuresLatency() || ranked.size() == 1) {
@@ -176,7 +188,9 @@ final class EndpointSelector<E> {
    */
   private void confirmSlowSample(EndpointHealth health) {
     List<Candidate<E>> ranked = rankCandidates();
-    if (ranked.size() > 1 && ranked.getFirst().health().equals(health)) {
+    if (policy.probing == Probing.WITH_CALLS
+        && ranked.size() > 1
+        && ranked.getFirst().health().equals(health)) {
       health.requestProbes(EndpointHealth.MIN_SAMPLE_COUNT - 1);
       ranked.get(1).health().requestProbes(EndpointHealth.MIN_SAMPLE_COUNT - 1);
     }

@@ -14,9 +14,9 @@ import java.util.Map;
 final class HedgeBudget {
   static final int BURST_COUNT = 32;
   static final int CALLS_PER_ATTEMPT = 10;
+  static final long MIN_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final long FREE_ATTEMPT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long MIN_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int SAMPLE_COUNT = 15;
 

@@ -28,8 +28,8 @@ final class LatencyWindow {
     return sorted[(sorted.length - 1) / 2];
   }
 
-  /** Requires a sample. */
-  long getMax() {
-    return sorted[sorted.length - 1];
+  /** Returns the sample that {@code rank} others exceed, or else the lowest. Requires a sample. */
+  long getHighest(int rank) {
+    return sorted[Math.max(0, sorted.length - 1 - rank)];
   }
 }

@@ -35,26 +35,29 @@ public enum RoutingPolicy {
 
   enum Probing {
     /** Measures no latency. */
-    AFTER_FAILURE(Duration.ofMillis(500), Duration.ofMillis(500)),
+    AFTER_FAILURE(0, 0, 500),
 
     /**
      * Calls drive the probes, so an idle client sends only keep-alives. Connections are not
      * replaced early: the handshakes of a thousand hosts would overload a cache that had paused.
      */
-    WITH_CALLS(Duration.ofMillis(500), Duration.ofSeconds(2)),
+    WITH_CALLS(100, 1000, 500),
 
     /** A timer drives the probes of every node, and unresponsive connections are replaced. */
-    CONTINUOUS(Duration.ofMillis(200), Duration.ofMillis(200));
+    CONTINUOUS(200, 200, 200);
 
-    /** For the node that gets the calls, and for the nodes that have failed. */
+    /** For the node that gets the calls. */
     final long intervalNanos;
 
-    /** For the nodes that could get the calls next. */
+    /** For the second node, and for the slow ones. */
     final long alternativeIntervalNanos;
 
-    Probing(Duration interval, Duration alternativeInterval) {
-      this.intervalNanos = interval.toNanos();
-      this.alternativeIntervalNanos = alternativeInterval.toNanos();
+    final long downIntervalNanos;
+
+    Probing(long intervalMillis, long alternativeIntervalMillis, long downIntervalMillis) {
+      this.intervalNanos = Duration.ofMillis(intervalMillis).toNanos();
+      this.alternativeIntervalNanos = Duration.ofMillis(alternativeIntervalMillis).toNanos();
+      this.downIntervalNanos = Duration.ofMillis(downIntervalMillis).toNanos();
     }
   }
 

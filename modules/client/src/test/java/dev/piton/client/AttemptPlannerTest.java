@@ -31,6 +31,18 @@ class AttemptPlannerTest {
   }
 
   @Test
+  void lateProbeStartsTheHedgeEarly() {
+    ScriptedClient host = new ScriptedClient(HOST, "a", "b");
+    host.advanceUntil(() -> host.probed.contains("a"));
+    host.advanceMillis(99);
+    host.pauseNode("a");
+    AttemptPlanner<String> call = host.startCall(Call.Kind.MAIN);
+    assertThat(call.pollAttempt()).isEqualTo("a");
+
+    assertThat(host.advanceUntil(() -> "b".equals(call.pollAttempt()))).isEqualTo(40);
+  }
+
+  @Test
   void hedgeThatLosesBlamesNoNode() {
     ScriptedClient host = new ScriptedClient(HOST, "a", "b");
     AttemptPlanner<String> call = host.startCall(Call.Kind.MAIN);

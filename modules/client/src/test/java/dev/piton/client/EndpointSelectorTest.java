@@ -62,7 +62,7 @@ class EndpointSelectorTest {
     ScriptedClient host = new ScriptedClient(HOST, "a", "b");
     host.setLatency("a", 50);
     host.setLatency("b", 50);
-    host.advanceMillis(5000);
+    host.advanceMillis(10_000);
 
     assertThat(List.of("a", "b")).allMatch(node -> host.selector.getStatus(node) == Status.HEALTHY);
   }
@@ -73,7 +73,7 @@ class EndpointSelectorTest {
     host.setResult("a", ProbeResult.ISOLATED);
     host.setLatency("b", 60);
 
-    assertThat(host.advanceUntilStatus("a", Status.ISOLATED)).isLessThanOrEqualTo(501);
+    assertThat(host.advanceUntilStatus("a", Status.ISOLATED)).isLessThanOrEqualTo(101);
     host.advanceMillis(30_000);
     assertThat(host.rankNodes()).containsExactly("b", "a");
     assertThat(host.selector.isEveryEndpointDown()).isFalse();
@@ -181,13 +181,13 @@ class EndpointSelectorTest {
   }
 
   @Test
-  void healthyHostSendsUnderThreeProbesASecondAndAnApplicationNone() {
+  void busyHostProbesOnlyItsFirstTwoCachesAndAnApplicationNone() {
     ScriptedClient host = new ScriptedClient(HOST, "a", "b", "c", "d", "e", "f");
     ScriptedClient application = new ScriptedClient(APPLICATION, "a", "b");
     host.advanceMillis(10_000);
     application.advanceMillis(10_000);
 
-    assertThat(host.probed).hasSizeBetween(20, 26).containsOnly("a", "b");
+    assertThat(host.probed).hasSizeBetween(100, 110).containsOnly("a", "b");
     assertThat(application.probed).isEmpty();
   }
 

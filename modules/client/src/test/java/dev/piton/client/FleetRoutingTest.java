@@ -9,6 +9,7 @@ import dev.piton.client.FleetModel.Strategy;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,8 +27,17 @@ class FleetRoutingTest {
     for (Result result : new Result[] {healthy, routed}) {
       assertThat(result.maxShare()).isLessThan(1.5);
       assertThat(result.shareDeviation()).isLessThan(0.1);
-      assertThat(result.requestsPerJob()).isLessThan(2.8);
+      assertThat(result.requestsPerJob()).isLessThan(3);
     }
+  }
+
+  @Test
+  void hostsLeaveACacheThatStallsForHalfOfTheTime() {
+    Result unrouted = runModel(2, Fault.STALLS, FleetStrategies::createFixed);
+    Result routed = runModel(2, Fault.STALLS, FleetStrategies.Selector::new);
+
+    assertThat(unrouted.p99Millis()).isGreaterThan(300);
+    assertThat(routed.p99Millis()).isLessThan(150);
   }
 
   private static Result runModel(int cacheCount, Fault fault, Function<Host, Strategy> factory) {
