@@ -127,6 +127,11 @@ public final class RepositoryPath implements Comparable<RepositoryPath> {
     return text.length() > ancestor.text.length() && isWithin(ancestor);
   }
 
+  /** Returns whether {@code directory} holds this path directly. */
+  public boolean isChildOf(RepositoryPath directory) {
+    return isBelow(directory) && text.indexOf('/', directory.text.length() + 1) < 0;
+  }
+
   public byte[] toBytes() {
     return text.getBytes(UTF_8);
   }

@@ -28,6 +28,7 @@ import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class StagingSink implements FileSink, AutoCloseable {
   /** Above any speculative download, whose entries must stay in memory to be corrected. */
   private static final int MAX_BUFFERED_ENTRY_COUNT = 2 * Download.MAX_SPECULATIVE_FILE_COUNT;
+
+  private static final Comparator<IndexEntry> PATH_ORDER = Comparator.comparing(IndexEntry::path);
 
   /** An index entry, and the status of its file once that is written. */
   private static final class BufferedEntry {
@@ -57,6 +60,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
   private final Directory metadata;
   private final long generation = WorkspaceState.createGeneration();
   private final List<BufferedEntry> entries = new ArrayList<>();
+  private List<IndexEntry> keptEntries = List.of();
   private FilePipeline pipeline;
   private @Nullable IndexWriter index;
   private boolean isIndexComplete;
@@ -92,9 +96,9 @@ public final class StagingSink implements FileSink, AutoCloseable {
     finishIndex();
   }
 
-  /** Adds entries to the index whose files stay in the workspace. */
+  /** Adds entries to the index whose files stay in the workspace. They are in order. */
   void keepEntries(List<IndexEntry> keptEntries) {
-    keptEntries.forEach(entry -> entries.add(new BufferedEntry(entry)));
+    this.keptEntries = List.copyOf(keptEntries);
     areEntriesSorted = false;
   }
 
@@ -196,6 +200,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
   public void writeState(WorkspaceState state) {
     if (!isIndexComplete) {
       writeEntries();
+      writeKeptEntries(keptEntries.size());
       finishIndex();
     }
     writeFile(Layout.STATE, state.encode());
@@ -229,10 +234,18 @@ public final class StagingSink implements FileSink, AutoCloseable {
           Directory parent = cursor.findParent(entry.path());
           status = parent == null ? null : parent.findStatus(entry.path().getName());
         }
+        if (!keptEntries.isEmpty()) {
+          writeKeptEntries(-1 - Collections.binarySearch(keptEntries, entry, PATH_ORDER));
+        }
         getIndex().appendEntry(status == null ? entry : entry.withStatus(status, clockNanos));
       }
     }
     clearEntries();
+  }
+
+  private void writeKeptEntries(int count) {
+    keptEntries.subList(0, count).forEach(getIndex()::appendEntry);
+    keptEntries = keptEntries.subList(count, keptEntries.size());
   }
 
   private void clearEntries() {

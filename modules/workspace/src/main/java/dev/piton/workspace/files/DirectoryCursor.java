@@ -46,8 +46,11 @@ public final class DirectoryCursor implements AutoCloseable {
   }
 
   private @Nullable Directory moveToDirectory(RepositoryPath path, boolean createsMissing) {
-    // On the first descent most ancestors exist, and later most are new.
-    boolean expectsExisting = !createsMissing || levels.size() == 1;
+    // On the first descent most ancestors exist, and later most are new. In a job's process,
+    // looking
+    // first would cost a round trip for each.
+    boolean expectsExisting =
+        !createsMissing || (levels.size() == 1 && getDirectory() instanceof NativeDirectory);
     while (!path.isWithin(getPath())) {
       levels.removeLast().directory().close();
     }

@@ -27,10 +27,9 @@ public final class IndexWriter implements AutoCloseable {
   }
 
   public void appendEntry(IndexEntry entry) {
-    RepositoryPath entryParent = entry.path().getParent();
-    block.writeOptional(
-        entryParent.equals(parent) ? null : entryParent, (path, output) -> output.writePath(path));
-    parent = entryParent;
+    boolean hasSameParent = entry.path().isChildOf(parent);
+    parent = hasSameParent ? parent : entry.path().getParent();
+    block.writeOptional(hasSameParent ? null : parent, (path, output) -> output.writePath(path));
     entry.version().writeTo(block.writeString(entry.path().getName()));
     block.writeVarint(entry.fingerprint());
     if (block.getSizeBytes() >= BLOCK_BYTES) {

@@ -43,8 +43,7 @@ record SubtreeExchange(RepositoryPath path, long stagedInode) {
 
   private static long findInode(Directory staging, RepositoryPath path) {
     try (DirectoryCursor cursor = new DirectoryCursor(staging)) {
-      Directory parent = cursor.findParent(path);
-      FileStatus status = parent == null ? null : parent.findStatus(path.getName());
+      FileStatus status = cursor.ensureParent(path).findStatus(path.getName());
       return status == null ? 0 : status.inode();
     }
   }

@@ -98,7 +98,7 @@ public final class TreeListing {
       while (!path.isBelow(ancestors.getLast().path())) {
         ancestors.removeLast();
       }
-      for (RepositoryPath parent = path.getParent(); !ancestors.getLast().path().equals(parent); ) {
+      while (!path.isChildOf(ancestors.getLast().path())) {
         Members ancestor = ancestors.getLast();
         String name = path.getComponentBelow(ancestor.path());
         ancestor.directoryNames().add(name);
