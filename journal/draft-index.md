@@ -1,0 +1,62 @@
+# The draft index
+
+## Problem
+
+Any token that could create a draft could land it, and nothing listed drafts, so no review or merge queue could be enforced. The
+index had to answer a page by subject, path or state in 50 ms with a million drafts, keep the land rate within 10%, and include the
+drafts of the first release.
+
+## Layout
+
+| Option | Cost | Result |
+|---|---|---|
+| One key for each state, term and draft | A land moves every path key, and `open` becomes mostly tombstones, which a scan must step over | Not built |
+| Postings without state, filtered by reading each row | A busy directory with few open drafts reads every row | Not built |
+| Immutable postings, and one state byte per draft in blocks of 512, intersected newest first | A change of state writes four records and deletes none | Chosen |
+
+The worst case for the state blocks is a state that no draft has: 1,954 point reads, 13 ms at the store. Wrong guess: that the
+division in the byte loop dominated. Hoisting it left the p50 at 24 ms against 25 ms. Halving the step budget to 30,000 cut the
+three-condition query from 40 ms (p99 52) to 29 ms (p99 38), and its pages from 86 drafts to 57. The p99 of plain pages is not always
+under 50 ms: it was 53 and 80 ms for the first query after a start, at load averages of 24 and 56.
+
+## Event ids
+
+A counter is the obvious id, but a migration cannot reconstruct how old lands and old drafts interleaved: a land has no log index in
+the database. Replicas that migrated at different log positions would order the events differently, and a watcher that failed over
+would skip some. A log entry that builds the index would agree, but would stop lands for the whole build. Ids therefore derive from the
+log index, and an old land sits directly after its draft, also when it is replayed. New lands of drafts need their own entry type to
+be told apart.
+
+Checked with real processes: three stores of the first release were upgraded one at a time, the leader last, with drafts created and
+landed between the steps. All three gave the same 27 events, and `verify` found nothing. Migrating a million drafts and 900,000 lands
+took 146 s, on one thread.
+
+## Races
+
+- An abandon and a land can both pass their checks on the leader. The state machine refuses a batch that lands an abandoned draft,
+  and the batch's other lands are repeated.
+- A rebase created its drafts one by one, so a conflict in the upper draft would have superseded the lower one and started its CI.
+  Drafts are now staged, and one entry lists them all. That costs a rebase one more commit.
+- At first a rebase superseded only its source, so a retried rebase left two open drafts of one change, and a queue could land the
+  leftover after a revert. It now supersedes the change's open draft.
+- One event wakes every watcher, so charging memory after the read is too late for a 1 MiB message. A waiting read is limited to about 8 KiB,
+  and more needs a bulk read that is charged first. With 500 stalled watchers of distinct paths and eight such drafts, a default host
+  answered 100 of 100 reads of main, the slowest in 19 ms.
+
+## Land rate
+
+`DraftBenchmark`, 128 writers against the leader of three empty stores, alternately, on a shared 32-core machine. Each cell is the rate
+per second and the load average. The new build also has the other changes since the first release. The noise exceeds the 10% target, so
+these runs show no loss but do not prove that bound.
+
+| Build | 100,000 changes | 50,000 drafts, each created and landed |
+|---|---|---|
+| First release | 3,018 (61), 2,509 (67), 2,768 (70) | 1,065 (78), 854 (89), 1,052 (58) |
+| With the index | 3,056 (78), 3,533 (76), 4,120 (44) | 968 (59), 1,109 (54), 990 (34) |
+
+## A queue on a real repository
+
+pytest's history (7,979 changesets), three stores and two hosts, at a load average of 170. Twenty agents, each with a draft token for one of
+four directories, made three commits each with the CLI and waited for `examples/merge_queue.py`. The leader was killed three times.
+All 60 direct lands were refused. All 60 changes landed once, under the queue's subject, in 244 s, with 78 superseded drafts and none left open.
+`verify` found nothing.
