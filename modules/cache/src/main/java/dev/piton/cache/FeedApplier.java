@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class FeedApplier {
   /** The state of one connected subscription. */
   private static final class Source {
-    /** Whether its last event did not continue the position. */
-    boolean hasGap;
+    /** The first sequence of its last event. */
+    long eventSequence;
 
     Tip tipAtHeartbeat = Tip.GENESIS;
     long positionAtHeartbeat;
@@ -88,14 +88,11 @@ final class FeedApplier {
     if (event.changesets().isEmpty()) {
       applyHeartbeat(source);
     } else {
-      source.hasGap =
-          decodeTip(event.changesets().getFirst()).sequence()
-              > requireNonNull(position).sequence() + 1;
-      if (!source.hasGap) {
+      source.eventSequence = decodeTip(event.changesets().getFirst()).sequence();
+      long nextSequence = requireNonNull(position).sequence() + 1;
+      if (source.eventSequence <= nextSequence
+          || sources.values().stream().allMatch(other -> other.eventSequence > nextSequence)) {
         applyChangesets(event);
-      } else if (sources.values().stream().allMatch(other -> other.hasGap)) {
-        applyChangesets(event);
-        sources.values().forEach(other -> other.hasGap = false);
       } else {
         tips.observeTip(decodeTip(event.changesets().getLast()));
       }

@@ -6,6 +6,7 @@ import static dev.piton.cache.CacheFixtures.openCache;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryQuery;
@@ -13,10 +14,14 @@ import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
+import java.time.Duration;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FeedSubscriptionTest {
@@ -68,6 +73,53 @@ class FeedSubscriptionTest {
     } finally {
       firstPermits.release(LAND_COUNT);
       secondPermits.release(LAND_COUNT);
+    }
+  }
+
+  @Test
+  void gapIsSkippedOnlyWhenNoConnectedSourceCanFillIt() {
+    ScriptedFeeds feeds = new ScriptedFeeds();
+    try (CacheRepository region = openCache(feeds, Tier.REGION)) {
+      feeds.deliverEvent(0, FeedEvent.HEARTBEAT);
+      feeds.deliverEvent(1, FeedEvent.HEARTBEAT);
+      List<FeedEvent> events = Stream.generate(feeds::landEvent).limit(5).toList();
+
+      feeds.deliverEvent(0, events.get(1));
+      assertThat(region.readRecentTip().sequence()).isZero();
+      feeds.deliverEvent(1, events.get(0));
+      feeds.deliverEvent(1, events.get(1));
+      assertThat(region.readRecentTip().sequence()).isEqualTo(2);
+
+      feeds.deliverEvent(1, events.get(3));
+      assertThat(region.readRecentTip().sequence()).isEqualTo(2);
+      feeds.deliverEvent(0, events.get(4));
+      assertThat(region.readRecentTip().sequence()).isEqualTo(5);
+    }
+  }
+
+  /** Two feeds, to which the test's thread delivers each event. */
+  private static final class ScriptedFeeds extends InMemoryRepository {
+    private final List<Consumer<FeedEvent>> sinks = new CopyOnWriteArrayList<>();
+
+    @Override
+    public int getFeedSourceCount() {
+      return 2;
+    }
+
+    @Override
+    public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+      sinks.add(sink);
+      Deadline.after(Duration.ofHours(1)).sleepUntilExpired();
+    }
+
+    FeedEvent landEvent() {
+      Tip tip = landFiles(FileEdit.writeText("file", "after " + readMain().sequence()));
+      return new FeedEvent(List.of(readObject(tip.changeset())), List.of());
+    }
+
+    void deliverEvent(int sourceIndex, FeedEvent event) {
+      waitUntil(() -> sinks.size() == 2);
+      sinks.get(sourceIndex).accept(event);
     }
   }
 
