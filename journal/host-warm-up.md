@@ -40,3 +40,12 @@ methods that run once per file. The median checkout fell from 62 ms to 46.
 
 The costs are 7 s until readiness, and 27 MB more resident memory after 30 s. Hosts with several cores skip the warm-up, so a local cluster
 starts as fast as before.
+
+On 30 one-core machines at the peak load, with jobs in containers and regions 80 ms apart, the checkout p99 of the first 30 s was 340 ms and the slowest
+694, in one run that also had other changes. Readiness took 13 to 15 s there, and the jobs began 5 to 7 s after it.
+
+## Jobs that do not wait for readiness
+
+They share the core with the warm-up. With the peak load from the moment that the host listens, the slowest checkout took 2.3, 1.3 and 2.5 s, against
+1.2, 0.9 and 0.9 without a warm-up. Pausing between rounds while a real job runs gave 0.8, 2.0 and 2.4 s against 1.2, 1.4 and 1.0, at a load average of over 100.
+That is no clear gain, probably because the warm-up's compilations and its set-up continue, so it was dropped.
