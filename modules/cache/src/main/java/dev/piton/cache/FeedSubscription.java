@@ -41,10 +41,15 @@ final class FeedSubscription implements Runnable {
         while (index >= upstream.getFeedSourceCount()) {
           Thread.sleep(SOURCE_CHECK_MILLIS);
         }
+        long startNanos = System.nanoTime();
         followFeed();
         long backoffMillis =
             Math.min(MAX_BACKOFF_MILLIS, 1L << Math.clamp(2 * failureCount - 2, 0, 16));
-        Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
+        long delayMillis =
+            ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1);
+        // Counted from the attempt's start, so that one that waited out a partition is repeated at
+        // once.
+        Thread.sleep(Math.max(0, delayMillis - (System.nanoTime() - startNanos) / 1_000_000));
       }
     } catch (InterruptedException _) {
       // The cache is closed.

@@ -28,6 +28,11 @@ final class TipTracker {
   /** The newest tip whose objects the feed has delivered; null while there is no feed. */
   private volatile @Nullable Tip fedTip;
 
+  /**
+   * The last sequence for which a wait timed out. No reader waits until the feed has reached it.
+   */
+  private volatile long overdueSequence;
+
   Tip getNewestTip() {
     return newestTip;
   }
@@ -82,13 +87,19 @@ final class TipTracker {
   }
 
   void awaitFeed(long sequence) {
-    awaitCondition(
-        () -> {
-          Tip fed = fedTip;
-          return fed == null || fed.sequence() >= sequence;
-        },
-        feedAdvanced,
-        Deadline.after(FEED_TIMEOUT));
+    if (isFeedBehind(overdueSequence)) {
+      return;
+    }
+    awaitCondition(() -> !isFeedBehind(sequence), feedAdvanced, Deadline.after(FEED_TIMEOUT));
+    // A caller's sequence may not exist yet.
+    if (isFeedBehind(sequence) && sequence <= newestTip.sequence()) {
+      overdueSequence = sequence;
+    }
+  }
+
+  private boolean isFeedBehind(long sequence) {
+    Tip fed = fedTip;
+    return fed != null && fed.sequence() < sequence;
   }
 
   private void signalAfter(Runnable update, Condition condition) {

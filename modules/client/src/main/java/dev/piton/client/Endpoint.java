@@ -172,26 +172,30 @@ final class Endpoint {
 
   /**
    * Replaces the connections that do not respond to probes. A paused node accepts each connection
-   * and has all their handshakes to do when it resumes. So the data lanes wait for the control
-   * lane, and the interval grows with the outage, but stays short if {@code isUrgent}. The bulk
-   * lane is left alone, since an upload can delay a probe and cannot be repeated.
+   * and has all their handshakes to do when it resumes. So unless {@code isUrgent}, the interval
+   * grows with the outage, and the data lanes wait for the control lane. The bulk lane is left
+   * alone, since an upload can delay a probe and cannot be repeated.
    */
   void repairConnections(boolean isUrgent, Runnable onControlLaneReplaced) {
     LanePool control = getPool(Call.Lane.CONTROL);
     long idleNanos = control.getIdleNanos();
-    if (idleNanos > RECONNECT_IDLE_NANOS) {
-      long maxNanos = isUrgent ? MAX_URGENT_RECONNECT_INTERVAL_NANOS : MAX_RECONNECT_INTERVAL_NANOS;
-      control.reconnect(
-          Math.clamp(idleNanos / 20, MIN_RECONNECT_INTERVAL_NANOS, maxNanos),
-          onControlLaneReplaced);
-      return;
+    boolean isControlLaneIdle = idleNanos > RECONNECT_IDLE_NANOS;
+    long intervalNanos =
+        isUrgent
+            ? Math.clamp(
+                idleNanos / 100, MIN_RECONNECT_INTERVAL_NANOS, MAX_URGENT_RECONNECT_INTERVAL_NANOS)
+            : Math.clamp(idleNanos / 5, MIN_RECONNECT_INTERVAL_NANOS, MAX_RECONNECT_INTERVAL_NANOS);
+    if (isControlLaneIdle) {
+      control.reconnect(intervalNanos, onControlLaneReplaced);
     }
     for (Call.Lane lane : dataLanes) {
       LanePool pool = getPool(lane);
-      if (pool.getIdleNanos() > RECONNECT_IDLE_NANOS) {
-        pool.reconnect(RECONNECT_IDLE_NANOS, () -> {});
+      if (pool.getIdleNanos() > RECONNECT_IDLE_NANOS && (isUrgent || !isControlLaneIdle)) {
+        pool.reconnect(isControlLaneIdle ? intervalNanos : RECONNECT_IDLE_NANOS, () -> {});
       }
-      pool.probeIfIdle(IDLE_PROBE_NANOS);
+      if (!isControlLaneIdle) {
+        pool.probeIfIdle(IDLE_PROBE_NANOS);
+      }
     }
   }
 
