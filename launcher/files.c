@@ -88,11 +88,13 @@ int remove_tree(int directory, const char *name, bool removes_files) {
   struct file_status status;
   int result = read_status(directory, name, &status);
   if (result < 0 || status.is_mount_root) return result < 0 ? result : -EBUSY;
-  if (removes_files && S_ISDIR(status.mode) && (status.mode & S_IRWXU) != S_IRWXU) {
-    fchmodat(directory, name, (status.mode & 07777) | S_IRWXU, AT_SYMLINK_NOFOLLOW);
-  }
+  bool lacks_access = removes_files && S_ISDIR(status.mode) && (status.mode & S_IRWXU) != S_IRWXU;
+  mode_t mode = (status.mode & 07777) | S_IRWXU;
+  /* The C library needs /proc for this, so a directory that can be opened also gets fchmod. */
+  if (lacks_access) fchmodat(directory, name, mode, AT_SYMLINK_NOFOLLOW);
   int child = openat(directory, name, DIRECTORY_FLAGS);
   if (child < 0) return -errno;
+  if (lacks_access) fchmod(child, mode);
   struct buffer names = {0};
   result = list_directory(child, false, &names);
   for (size_t offset = 0; offset < names.size; offset += strlen(names.bytes + offset) + 1) {

@@ -25,11 +25,11 @@ static int descriptors[UINT16_MAX + 1];
 static size_t handle_count;
 static bool is_failed;
 
-/* What to remove if the command ends before its commit: directory/name/child, and an empty name. */
+/* What to remove if handle is closed before the commit: name/child in it, and an empty name. */
 static struct {
-  int directory;
+  int handle;
   char name[NAME_MAX + 1], child[NAME_MAX + 1];
-} cleanup = {.directory = -1};
+} cleanup = {.handle = -1};
 
 int find_descriptor(uint16_t handle) { return descriptors[handle] - 1; }
 
@@ -51,7 +51,20 @@ static int store_descriptor(uint16_t handle, int descriptor) {
   return 0;
 }
 
+static void run_cleanup(void) {
+  if (cleanup.handle < 0) return;
+  int directory = find_descriptor((uint16_t)cleanup.handle);
+  cleanup.handle = -1;
+  int container = openat(directory, cleanup.name, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  if (container < 0) return;
+  remove_tree(container, cleanup.child, true);
+  unlinkat(directory, cleanup.name, AT_REMOVEDIR);
+  close(container);
+}
+
 static int close_handle(uint16_t handle) {
+  if (handle == PARENT_HANDLE) return -EPERM;
+  if (handle == cleanup.handle) run_cleanup();
   int descriptor = find_descriptor(handle);
   descriptors[handle] = 0;
   return descriptor >= 0 && close(descriptor) != 0 ? -errno : 0;
@@ -63,7 +76,8 @@ static int open_parent(void) {
 }
 
 static int create_parent(void) {
-  if (target_name == NULL || find_descriptor(PARENT_HANDLE) >= 0) return -EPERM;
+  if (target_name == NULL) return -EPERM;
+  if (find_descriptor(PARENT_HANDLE) >= 0) return 0;
   for (char *end = parent_path; *end != '\0';) {
     end = strchrnul(end + 1, '/');
     char separator = *end;
@@ -98,9 +112,16 @@ static bool resolve_target(const char *argument, const char *working_directory, 
   return true;
 }
 
-/* Leaves target->path NULL if the arguments name no usable directory, which the host then reports. */
+/*
+ * Leaves target->path NULL if the arguments name no usable directory, which the host then reports.
+ * A repeated command keeps its target: the host may have changed what the argument resolves to.
+ */
 void open_target(char **arguments, const char *working_directory, struct target *target) {
   const char *argument = find_directory_argument(arguments);
+  if (target_name != NULL) {
+    *target = (struct target){argument, target_path, find_descriptor(PARENT_HANDLE) >= 0, false};
+    return;
+  }
   if (argument == NULL || !resolve_target(argument, working_directory, &target->is_absent)) return;
   const char *separator = strrchr(target_path, '/');
   if (!is_legal_name(separator + 1)) return;
@@ -117,22 +138,42 @@ void open_target(char **arguments, const char *working_directory, struct target 
   signal(SIGXFSZ, SIG_IGN);
 }
 
-static void clear_cleanup(void) {
-  if (cleanup.directory >= 0) close(cleanup.directory);
-  cleanup.directory = -1;
-}
-
 static int set_cleanup(const struct operation *operation) {
   if (!is_reachable_name(operation->header.handle, operation->name) || !is_legal_name(operation->data) ||
       strlen(operation->name) > NAME_MAX || strlen(operation->data) > NAME_MAX) {
     return -EPERM;
   }
-  clear_cleanup();
-  cleanup.directory = fcntl(find_descriptor(operation->header.handle), F_DUPFD_CLOEXEC, 0);
+  cleanup.handle = operation->header.handle;
   strcpy(cleanup.name, operation->name);
   strcpy(cleanup.child, operation->data);
   defer_cancellation(false);
   return 0;
+}
+
+/* Operations that were received before a signal still run, but no later one would finish the commit. */
+static int begin_commit(void) {
+  defer_cancellation(true);
+  if (received_signal) {
+    defer_cancellation(false);
+    return -EINTR;
+  }
+  cleanup.handle = -1;
+  return 0;
+}
+
+/* An absent name is left for the operation to report. */
+static bool is_non_directory(uint16_t handle, const char *name) {
+  struct stat status;
+  return fstatat(find_descriptor(handle), name, &status, AT_SYMLINK_NOFOLLOW) == 0 && !S_ISDIR(status.st_mode);
+}
+
+/* Only directories move into the parent, since the next command would follow a symlink there. */
+static bool is_permitted_rename(const struct operation *operation) {
+  struct operation_header header = operation->header;
+  return is_reachable_name(header.other_handle, operation->data) &&
+         !(header.other_handle == PARENT_HANDLE && is_non_directory(header.handle, operation->name)) &&
+         !(header.handle == PARENT_HANDLE && (header.value & RENAME_EXCHANGE) &&
+           is_non_directory(header.other_handle, operation->data));
 }
 
 static bool is_permitted(const struct operation *operation) {
@@ -140,8 +181,7 @@ static bool is_permitted(const struct operation *operation) {
   if (header.code < READ_STATUS) return header.handle != PARENT_HANDLE;
   if (header.code == READ_STATUS && operation->name[0] == '\0') return true;
   if (header.code >= WRITE_FILE || (header.code >= OPEN_FILE && header.handle == PARENT_HANDLE)) return false;
-  return is_reachable_name(header.handle, operation->name) &&
-         (header.code != RENAME || is_reachable_name(header.other_handle, operation->data));
+  return is_reachable_name(header.handle, operation->name) && (header.code != RENAME || is_permitted_rename(operation));
 }
 
 static int perform_operation(const struct operation *operation, struct buffer *reply) {
@@ -152,11 +192,7 @@ static int perform_operation(const struct operation *operation, struct buffer *r
   if (header.code == RESUME || header.code == CONFIRM) return 0;
   if (header.code == CREATE_PARENT) return create_parent();
   if (header.code == SET_CLEANUP) return set_cleanup(operation);
-  if (header.code == BEGIN_COMMIT) {
-    clear_cleanup();
-    defer_cancellation(true);
-    return 0;
-  }
+  if (header.code == BEGIN_COMMIT) return begin_commit();
   bool opens = header.code == OPEN_DIRECTORY || header.code == OPEN_FILE || header.code == CREATE_FILE;
   if (!is_permitted(operation) ||
       (opens && (header.other_handle == PARENT_HANDLE || find_descriptor(header.other_handle) >= 0))) {
@@ -188,16 +224,7 @@ void run_operation(const struct operation *operation) {
 
 /* Requires that no batch runs. The locks are held until the staged files are gone. */
 void release_target(void) {
-  if (cleanup.directory >= 0) {
-    int container = openat(cleanup.directory, cleanup.name, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
-    if (container >= 0) {
-      remove_tree(container, cleanup.child, true);
-      unlinkat(cleanup.directory, cleanup.name, AT_REMOVEDIR);
-      close(container);
-    }
-  }
-  clear_cleanup();
-  while (handle_count > 0) close_handle((uint16_t)--handle_count);
+  run_cleanup();
+  while (handle_count > PARENT_HANDLE + 1) close_handle((uint16_t)--handle_count);
   is_failed = false;
-  target_name = NULL;
 }

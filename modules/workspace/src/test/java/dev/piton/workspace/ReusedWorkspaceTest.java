@@ -264,6 +264,16 @@ class ReusedWorkspaceTest extends WorkspaceFixture {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listChangedPaths")
+  void subdirectoryKeepsItsMode(List<String> changedPaths) throws IOException {
+    checkOut(FILES);
+    Files.setAttribute(getRoot().resolve("app/deep"), "unix:mode", 0710);
+    repository.replaceFiles(editFiles(changedPaths, 1));
+    checkOutMain(false);
+    assertThat(Files.getAttribute(getRoot().resolve("app/deep"), "unix:mode")).isEqualTo(040710);
+  }
+
   @Test
   void directoryKeepsItsExtendedAttributes() throws IOException {
     assumeTrue(Files.getFileStore(parent).supportsFileAttributeView("user"));

@@ -31,6 +31,7 @@ final class JobSession implements HostedJob, CheckoutTarget {
   private final JobChannel channel;
   private final JobRequest request;
   private @Nullable ChangesetId pinnedMain;
+  private boolean hasDownloadMemory;
 
   JobSession(Repository repository, Queries queries, Exchange exchange) {
     this.repository = repository;
@@ -83,8 +84,16 @@ final class JobSession implements HostedJob, CheckoutTarget {
       throw new DeclinedException(
           "directory=" + TerminalText.escapeLine(directory.toString()) + " cannot be opened");
     }
-    exchange.reserveResponseMemory(Long.MAX_VALUE);
+    CheckoutTarget.checkEncoding(getPath());
     return this;
+  }
+
+  @Override
+  public void reserveDownloadMemory() {
+    if (!hasDownloadMemory) {
+      exchange.reserveResponseMemory(Long.MAX_VALUE);
+      hasDownloadMemory = true;
+    }
   }
 
   @Override

@@ -3,10 +3,12 @@ package dev.piton.workspace.checkout;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.DisplacedTree;
@@ -67,14 +69,26 @@ public final class Checkout {
     }
   }
 
-  /** {@code target} is the request's directory. */
+  /**
+   * {@code target} is the request's directory. If a host's memory is in use, the checkout unwinds,
+   * waits for it and starts again.
+   */
   public static Base checkOut(
       Repository repository,
       CheckoutRequest request,
       Download.Progress progress,
-      CheckoutTarget target)
-      throws IOException {
-    try (Download download = new Download(repository, request.revision(), request.paths())) {
+      CheckoutTarget target) {
+    return RequestContext.getCurrent()
+        .computeWithMemory(() -> runAttempt(repository, request, progress, target));
+  }
+
+  private static Base runAttempt(
+      Repository repository,
+      CheckoutRequest request,
+      Download.Progress progress,
+      CheckoutTarget target) {
+    try (var _ = MemoryCharge.openScope();
+        Download download = new Download(repository, request.revision(), request.paths())) {
       Checkout checkout = new Checkout(repository, request, download, progress);
       try (Directory parent = target.findParent()) {
         if (parent != null) {
@@ -86,6 +100,8 @@ public final class Checkout {
       try (Directory parent = target.createParent()) {
         return checkout.checkOutChild(parent, target);
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -95,6 +111,7 @@ public final class Checkout {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       FileStatus status = attempt == 0 && target.wasAbsent() ? null : parent.findStatus(name);
       if (status == null) {
+        target.reserveDownloadMemory();
         try (StagingArea staging = StagingArea.create(parent)) {
           Base base = stageFiles(staging.getDirectory());
           if (staging.publishAs(name)) {
@@ -106,6 +123,7 @@ public final class Checkout {
       }
       try (LockedWorkspace workspace = LockedWorkspace.lockChild(parent, name)) {
         if (workspace != null) {
+          target.reserveDownloadMemory();
           workspace.setWorkingDirectory(path, request.workingDirectory());
           workspace.setSaveListener(progress::reportSavedFile);
           return replaceExisting(parent, name, workspace);

@@ -24,10 +24,21 @@ public interface CheckoutTarget {
   /** Creates the missing directories above the target, and opens its parent. */
   Directory createParent() throws IOException;
 
+  /** Precedes each download, and follows the wait for a workspace's lock. */
+  default void reserveDownloadMemory() {}
+
+  /** Java decodes other bytes as U+FFFD, so {@code path} would name another file. */
+  static void checkEncoding(Path path) {
+    if (path.toString().indexOf(0xfffd) >= 0) {
+      throw new WorkspaceException("directory=" + path + " is not named in UTF-8");
+    }
+  }
+
   /** {@code directory} may name the target through a symlink, or as "." or "..". */
   static CheckoutTarget ofLocal(Path directory, SystemCalls calls) throws IOException {
     boolean isAbsent = !directory.toFile().exists();
     Path path = isAbsent ? directory : directory.toRealPath();
+    checkEncoding(path);
     Path parent = path.getParent();
     if (parent == null) {
       throw new WorkspaceException("directory=/ cannot be a workspace");

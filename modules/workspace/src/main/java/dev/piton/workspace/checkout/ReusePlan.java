@@ -112,6 +112,13 @@ final class ReusePlan {
         .anyMatch(file -> file.getValue().isMountRoot() && file.getKey().isWithin(subtree));
   }
 
+  List<FileStatus> listDirectoriesWithin(RepositoryPath subtree) {
+    return listing.getDirectories().entrySet().stream()
+        .filter(directory -> directory.getKey().isWithin(subtree))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
   List<IndexEntry> listKeptWithin(RepositoryPath subtree) {
     return kept.stream().filter(entry -> entry.path().isWithin(subtree)).toList();
   }

@@ -70,6 +70,8 @@ final class StagingArea implements AutoCloseable {
 
   private static @Nullable StagingArea tryCreate(
       Directory parent, String containerName, int userId) {
+    String name = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    parent.setCleanup(containerName, name);
     boolean isNew = parent.createDirectory(containerName, 0700);
     Directory container = parent.openDirectory(containerName);
     Directory directory = null;
@@ -87,8 +89,6 @@ final class StagingArea implements AutoCloseable {
         }
         removeStaleDirectories(container);
       }
-      String name = Long.toHexString(ThreadLocalRandom.current().nextLong());
-      parent.setCleanup(containerName, name);
       directory = container.ensureDirectory(name);
       if (container.tryLockChild(name, directory)) {
         area = new StagingArea(parent, containerName, container, name, directory);

@@ -6,15 +6,19 @@ import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.model.FileMode;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.IgnoreRules;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.DisplacedTree;
 import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.Transaction;
@@ -142,7 +146,17 @@ final class WorkspaceReuse {
   private boolean canExchange(RepositoryPath subtree) {
     return !workspace.holdsWorkingDirectory(subtree.toString())
         && !untracked.hasKeptFileWithin(subtree)
-        && !plan.hasMountWithin(subtree);
+        && !plan.hasMountWithin(subtree)
+        && hasDefaultAccess(plan.listDirectoriesWithin(subtree));
+  }
+
+  /** An exchange recreates {@code directories}, with the access that the metadata directory got. */
+  private boolean hasDefaultAccess(List<FileStatus> directories) {
+    if (directories.isEmpty()) {
+      return true;
+    }
+    FileStatus expected = workspace.getMetadata().getStatus();
+    return directories.stream().allMatch(expected::hasSameOwnersAndMode);
   }
 
   private boolean tryExchange(Directory parent, String name, RepositoryPath subtree) {
@@ -200,6 +214,7 @@ final class WorkspaceReuse {
               workspace.getRoot(), workspace.getExecutableBit(), plan.outgoing, Map.of()),
           List.of());
     }
+    reservePublicationMemory(linked);
     linkFiles(staging, linked);
     WorkspaceException.checkNotInterrupted();
     untracked.removeFiles(request.discardsLocalData());
@@ -207,6 +222,17 @@ final class WorkspaceReuse {
       workspace.getMetadata().removeTree(Layout.SAVED);
       workspace.getMetadata().removeFile(Layout.FORCED);
     }
+  }
+
+  /** A host must refuse before the publication, which reads an entry and a name for each file. */
+  private void reservePublicationMemory(List<IndexEntry> linked) {
+    MemoryCharge.holdTransientBytes(
+        2
+            * Stream.concat(
+                    Stream.concat(linked.stream(), plan.outgoing.stream()).map(IndexEntry::path),
+                    plan.incoming.stream().map(TreeDiff.Difference::path))
+                .mapToLong(MemoryCharge::estimateFileBytes)
+                .sum());
   }
 
   /** A build tool takes a source file as unchanged unless it is strictly newer than the output. */
@@ -235,9 +261,17 @@ final class WorkspaceReuse {
     }
   }
 
-  /** Adding and removing a link changes a file's status, so its fingerprint is taken again. */
   private void finishExchange(LockedWorkspace published, List<IndexEntry> linked) {
     DisplacedTree.removeFiles(published, plan.statuses);
+    try {
+      refreshFingerprints(published, linked);
+    } catch (SystemCallException | PitonException _) {
+      // The checkout is complete. Without the fingerprints, the next command hashes those files.
+    }
+  }
+
+  /** Adding and removing a link changes a file's status, so its fingerprint is taken again. */
+  private void refreshFingerprints(LockedWorkspace published, List<IndexEntry> linked) {
     if (linked.isEmpty()) {
       return;
     }
@@ -253,11 +287,15 @@ final class WorkspaceReuse {
       }
     }
     WorkspaceState state = requireNonNull(published.recoverState());
-    List<IndexEntry> entries = published.readIndex(state, () -> repository);
-    published.replaceIndex(
-        state,
-        writer ->
-            entries.forEach(
-                entry -> writer.appendEntry(refreshed.getOrDefault(entry.path(), entry))));
+    try (IndexReader index =
+        new IndexReader(published.getMetadata(), Layout.INDEX, state.generation())) {
+      published.replaceIndex(
+          state,
+          writer -> {
+            for (IndexEntry entry; (entry = index.readEntry()) != null; ) {
+              writer.appendEntry(refreshed.getOrDefault(entry.path(), entry));
+            }
+          });
+    }
   }
 }

@@ -152,11 +152,7 @@ public abstract sealed class Directory implements AutoCloseable
    * project. Those decide who may use a directory, and what its new files inherit.
    */
   public final boolean hasSameAccess(Directory other) {
-    FileStatus status = getStatus();
-    FileStatus otherStatus = other.getStatus();
-    return status.ownerId() == otherStatus.ownerId()
-        && status.groupId() == otherStatus.groupId()
-        && status.mode() == otherStatus.mode()
+    return getStatus().hasSameOwnersAndMode(other.getStatus())
         && readAccessAttributes().equals(other.readAccessAttributes());
   }
 

@@ -58,6 +58,12 @@ public final class JobChannel {
 
   private static final int WEIGHT_BYTES = 4 << 10;
 
+  /** A command may hold a few replies at once, beside what it parses from them. */
+  private static final long REPLY_SIZE_FACTOR = 4;
+
+  /** Above the limit of any file system. A name is copied into paths and messages. */
+  private static final int MAX_NAME_BYTES = 4 << 10;
+
   /** One operation. {@code name} has the encoding of {@link FileNames}. */
   record Request(
       JobOperation operation,
@@ -82,6 +88,13 @@ public final class JobChannel {
     /** Returns a new view of the bytes. */
     ByteBuffer wrapBytes() {
       return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    String decodeName(int offset, int length) {
+      if (length > MAX_NAME_BYTES) {
+        throw PitonException.invalidRequest("the job sent a name of size_bytes=" + length);
+      }
+      return FileNames.decodeName(bytes, offset, length);
     }
   }
 
@@ -250,7 +263,7 @@ public final class JobChannel {
         throw new IOException("a reply has size_bytes=" + sizeBytes);
       }
       try {
-        MemoryCharge.holdTransientBytes(sizeBytes);
+        MemoryCharge.holdTransientBytes(REPLY_SIZE_FACTOR * sizeBytes);
       } catch (PitonException e) {
         input.skipNBytes(sizeBytes);
         dropPending(prefix.getInt(0));
@@ -281,7 +294,7 @@ public final class JobChannel {
     int errno = report.getInt();
     JobOperation operation = JobOperation.ofCode(report.getInt());
     UnaryOperator<String> describer = describers.get(report.getInt());
-    String name = FileNames.decodeName(reply.bytes(), report.position(), report.remaining());
+    String name = reply.decodeName(report.position(), report.remaining());
     return new SystemCallException(operation.verb, describer.apply(name), errno);
   }
 

@@ -24,13 +24,25 @@ public final class MemoryCharge {
     return ScopedValue.where(CURRENT, new MemoryCharge());
   }
 
-  /** Charges until the command ends. Throws TOO_LARGE or OVERLOADED. */
+  /** Charges until the command or its scope ends. Throws TOO_LARGE or OVERLOADED. */
   public static void addBytes(long sizeBytes) {
     if (CURRENT.isBound()) {
       MemoryCharge charge = CURRENT.get();
+      RequestContext.getCurrent().holdMemory(charge.heldBytes + sizeBytes);
       charge.heldBytes += sizeBytes;
-      RequestContext.getCurrent().holdMemory(charge.heldBytes);
     }
+  }
+
+  /** Ends the charges that were made since it was opened. */
+  public interface Scope extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  public static Scope openScope() {
+    MemoryCharge charge = CURRENT.orElse(new MemoryCharge());
+    long previousBytes = charge.heldBytes;
+    return () -> charge.heldBytes = previousBytes;
   }
 
   public static void addFile(RepositoryPath path) {
@@ -46,7 +58,8 @@ public final class MemoryCharge {
     addBytes(PARSED_SIZE_FACTOR * sizeBytes);
   }
 
-  static void holdTransientBytes(long sizeBytes) {
+  /** Afterwards, charges of {@code sizeBytes} in all cannot fail. */
+  public static void holdTransientBytes(long sizeBytes) {
     addBytes(sizeBytes);
     addBytes(-sizeBytes);
   }

@@ -13,9 +13,15 @@ final class RemoteDirectory extends Directory {
   /** A string, its status, and their nodes in a map and a list. */
   private static final int NAME_OVERHEAD_BYTES = 220;
 
+  /** Whoever descends holds a path and stack frames for each open directory. */
+  private static final int OPEN_OVERHEAD_BYTES = 512;
+
+  private static final int PATH_COPY_COUNT = 3;
+
   private final JobChannel channel;
   private final int effectiveUserId;
   private final int handle;
+  private long chargedBytes = OPEN_OVERHEAD_BYTES;
   private boolean isClosed;
 
   private RemoteDirectory(
@@ -39,8 +45,11 @@ final class RemoteDirectory extends Directory {
   }
 
   private RemoteDirectory createChild(String name) {
+    long childBytes = chargedBytes + PATH_COPY_COUNT * (name.length() + 1L);
+    MemoryCharge.addBytes(childBytes);
     RemoteDirectory child =
         new RemoteDirectory(channel, this, name, effectiveUserId, channel.allocateHandle());
+    child.chargedBytes = childBytes;
     channel.setDescriber(child.handle, child::describeChild);
     return child;
   }
@@ -145,7 +154,7 @@ final class RemoteDirectory extends Directory {
     while (data.get() != 0) {}
     int length = data.position() - 1 - start;
     MemoryCharge.addBytes(NAME_OVERHEAD_BYTES + 2L * length);
-    return FileNames.decodeName(reply.bytes(), start, length);
+    return reply.decodeName(start, length);
   }
 
   @Override
@@ -217,6 +226,7 @@ final class RemoteDirectory extends Directory {
     if (!isClosed) {
       isClosed = true;
       channel.closeHandle(handle);
+      MemoryCharge.addBytes(handle == JobChannel.PARENT_HANDLE ? 0 : -chargedBytes);
     }
   }
 

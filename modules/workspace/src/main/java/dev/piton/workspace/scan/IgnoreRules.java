@@ -110,7 +110,9 @@ public final class IgnoreRules implements AutoCloseable {
       Set<RepositoryPath> paths = new HashSet<>();
       for (RepositoryPath selected : state.paths()) {
         for (RepositoryPath path = selected; !path.isRoot(); path = path.getParent()) {
-          paths.add(path.getParent().resolve(FILE_NAME));
+          if (paths.add(path.getParent().resolve(FILE_NAME))) {
+            MemoryCharge.addFile(path);
+          }
         }
       }
       Map<RepositoryPath, byte[]> files = new HashMap<>();
@@ -123,6 +125,7 @@ public final class IgnoreRules implements AutoCloseable {
             public void visitEntry(RepositoryPath path, TreeValue value) {
               if (value instanceof TreeValue.File file && file.mode() != FileMode.SYMLINK) {
                 Limits.checkLimit(path + " size_bytes", file.sizeBytes(), MAX_FILE_BYTES);
+                MemoryCharge.addBytes(file.sizeBytes());
                 blobs.put(path, file.blob());
               }
             }

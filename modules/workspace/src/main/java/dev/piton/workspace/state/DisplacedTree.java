@@ -5,6 +5,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import java.util.List;
 import java.util.Map;
 
@@ -46,7 +47,8 @@ public final class DisplacedTree {
   /** For {@code verifiedStatuses}, see {@link TreeListing#scanFiles}. Idempotent. */
   public static void removeFiles(
       LockedWorkspace workspace, Map<RepositoryPath, FileStatus> verifiedStatuses) {
-    try (Directory displaced = workspace.getMetadata().findDirectory(NAME)) {
+    try (var _ = MemoryCharge.openScope();
+        Directory displaced = workspace.getMetadata().findDirectory(NAME)) {
       if (displaced == null) {
         return;
       }

@@ -13,6 +13,7 @@ import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class LockedWorkspace implements AutoCloseable {
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** A path of one or two bytes becomes several objects. */
+  private static final long STATE_SIZE_FACTOR = 64;
 
   private final Directory root;
   private final ExecutableBit executableBit = new ExecutableBit(this::getMetadata);
@@ -178,6 +182,7 @@ public final class LockedWorkspace implements AutoCloseable {
     }
     Transaction.finishInterrupted(this);
     byte[] bytes = Directories.findContent(getMetadata(), Layout.STATE);
+    MemoryCharge.addBytes(bytes == null ? 0 : STATE_SIZE_FACTOR * bytes.length);
     try {
       return bytes == null ? null : WorkspaceState.decode(bytes);
     } catch (CorruptDataException e) {

@@ -1,0 +1,227 @@
+package dev.piton.systemtests.launcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.systemtests.harness.CommandResult;
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.RunningCommand;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
+import dev.piton.systemtests.harness.TestNode;
+import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.WorkspaceState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Hosted commands at the limits of the host's memory and of the job's container. */
+class HostedFaultsTest {
+  /** Its budgets are 12 MiB, and one request may hold 24 MiB. */
+  @AutoClose
+  private static final TestCluster CLUSTER =
+      TestCluster.start("--regions", 1, "--hosts", 1, "--host-heap", "96 MiB");
+
+  private static Path launcher;
+  private static String oldRevision;
+  private static String newRevision;
+
+  private Path directory;
+
+  @BeforeAll
+  static void copyLauncherAndLandFiles() throws IOException {
+    assumeTrue(Files.readAllBytes(Distribution.getExecutable())[0] != '#', "no C compiler");
+    launcher = Files.copy(Distribution.getExecutable(), CLUSTER.allocatePath());
+    Map<String, String> files = new HashMap<>(Map.of("small/a/file", "old", "small/b/file", "old"));
+    // Long paths take more of the host's memory.
+    String name = "n".repeat(200);
+    IntStream.range(0, 8000)
+        .forEach(index -> files.put("many/" + index % 4 + "/" + name + index, "old"));
+    CLUSTER.getApi(CLUSTER.findLeader()).landManyFiles("Old", files);
+    oldRevision = CLUSTER.getApi().readTip();
+    newRevision =
+        CLUSTER
+            .getApi()
+            .landFiles("New", Map.of("small/a/file", "new", "small/b/file", "new", "many/new", ""));
+  }
+
+  @BeforeEach
+  void createDirectory() throws IOException {
+    directory = Files.createDirectory(CLUSTER.allocatePath());
+  }
+
+  /** In {@code script}, {@code $0} is the launcher alone and {@code $1} the distribution's. */
+  private TestCommand createScript(String script) {
+    return TestCommand.of("bash", "-ec", script, launcher, Distribution.getExecutable())
+        .inDirectory(directory)
+        .withVariables(CLUSTER.getClientVariables())
+        .withVariable("PITON_URL", CLUSTER.getFirstHost().socketUrl())
+        .withVariable("OLD", oldRevision)
+        .withVariable("NEW", newRevision);
+  }
+
+  @Test
+  void stateThatExpandsInMemoryIsRefused() throws IOException {
+    createScript("\"$0\" checkout out small; touch out/untracked").runSuccessfully();
+    List<RepositoryPath> deepPaths =
+        IntStream.range(0, 40)
+            .mapToObj(index -> RepositoryPath.of(index + "/a".repeat(2000)))
+            .toList();
+    for (List<RepositoryPath> paths :
+        List.of(Collections.nCopies(1_400_000, RepositoryPath.of("a")), deepPaths)) {
+      Path stateFile = directory.resolve("out/.piton/state");
+      WorkspaceState state = WorkspaceState.decode(Files.readAllBytes(stateFile));
+      Base base = new Base(ChangesetId.parse(newRevision), 2L);
+      Files.write(stateFile, WorkspaceState.of(base, paths, state.generation()).encode());
+
+      CommandResult result = createScript("\"$0\" checkout out small --keep-ignored").run();
+
+      assertThat(result.assertExitCode(1).stderr()).contains("too large for the host cache");
+    }
+    createScript("\"$0\" cat small/a/file").runSuccessfully();
+  }
+
+  /** The job's only reply is the report of a deferred failure, with a name that is not UTF-8. */
+  @ParameterizedTest
+  @ValueSource(ints = {5 << 20, 23 << 20})
+  void oversizedReplyIsRefused(int replyBytes) throws IOException {
+    byte[] request = "0\0\0\0\0/\0out\0/out\0checkout\0out\0".getBytes(UTF_8);
+    int hasParentFlag = 4;
+    ByteBuffer body =
+        ByteBuffer.allocate(16 + request.length + replyBytes).order(ByteOrder.LITTLE_ENDIAN);
+    body.putInt(hasParentFlag).putInt(request.length).put(request);
+    body.putInt(Integer.MIN_VALUE).putInt(replyBytes).put(new byte[12]);
+    Arrays.fill(body.array(), body.position(), body.limit(), (byte) 0xff);
+    Files.write(directory.resolve("body"), body.array());
+    String script =
+        """
+        curl -s -o response -H "Authorization: Bearer $PITON_TOKEN" -H Expect: --data-binary @body \\
+          --unix-socket "${PITON_URL#unix://}" http://localhost/v1/rpc/command-1-checkout || true
+        "$0" cat small/a/file
+        """;
+    createScript(script).runSuccessfully();
+  }
+
+  @Test
+  void workspaceThatIsTooLargeIsRefusedBeforeItChanges() {
+    createScript("\"$0\" checkout out many small --rev $OLD").runSuccessfully();
+    CommandResult result = createScript("\"$0\" checkout out many small --rev $NEW").run();
+    assertThat(result.assertExitCode(1).stderr()).contains("too large for the host cache");
+    assertThat(directory.resolve("out/small/a/file")).hasContent("old");
+  }
+
+  @Test
+  void checkoutsThatExceedTheMemoryTogetherWaitForIt() {
+    String script =
+        """
+        for revision in $OLD $NEW; do
+          seq 4 | xargs -P 4 -I{} "$0" checkout out{} many/0 small --rev $revision
+        done
+        """;
+    createScript(script).runSuccessfully();
+  }
+
+  @Test
+  void jobsThatWaitForALockDoNotDelayOthers() {
+    String script =
+        """
+        "$0" checkout locked small
+        exec 9<locked; flock 9
+        for index in $(seq 16); do "$0" checkout locked small 9<&- & jobs+=($!); done
+        for index in $(seq 20); do "$0" checkout other small; done
+        flock -u 9
+        for job in "${jobs[@]}"; do wait "$job"; done
+        """;
+    createScript(script).runSuccessfully();
+  }
+
+  @Test
+  void directoryThatIsNotNamedInUtf8IsRefusedAsInAJvm() {
+    for (String program : List.of("\"$0\"", "PITON_DAEMON=off \"$1\"")) {
+      CommandResult result = createScript(program + " checkout $'\\xff' small").run();
+      assertThat(result.assertExitCode(1).stderr()).contains("is not named in UTF-8");
+      assertThat(directory).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void outputResumesAtItsTipAfterTheHostIsKilled() throws IOException {
+    String text = "0123456789abcde\n".repeat(300_000);
+    CLUSTER.getApi().landFiles("Large", Map.of("large", text));
+    String script =
+        """
+        set -o pipefail; mkfifo resume
+        "$0" cat large | { dd bs=1 count=1; touch started; cat resume; cat; }
+        """;
+    try (RunningCommand job = createScript(script).start()) {
+      Polling.waitUntil("the first byte", () -> Files.exists(directory.resolve("started")));
+      CLUSTER.getApi().landFiles("Replace", Map.of("large", "replaced"));
+      TestNode host = CLUSTER.getFirstHost();
+      CLUSTER.stopNode(host, Signal.KILL);
+      CLUSTER.startNode(host);
+      CLUSTER.waitUntilReady(host);
+      Files.writeString(directory.resolve("resume"), "");
+      assertThat(job.waitForExit().assertExitCode(0).getStdout().equals(text)).isTrue();
+    }
+  }
+
+  /** The container has a read-only root, no /proc and another user. Each inode runs out in turn. */
+  @Test
+  void fullDiskInAContainerLeavesTheOldCheckoutOrTheNewOne() {
+    assumeTrue(
+        createScript("unshare --mount chroot --userspec=1234:1234 / true").run().exitCode() == 0,
+        "needs the rights to mount and to change the user");
+    String script =
+        """
+        mkdir -p root/work; cp "$0" root/piton; touch root/socket
+        mount --bind root root; mount -o remount,bind,ro root
+        mount --bind "${PITON_URL#unix://}" root/socket
+        mount -t tmpfs -o uid=1234,nr_inodes=1000 tmpfs root/work
+        check_out() {
+          PITON_URL=unix:///socket chroot --userspec=1234:1234 root /piton checkout /work/out small --clean --rev "$1"
+        }
+        for kind in absent empty reused; do
+          for free_count in $(seq 0 99); do
+            rm -rf root/work/out
+            if [ $kind = empty ]; then install -d -o 1234 -g 1234 root/work/out; fi
+            if [ $kind = reused ]; then check_out $OLD; fi
+            before=$(cat root/work/out/small/*/file 2>/dev/null || true)
+            mount -o remount,nr_inodes=$(($(stat -f -c '%c - %d' root/work) + free_count)) root/work
+            status=0; check_out $NEW 2>error || status=$?
+            mount -o remount,nr_inodes=1000 root/work
+            after=$(cat root/work/out/small/*/file 2>/dev/null || true)
+            test ! -e root/work/.piton-staging-1234
+            if [ $status = 0 ]; then break; fi
+            grep 'no space' error
+            test "$after" = "$before"
+          done
+          test "$after" = newnew
+        done
+        mkdir -p root/work/out/cache/child; chown -R 1234 root/work/out/cache; chmod 555 root/work/out/cache
+        check_out $NEW
+        test ! -e root/work/out/cache
+        """;
+    createScript("unshare --mount bash -exc \"$SCRIPT\" \"$0\"")
+        .withVariable("SCRIPT", script)
+        .runSuccessfully();
+  }
+}
