@@ -26,6 +26,7 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.Manifest;
 import dev.piton.model.PitonException;
@@ -243,7 +244,17 @@ public class HttpRepository implements Repository {
 
   /** Calls {@code rpc} with the token of {@code caller}, or if that is null, the client's own. */
   public <Q, A> A callRpc(Rpc<Q, A> rpc, @Nullable Caller caller, Q request) {
-    return rpc.answerCodec().decode(router.exchange(createCall(rpc, caller, request)));
+    try {
+      return rpc.answerCodec().decode(router.exchange(createCall(rpc, caller, request)));
+    } catch (PitonException e) {
+      // An earlier release lacks the call. Its 404 must not pass for the absence of an object.
+      if (e.getCode() == ErrorCode.NOT_FOUND
+          && String.valueOf(e.getMessage()).startsWith("endpoint=")) {
+        throw PitonException.unavailable(
+            "nodes=" + router + " must be upgraded: " + e.getMessage(), e);
+      }
+      throw e;
+    }
   }
 
   private static <Q> Call createCall(Rpc<Q, ?> rpc, @Nullable Caller caller, Q request) {
@@ -259,7 +270,7 @@ public class HttpRepository implements Repository {
         "POST",
         rpc.path(),
         kind,
-        Headers.BINARY_TYPE,
+        Headers.RPC_TYPE,
         rpc.requestCodec().encode(request),
         caller == null ? null : caller.token());
   }

@@ -56,6 +56,11 @@ public interface ReplicatedLog extends AutoCloseable {
     return findClockSkew().map(skew -> Instant.now().minus(skew));
   }
 
+  /** Returns the voters that ran release 0.1.0 when they last answered. Contacts no peer. */
+  default List<String> listOutdatedVoters() {
+    return List.of();
+  }
+
   /** Returns the replica's state, for metrics and operators. */
   LogStatus getStatus();
 

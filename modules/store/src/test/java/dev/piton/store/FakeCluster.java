@@ -36,6 +36,7 @@ final class FakeCluster implements AutoCloseable {
   private final List<PendingEntry> pendingEntries = new ArrayList<>();
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private volatile int leaderIndex;
+  private volatile List<String> outdatedVoterIds = List.of();
   private long term = 1;
   private boolean isHoldingProposals;
 
@@ -93,6 +94,10 @@ final class FakeCluster implements AutoCloseable {
   /** The replica applies entries only when it takes a read index. */
   synchronized void delayReplica(int index) {
     replicas.get(index).isLagging = true;
+  }
+
+  void setOutdatedVoters(String... voterIds) {
+    outdatedVoterIds = List.of(voterIds);
   }
 
   synchronized void holdProposals() {
@@ -248,6 +253,11 @@ final class FakeCluster implements AutoCloseable {
       LogStatus.Role role = index == leaderIndex ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
       return new LogStatus(
           role, 0, getLeaderId().orElseThrow(), 0, 0, 0, 0, List.of(), List.of(), 0L, 0, 0);
+    }
+
+    @Override
+    public List<String> listOutdatedVoters() {
+      return outdatedVoterIds;
     }
 
     @Override

@@ -20,6 +20,10 @@ public final class Headers {
   public static final String ISOLATED = "Piton-Isolated";
 
   public static final String BINARY_TYPE = "application/octet-stream";
+
+  /** The type of an RPC whose sender decodes a replayed land, which release 0.1.0 does not. */
+  public static final String RPC_TYPE = BINARY_TYPE + ";version=2";
+
   public static final String JSON_TYPE = "application/json";
 
   /**

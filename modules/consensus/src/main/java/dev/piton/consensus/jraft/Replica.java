@@ -272,6 +272,11 @@ public final class Replica implements ReplicatedLog {
     return gate.findClockSkew(storage.getMembership().voterIds());
   }
 
+  @Override
+  public List<String> listOutdatedVoters() {
+    return gate.listOutdatedVoters(storage.getMembership().getAllVoterIds());
+  }
+
   /** Without a leader nothing can be applied, so a replica with an open gate is not behind. */
   private boolean isRecovering(Optional<String> leaderId) {
     return !gate.isOpen() || (!backlog.hasCaughtUp() && leaderId.isPresent());

@@ -26,6 +26,11 @@ public record PeerState(
     long timeMillis,
     LogPosition syncedPosition,
     List<String> configuredIds) {
+  /** Returns whether the replica runs release 0.1.0: any later one lists at least itself. */
+  boolean isOutdated() {
+    return configuredIds.isEmpty();
+  }
+
   public byte[] encode() {
     return Binary.encode(output -> {
       output.writeLong(term);

@@ -22,6 +22,7 @@ final class Prober {
   private final TransportClient client;
   private final PeerClocks clocks;
   private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> outdatedPeerIds = ConcurrentHashMap.newKeySet();
 
   Prober(TransportClient client, PeerClocks clocks) {
     this.clocks = clocks;
@@ -47,8 +48,18 @@ final class Prober {
         .thenApply(response -> {
           PeerState state = decodeResponse(response);
           clocks.recordSample(peerId, state.timeMillis(), startNanos, System.nanoTime());
+          if (state.isOutdated()) {
+            outdatedPeerIds.add(peerId);
+          } else {
+            outdatedPeerIds.remove(peerId);
+          }
           return state;
         });
+  }
+
+  /** Returns whether the last answer of {@code peerId} was {@link PeerState#isOutdated}. */
+  boolean isOutdated(String peerId) {
+    return outdatedPeerIds.contains(peerId);
   }
 
   static Set<String> decodeRequest(byte[] request) throws IOException {

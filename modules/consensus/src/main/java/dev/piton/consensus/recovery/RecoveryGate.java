@@ -110,6 +110,11 @@ public final class RecoveryGate {
     return clocks.findSkew(voterIds, System.currentTimeMillis(), System.nanoTime());
   }
 
+  /** Returns those of {@code voterIds} whose last probe was answered by an earlier release. */
+  public List<String> listOutdatedVoters(Set<String> voterIds) {
+    return voterIds.stream().filter(prober::isOutdated).toList();
+  }
+
   /** Opens the gate, then maintains the vote fence until {@link #stop}. */
   public void run() throws IOException, InterruptedException {
     if (!options.lostPeerIds().isEmpty()) {

@@ -75,6 +75,11 @@ public final class RpcEndpoints {
     A answer = rpc.handler().handleRequest(repository, caller, request);
     if (answer instanceof LandResult.Landed landed) {
       exchange.setOutcome(WriteEndpoints.describeLand(landed));
+      if (!Headers.RPC_TYPE.equals(exchange.findHeader("Content-Type"))) {
+        LandResult unmarked = new LandResult.Landed(landed.changeset(), landed.sequence());
+        exchange.sendBytes(Headers.BINARY_TYPE, Rpc.LAND.answerCodec().encode(unmarked));
+        return;
+      }
     }
     exchange.sendBytes(Headers.BINARY_TYPE, rpc.answerCodec().encode(answer));
   }

@@ -71,10 +71,12 @@ final class Batch {
 
   void proposeTo(Quorum quorum) {
     trees.finishEditing();
+    boolean indexesDrafts = hasDrafts && quorum.listOutdatedVoters().isEmpty();
     var _ =
         quorum
             .proposeEntry(
-                new LogEntry.Advance(expectedTip, collectionCount, entryLands, hasDrafts), trees)
+                new LogEntry.Advance(expectedTip, collectionCount, entryLands, indexesDrafts),
+                trees)
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }

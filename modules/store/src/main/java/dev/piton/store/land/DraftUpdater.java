@@ -97,6 +97,7 @@ public final class DraftUpdater {
   }
 
   private void commitUpdate(DraftUpdate update) {
+    quorum.checkVotersUpgraded();
     Quorum.awaitApplied(
         quorum.proposeEntry(new LogEntry.UpdateDrafts(update), null), Quorum.COMMIT_TIMEOUT);
   }

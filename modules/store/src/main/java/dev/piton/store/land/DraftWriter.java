@@ -43,6 +43,9 @@ public final class DraftWriter {
 
   public ChangesetId createDraft(Caller caller, Change change, boolean isListed) {
     change.files().forEach(edit -> caller.checkCanDraft(edit.path()));
+    if (!isListed) {
+      quorum.checkVotersUpgraded();
+    }
     long weight = ChangeSize.measureChange(change).getWeight();
     Runnable release = admission.admitWrite(weight);
     try {

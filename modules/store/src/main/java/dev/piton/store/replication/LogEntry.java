@@ -36,11 +36,12 @@ public sealed interface LogEntry {
       implements LogEntry {}
 
   /**
-   * Appends to main if its tip is {@code expectedTip}, and otherwise does nothing.
+   * Appends to main if its tip is {@code expectedTip} and no land is that of an abandoned draft,
+   * and otherwise does nothing.
    *
    * @param collectionCount as in {@link Draft}; the lowest of the lands
-   * @param indexesDrafts set if a land is that of a draft; the entry then does nothing if one is
-   *     abandoned. Entries from before the draft index land drafts without it
+   * @param indexesDrafts set if a land is that of a draft, unless release 0.1.0 wrote the entry or
+   *     must apply it
    */
   record Advance(
       ChangesetId expectedTip, long collectionCount, List<Land> lands, boolean indexesDrafts)

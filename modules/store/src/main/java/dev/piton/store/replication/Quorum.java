@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +82,24 @@ public final class Quorum {
   /** A write reads this before it looks up any upload, and states it in its entry. */
   public long getCollectionCount() {
     return machine.getCollectionCount();
+  }
+
+  /**
+   * Returns the voters that would stop at an entry of the draft index. Once the log has a draft
+   * update, they stop there anyway, and none is returned.
+   */
+  public List<String> listOutdatedVoters() {
+    List<String> voterIds = log.listOutdatedVoters();
+    return voterIds.isEmpty() || machine.hasDraftUpdates() ? List.of() : voterIds;
+  }
+
+  /** Throws UNAVAILABLE while there are {@link #listOutdatedVoters outdated voters}. */
+  public void checkVotersUpgraded() {
+    List<String> voterIds = listOutdatedVoters();
+    if (!voterIds.isEmpty()) {
+      throw PitonException.unavailable(
+          "stores=" + voterIds + " must be upgraded before a draft is rebased or abandoned");
+    }
   }
 
   /** Proposes {@code entry} with the {@code trees} that it derives. The future never fails. */

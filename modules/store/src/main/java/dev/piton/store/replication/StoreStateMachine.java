@@ -67,6 +67,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     return collectionCount;
   }
 
+  boolean hasDraftUpdates() {
+    return storage.getMain().hasDraftUpdates();
+  }
+
   /** Returns the applied index at a moment when every record through that entry is visible. */
   public long readIndexBetweenEntries() {
     applyLock.lock();
@@ -145,13 +149,15 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
                           storage.getObjects().createReader(draft.objects())));
         }
       }
-      case LogEntry.UpdateDrafts(DraftUpdate update) ->
-          storage
-              .getDrafts()
-              .addEntry(
-                  buffer,
-                  committed.index(),
-                  writer -> writer.applyUpdate(update, storage.getObjects()));
+      case LogEntry.UpdateDrafts(DraftUpdate update) -> {
+        storage.getMain().recordDraftUpdate(buffer);
+        storage
+            .getDrafts()
+            .addEntry(
+                buffer,
+                committed.index(),
+                writer -> writer.applyUpdate(update, storage.getObjects()));
+      }
       case LogEntry.Collect collect -> {
         collect.uploads().forEach(id -> storage.getUploads().deleteUpload(buffer, id));
         storage.getUploads().setCollectionCount(buffer, collectionCount + 1);
@@ -170,11 +176,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   /** No batch in flight can abandon a draft, so the answer does not depend on their progress. */
   private boolean landsAbandonedDraft(LogEntry.Advance advance) {
-    return advance.indexesDrafts()
-        && advance.lands().stream()
-            .flatMap(land -> land.changesets().stream())
-            .map(changeset -> Changeset.decode(changeset).description().draft())
-            .anyMatch(draft -> draft != null && storage.getDrafts().isAbandoned(draft));
+    return advance.lands().stream()
+        .flatMap(land -> land.changesets().stream())
+        .map(changeset -> Changeset.decode(changeset).description().draft())
+        .anyMatch(draft -> draft != null && storage.getDrafts().isAbandoned(draft));
   }
 
   /** Returns true for a write prepared before an applied collection, and for the reverse. */

@@ -40,6 +40,15 @@ public final class MainTable {
         : Decoder.decodeAll(value, input -> new KeyRecord(input.readDigest(), input.readVarint()));
   }
 
+  /** Returns whether a draft update has been applied, which release 0.1.0 cannot do. */
+  public boolean hasDraftUpdates() {
+    return database.readValue(Column.MAIN, Keys.HAS_DRAFT_UPDATES) != null;
+  }
+
+  public void recordDraftUpdate(WriteBuffer buffer) {
+    buffer.addRecord(Column.MAIN, Keys.HAS_DRAFT_UPDATES, new byte[0]);
+  }
+
   public void setAppliedIndex(WriteBuffer buffer, long index) {
     buffer.addRecord(
         Column.MAIN, Keys.APPLIED_INDEX, new Encoder().writeVarint(index).toByteArray());
