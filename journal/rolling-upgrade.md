@@ -30,4 +30,4 @@ overwrite another event of a rebase's entry.
 |---|---|---|
 | Stores, then each tier below | 2,207 | None |
 | The same, with an upgraded leader over two followers of 0.1.0, one of them emptied | 2,884 | None |
-| Hosts first | Not counted | Rebases got the 503 until the last store was upgraded |
+| Hosts first | 2,885 | Rebases got the 503 until the last store was upgraded |
