@@ -22,9 +22,11 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ public final class GitExporter {
 
   /** The files in which {@code pendingParent} may differ from the parent changeset. */
   private List<FileChange> pendingFiles = List.of();
+
+  /** An export of one page reads it once for both of its passes. */
+  private List<Changesets.Header> lastPage = List.of();
 
   private GitExporter(
       Repository repository, OutputStream output, Listener listener, boolean hasTrailers) {
@@ -126,12 +131,10 @@ public final class GitExporter {
   private void writeHistory(long afterSequence) throws IOException {
     long tipSequence = repository.readMain().sequence();
     stream.writeText("feature done\n");
+    SubmoduleTrees.declareCommits(stream, listSubmoduleCommits(afterSequence, tipSequence));
     long sequence = afterSequence;
     while (sequence < tipSequence) {
-      HistoryQuery query =
-          new HistoryQuery(List.of(RepositoryPath.ROOT), sequence, tipSequence, false, PAGE_SIZE);
-      List<Changesets.Header> page =
-          Retries.sendRequest(() -> Changesets.readHistory(repository, query));
+      List<Changesets.Header> page = readHeaders(sequence, tipSequence);
       Function<Text, String> messages =
           Retries.sendRequest(() -> Changesets.prefetchMessages(repository, page));
       for (Changesets.Header header : page) {
@@ -147,6 +150,42 @@ public final class GitExporter {
     }
     stream.writeText("done\n");
     stream.flush();
+  }
+
+  private List<Changesets.Header> readHeaders(long afterSequence, long tipSequence)
+      throws IOException {
+    if (!lastPage.isEmpty()
+        && lastPage.getFirst().changeset().getLandedSequence() == afterSequence + 1) {
+      return lastPage;
+    }
+    HistoryQuery query =
+        new HistoryQuery(
+            List.of(RepositoryPath.ROOT), afterSequence, tipSequence, false, PAGE_SIZE);
+    lastPage = Retries.sendRequest(() -> Changesets.readHistory(repository, query));
+    return lastPage;
+  }
+
+  private Set<GitCommitId> listSubmoduleCommits(long afterSequence, long tipSequence)
+      throws IOException {
+    Set<GitCommitId> commits = new LinkedHashSet<>();
+    Consumer<FileChange> collector =
+        file -> {
+          if (file.value() instanceof TreeValue.Submodule(GitCommitId commit)
+              && isValidSha1(commit)) {
+            commits.add(commit);
+          }
+        };
+    long sequence = afterSequence;
+    while (sequence < tipSequence) {
+      for (Changesets.Header header : readHeaders(sequence, tipSequence)) {
+        header.changeset().files().iterateFiles(this::readPage).forEachRemaining(collector);
+        sequence = header.changeset().getLandedSequence();
+      }
+    }
+    if (afterSequence < tipSequence) {
+      pendingFiles.forEach(collector);
+    }
+    return commits;
   }
 
   private void writeCommit(Changeset changeset, String message) throws IOException {
@@ -212,7 +251,7 @@ public final class GitExporter {
         stream.writeData("Subproject commit " + commit + "\n");
       }
       case TreeValue.Submodule(GitCommitId commit) ->
-          stream.writeText("M 160000 " + commit + " " + spelling + "\n");
+          SubmoduleTrees.writeEntry(stream, commit, spelling);
       case TreeValue.File(FileMode _, BlobRef blob) -> {
         stream.writeText("M " + gitMode + " inline " + spelling + "\n");
         stream.writeData(blob);

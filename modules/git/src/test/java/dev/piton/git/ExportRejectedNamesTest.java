@@ -1,24 +1,13 @@
 package dev.piton.git;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piton.api.ImportedCommit;
-import dev.piton.api.LandRequest;
-import dev.piton.model.BlobWriter;
-import dev.piton.model.Description;
 import dev.piton.model.FileChange;
-import dev.piton.model.FileListWriter;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.StoredObject;
-import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
-import dev.piton.testing.InMemoryRepository;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,11 +57,11 @@ class ExportRejectedNamesTest extends GitFixture {
       }
       // A comment is valid in .gitmodules, and its size identifies the file.
       TreeValue value =
-          createFile(
+          repository.storeFile(
               random.nextBoolean() ? FileMode.FILE : FileMode.SYMLINK, "#".repeat(index + 1));
       changes.add(new FileChange(path, isDeletion ? null : value, null));
       changes.forEach(change -> files.compute(change.path(), (_, _) -> change.value()));
-      storeChangeset("change", changes);
+      repository.importFiles("change", changes);
       expectedContents.add(files.values().stream().map(file -> "" + file.sizeBytes()).toList());
     }
 
@@ -92,14 +81,19 @@ class ExportRejectedNamesTest extends GitFixture {
 
   @Test
   void substitutesOnlyWhatGitRejects() throws Exception {
-    storeChangeset(
+    repository.importFiles(
         "a\0b",
         List.of(
-            new FileChange(RepositoryPath.of(".GIT/config"), createFile(FileMode.FILE, "x"), null),
-            new FileChange(RepositoryPath.of(".gitmodules"), createFile(FileMode.FILE, "#"), null),
             new FileChange(
-                RepositoryPath.of("a/.gitmodules"), createFile(FileMode.SYMLINK, "x"), null),
-            new FileChange(RepositoryPath.of("empty"), createFile(FileMode.SYMLINK, ""), null),
+                RepositoryPath.of(".GIT/config"), repository.storeFile(FileMode.FILE, "x"), null),
+            new FileChange(
+                RepositoryPath.of(".gitmodules"), repository.storeFile(FileMode.FILE, "#"), null),
+            new FileChange(
+                RepositoryPath.of("a/.gitmodules"),
+                repository.storeFile(FileMode.SYMLINK, "x"),
+                null),
+            new FileChange(
+                RepositoryPath.of("empty"), repository.storeFile(FileMode.SYMLINK, ""), null),
             new FileChange(
                 RepositoryPath.of("long"),
                 new TreeValue.Submodule(new GitCommitId("1".repeat(64))),
@@ -122,27 +116,31 @@ class ExportRejectedNamesTest extends GitFixture {
             "100644 null");
   }
 
-  private TreeValue createFile(FileMode mode, String content) {
-    return new TreeValue.File(
-        mode, BlobWriter.writeBlob(content.getBytes(UTF_8), this::storeObject));
-  }
+  @Test
+  void keepsSubmodulesWithTheIdOfABlobOrATree() throws Exception {
+    repository.importFiles(
+        "objects",
+        List.of(
+            new FileChange(
+                RepositoryPath.of("a/b"), repository.storeFile(FileMode.FILE, "x"), null)));
+    List<String> ids = exportMain().runGit("rev-parse", "main:a", "main:a/b").lines().toList();
+    for (String id : ids) {
+      TreeValue submodule = new TreeValue.Submodule(new GitCommitId(id));
+      repository.importFiles(
+          "submodules",
+          List.of(
+              new FileChange(RepositoryPath.of("a/b"), submodule, null),
+              new FileChange(RepositoryPath.of("c d/" + id), submodule, null)));
+    }
 
-  private void storeObject(StoredObject object) {
-    repository.putObjects(InMemoryRepository.ADMIN, List.of(object));
-  }
+    TestGitRepository exported = exportMain();
 
-  /** Appends a changeset without the checks of a land, as an earlier release did. */
-  private void storeChangeset(String message, List<FileChange> files) {
-    ImportedCommit commit =
-        new ImportedCommit(
-            Description.of(
-                "A <a>", "", OffsetDateTime.parse("2020-01-01T00:00Z"), new Text.Inline(message)),
-            FileListWriter.writeFiles(
-                files.stream().sorted(Comparator.comparing(FileChange::path)).toList(),
-                this::storeObject));
-    var tip = repository.readMain();
-    repository.land(
-        InMemoryRepository.ADMIN,
-        new LandRequest.OfImport("key-" + tip.sequence(), tip.changeset(), List.of(commit)));
+    assertThat(exported.runGit("fsck", "--strict", "--no-dangling")).isEmpty();
+    assertThat(exported.readLog("%s")).containsExactly("objects", "submodules", "submodules");
+    assertThat(exported.runGit("ls-tree", "-r", "main").lines())
+        .containsExactlyInAnyOrder(
+            "160000 commit " + ids.get(1) + "\ta/b",
+            "160000 commit " + ids.get(0) + "\tc d/" + ids.get(0),
+            "160000 commit " + ids.get(1) + "\tc d/" + ids.get(1));
   }
 }

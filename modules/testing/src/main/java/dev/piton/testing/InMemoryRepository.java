@@ -46,10 +46,12 @@ import dev.piton.model.TreeValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +98,30 @@ public class InMemoryRepository implements Repository {
 
   public Tip landFiles(FileEdit... files) {
     return landFiles(List.of(files));
+  }
+
+  /** Uploads {@code content}, for {@link #importFiles}. */
+  public TreeValue storeFile(FileMode mode, String content) {
+    return new TreeValue.File(
+        mode, BlobWriter.writeBlob(content.getBytes(StandardCharsets.UTF_8), this::uploadObject));
+  }
+
+  /** Appends a changeset without the checks of a land, as an import or an earlier release did. */
+  public synchronized void importFiles(String message, List<FileChange> files) {
+    ImportedCommit commit =
+        new ImportedCommit(
+            Description.of(
+                "A <a>", "", OffsetDateTime.parse("2020-01-01T00:00Z"), new Text.Inline(message)),
+            FileListWriter.writeFiles(
+                files.stream().sorted(Comparator.comparing(FileChange::path)).toList(),
+                this::uploadObject));
+    Tip tip = readMain();
+    land(
+        ADMIN, new LandRequest.OfImport("key-" + tip.sequence(), tip.changeset(), List.of(commit)));
+  }
+
+  private void uploadObject(StoredObject object) {
+    putObjects(ADMIN, List.of(object));
   }
 
   /** Returns the number of calls of {@link #fetch}, each of which would be a round trip. */
