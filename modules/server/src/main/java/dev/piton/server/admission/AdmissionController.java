@@ -327,7 +327,9 @@ public final class AdmissionController implements AutoCloseable {
     List<Ticket> expired = new ArrayList<>();
     Set<Ticket> contended = new HashSet<>();
     budgets.forEach(budget -> contended.addAll(budget.getContendedRequests()));
+    List<Ticket> preempted;
     synchronized (this) {
+      preempted = getQueue(RequestClass.QUERY).preemptQueries(System.nanoTime());
       for (ClassQueue queue : queues.values()) {
         queue.removeExpired(System.nanoTime(), expired);
         contended.addAll(queue.getContendedRequests());
@@ -335,8 +337,12 @@ public final class AdmissionController implements AutoCloseable {
       queuedCount -= expired.size();
     }
     expired.forEach(request -> refuseRequest(request, "did not advance in time"));
+    contended.addAll(preempted);
     for (Ticket request : contended) {
-      if (request.getRequest().getStallNanos() > limits.stallTimeout().toNanos()) {
+      // A preempted query that waits for its client would not notice.
+      long timeoutNanos =
+          request.isPreempted() ? SWEEP_INTERVAL_NANOS : limits.stallTimeout().toNanos();
+      if (request.getRequest().getStallNanos() > timeoutNanos) {
         abortedCount.increment();
         request.getRequest().abort();
       }

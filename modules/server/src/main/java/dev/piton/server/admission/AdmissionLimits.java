@@ -81,6 +81,11 @@ public record AdmissionLimits(
     return 2 * responseMemoryBytes;
   }
 
+  /** Returns how long a query keeps a contended slot: less than the waiter may wait. */
+  Duration getQueryHoldTimeout() {
+    return burstTimeout.minus(burstTimeout.dividedBy(7));
+  }
+
   int getMaxRunning(RequestClass requestClass) {
     return requireNonNull(maxRunning.get(requestClass));
   }

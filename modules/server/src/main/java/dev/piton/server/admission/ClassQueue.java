@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,10 @@ final class ClassQueue {
   private final SequencedMap<String, Backlog> backlogs = new LinkedHashMap<>();
   private final Map<String, Integer> runningCounts = new HashMap<>();
   private final Set<Ticket> running = new HashSet<>();
+
+  /** When each running query started, oldest first. Empty in the other classes. */
+  private final Map<Ticket, Long> queryStartNanos = new LinkedHashMap<>();
+
   private int queuedCount;
   private int credit;
 
@@ -67,16 +72,24 @@ final class ClassQueue {
 
   boolean canStart(String subject) {
     return running.size() < maxRunning
-        && runningCounts.getOrDefault(subject, 0) < AdmissionLimits.getSubjectShare(maxRunning);
+        && countRunning(subject) < AdmissionLimits.getSubjectShare(maxRunning);
+  }
+
+  private int countRunning(String subject) {
+    return runningCounts.getOrDefault(subject, 0);
   }
 
   void markRunning(Ticket request) {
     running.add(request);
+    if (requestClass == RequestClass.QUERY) {
+      queryStartNanos.put(request, System.nanoTime());
+    }
     runningCounts.merge(request.getSubject(), 1, Integer::sum);
   }
 
   void markFinished(Ticket request) {
     running.remove(request);
+    queryStartNanos.remove(request);
     runningCounts.computeIfPresent(
         request.getSubject(), (_, count) -> count == 1 ? null : count - 1);
   }
@@ -104,6 +117,13 @@ final class ClassQueue {
   /** Returns the subject whose turn it is, or null if no waiting request can start. */
   @Nullable String findNextSubject() {
     if (running.size() < maxRunning) {
+      if (requestClass == RequestClass.QUERY) {
+        // Slots turn over slowly, so a turn for each subject would not share them equally.
+        return backlogs.keySet().stream()
+            .filter(this::canStart)
+            .min(Comparator.comparingInt(this::countRunning))
+            .orElse(null);
+      }
       for (String subject : backlogs.keySet()) {
         if (canStart(subject)) {
           return subject;
@@ -149,6 +169,24 @@ final class ClassQueue {
         iterator.remove();
       }
     }
+  }
+
+  /**
+   * Preempts a long query if one waits for its slot. Returns the preempted queries that still run.
+   */
+  List<Ticket> preemptQueries(long nowNanos) {
+    if (queryStartNanos.keySet().stream().noneMatch(Ticket::isPreempted)
+        && findNextSubject() == null) {
+      long latestStartNanos = nowNanos - limits.getQueryHoldTimeout().toNanos();
+      backlogs.keySet().stream()
+          .map(subject ->
+              QueryPreemption.findVictim(
+                  queryStartNanos, latestStartNanos, maxRunning, this::countRunning, subject))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(Ticket::preempt);
+    }
+    return queryStartNanos.keySet().stream().filter(Ticket::isPreempted).toList();
   }
 
   /** Returns the running requests if a waiting one needs the slot of one of them. */

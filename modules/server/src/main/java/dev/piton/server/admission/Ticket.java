@@ -41,6 +41,8 @@ public final class Ticket implements RequestContext {
   /** Set once the request has a thread. It completes with the refusal, or with null. */
   private volatile @Nullable CompletableFuture<@Nullable PitonException> readmission;
 
+  private volatile boolean isPreempted;
+
   private boolean hasSlot = true;
   private long responseMemoryBytes;
   private long heldBytes;
@@ -85,6 +87,7 @@ public final class Ticket implements RequestContext {
    * wait for its start, so the next part gets the default.
    */
   public void recordResponseProgress(long sentBytes) {
+    checkNotPreempted();
     deadline = Deadline.after(TIMEOUT);
     expectResponseBytes(sentBytes);
     if (requestClass == RequestClass.LARGE
@@ -145,6 +148,7 @@ public final class Ticket implements RequestContext {
 
   @Override
   public void checkDeadline() {
+    checkNotPreempted();
     if (request.isAbandoned()) {
       throw PitonException.unavailable("the client has cancelled the request");
     }
@@ -202,7 +206,26 @@ public final class Ticket implements RequestContext {
     }
   }
 
+  /** Makes the request fail at its next step. */
+  void preempt() {
+    isPreempted = true;
+  }
+
+  boolean isPreempted() {
+    return isPreempted;
+  }
+
+  private void checkNotPreempted() {
+    if (isPreempted) {
+      throw PitonException.overloaded(
+          "the request held a slot of class=query for over "
+              + controller.getLimits().getQueryHoldTimeout().toMillis()
+              + " ms, and another request waited for it");
+    }
+  }
+
   private void beginWait() {
+    checkNotPreempted();
     if (requestClass == RequestClass.QUERY || requestClass == RequestClass.STREAM) {
       deadline = Deadline.after(TIMEOUT);
     }
