@@ -126,22 +126,17 @@ final class Workspaces {
     }
   }
 
-  /** Lists on standard error the new files that a commit took, and those that it left out. */
+  /**
+   * Lists on standard error the files that a commit added or deleted, and those that it left out.
+   */
   static void reportNewFiles(Invocation invocation, Workspace workspace) {
     WorkspaceStatus status = workspace.findLastStatus();
     if (status == null) {
       return;
     }
-    Output stderr = invocation.getStderr();
-    List<RepositoryPath> newFiles = status.listNewFiles();
-    newFiles.stream()
-        .limit(MAX_LISTED_FILE_COUNT)
-        .forEach(path -> stderr.printLine("piton: new file: " + TerminalText.quotePath(path)));
-    if (newFiles.size() > MAX_LISTED_FILE_COUNT) {
-      stderr.printLine(
-          "piton: " + (newFiles.size() - MAX_LISTED_FILE_COUNT) + " more new files are not listed");
-    }
-    stderr.flush();
+    listFiles(invocation.getStderr(), "new", status.listNewFiles());
+    // A file that moved to an ignored path is among these.
+    listFiles(invocation.getStderr(), "deleted", status.listDeletedFiles());
     if (!status.scan().outsidePaths().isEmpty()) {
       invocation.printWarning(
           "files outside the checked-out paths were left out: "
@@ -154,6 +149,19 @@ final class Workspaces {
               + WorkspaceException.describePaths(status.scan().nestedPaths())
               + "; piton add --force PATH includes their files");
     }
+  }
+
+  private static void listFiles(Output stderr, String kind, List<RepositoryPath> paths) {
+    paths.stream()
+        .limit(MAX_LISTED_FILE_COUNT)
+        .forEach(
+            path -> stderr.printLine("piton: " + kind + " file: " + TerminalText.quotePath(path)));
+    if (paths.size() > MAX_LISTED_FILE_COUNT) {
+      stderr.printLine(
+          "piton: %d more %s files are not listed"
+              .formatted(paths.size() - MAX_LISTED_FILE_COUNT, kind));
+    }
+    stderr.flush();
   }
 
   /** Returns {@code option}, or else the author that the environment names. */

@@ -63,6 +63,16 @@ public final class DraftRewriter {
     return top;
   }
 
+  /**
+   * Returns the tree of a rebase as a draft that can be read, but is not listed, supersedes nothing
+   * and cannot land. Returns {@code onto} if no draft changes anything there.
+   */
+  public ChangesetId previewRebase(
+      Caller caller, ChangesetId draft, ChangesetId onto, List<FileEdit> resolutions) {
+    DraftStack stack = DraftStack.readStack(repository, draft);
+    return new StackRebase(repository, caller, stack, onto, resolutions).stageStack();
+  }
+
   /** Implements {@link Queries#revertChangeset}. */
   public ChangesetId revertChangeset(Caller caller, ChangesetId id, Snapshot onto, String author) {
     Changeset changeset = repository.readChangeset(id);

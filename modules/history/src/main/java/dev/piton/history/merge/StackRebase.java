@@ -73,6 +73,15 @@ final class StackRebase {
 
   /** Returns the new top draft, or {@code onto} if no draft changes anything there. */
   ChangesetId rebaseStack() {
+    ChangesetId result = stageStack();
+    if (!replacements.isEmpty()) {
+      repository.getDrafts().updateDrafts(caller, new DraftUpdate.Publish(replacements));
+    }
+    return result;
+  }
+
+  /** As {@link #rebaseStack}, but the new drafts are not listed, and so cannot land. */
+  ChangesetId stageStack() {
     Set<ChangesetId> ancestors =
         ontoStack.drafts().stream().map(Header::id).collect(Collectors.toSet());
     List<Header> drafts =
@@ -97,9 +106,6 @@ final class StackRebase {
           topChange.author(),
           topChange.message(),
           topChange.files());
-    }
-    if (!replacements.isEmpty()) {
-      repository.getDrafts().updateDrafts(caller, new DraftUpdate.Publish(replacements));
     }
     return top;
   }

@@ -92,6 +92,34 @@ class ConflictProceduresTest {
   }
 
   @Test
+  void previewIsNotListedAndCannotLand() throws IOException {
+    API.landFiles("m", Map.of("preview/x", TEXT));
+    Path workspace = FIXTURE.checkOut("preview");
+    Files.writeString(workspace.resolve("preview/x"), editLine(TEXT, 2, "local"));
+    String draft = runIn(workspace, 0, "commit", "-m", "m").getStdout().strip();
+    String tip = API.landFiles("m", Map.of("preview/x", editLine(TEXT, 2, "main")));
+    String preview =
+        runIn(workspace, 3, "rebase", "--merge").getStdout().lines().findFirst().orElseThrow();
+
+    assertThat(CLUSTER.createCommand("land", "--draft", preview).run().stderr())
+        .contains("unfinished rebase");
+    assertThat(API.readTip()).isEqualTo(tip);
+    assertThat(runIn(workspace, 0, "drafts", "preview", "--json").getStdout())
+        .contains(draft)
+        .doesNotContain(preview);
+  }
+
+  @Test
+  void landNamesAFileThatMovedToAnIgnoredPath() throws IOException {
+    API.landFiles("m", Map.of("ignored/.gitignore", "*.log\n", "ignored/a.log", TEXT));
+    Path workspace = FIXTURE.checkOut("ignored");
+    Files.move(workspace.resolve("ignored/a.log"), workspace.resolve("ignored/b.log"));
+
+    assertThat(runIn(workspace, 0, "land", "-m", "m").stderr())
+        .contains("deleted file: ignored/a.log");
+  }
+
+  @Test
   void resolutionsKeepWhatMergedCleanly() {
     String base = API.landFiles("m", Map.of("http/x", TEXT, "http/y", TEXT));
     String draft =

@@ -65,10 +65,12 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
   private UpdateResult previewConflicts(ChangesetId draft, ConflictException conflict) {
     List<RepositoryPath> paths = conflict.getPaths();
     ChangesetId preview =
-        resolveDraft(
-            draft,
-            conflict.getOnto(),
-            conflict.getConflicts().stream().map(Rebases::toPreviewEdit).toList());
+        new DraftRewriter(workspace.getRepository())
+            .previewRebase(
+                caller,
+                draft,
+                conflict.getOnto(),
+                conflict.getConflicts().stream().map(Rebases::toPreviewEdit).toList());
     workspace.writePendingRebase(new PendingRebase(draft, conflict.getOnto(), preview, paths));
     PathSelection selection = PathSelection.of(workspace.getState().paths());
     UpdateResult result =

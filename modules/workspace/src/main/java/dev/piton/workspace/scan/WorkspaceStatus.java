@@ -5,6 +5,8 @@ import dev.piton.workspace.state.ExecutableBit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A workspace's local changes.
@@ -34,6 +36,16 @@ public record WorkspaceStatus(
         new ScanResult(changes, scan.outsidePaths(), scan.nestedPaths(), scan.unsupportedPaths()),
         renameSources,
         unresolvedPaths);
+  }
+
+  /** Returns the deleted files that were not renamed. */
+  public List<RepositoryPath> listDeletedFiles() {
+    Set<RepositoryPath> sources =
+        renameSources.values().stream().map(LocalChange::path).collect(Collectors.toSet());
+    return scan.changes().stream()
+        .filter(change -> change.mode() == null && !sources.contains(change.path()))
+        .map(LocalChange::path)
+        .toList();
   }
 
   /** Returns the new files that no deleted file was renamed to. */
