@@ -112,13 +112,6 @@ class MalformedTreeTest {
   }
 
   @Test
-  void symlinkThatNoFileSystemCanHoldIsRefused() {
-    for (String target : List.of("", "a\0b", "x".repeat(5000))) {
-      assertRefused(createTree(new Tree.Entry("link", createFile(FileMode.SYMLINK, target))));
-    }
-  }
-
-  @Test
   void entryWithTheWrongSizeIsRefused() {
     BlobId blob = createFile(FileMode.FILE, "1").blob().id();
     assertRefused(

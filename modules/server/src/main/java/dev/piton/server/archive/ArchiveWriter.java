@@ -11,7 +11,6 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.FileMode;
-import dev.piton.model.Limits;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
@@ -132,8 +131,8 @@ public final class ArchiveWriter implements Walker.Visitor {
       pendingDirectories.clear();
       if (value.mode() == FileMode.SUBMODULE) {
         getTar().writeDirectory(path);
-      } else if (value.mode() == FileMode.SYMLINK) {
-        Limits.checkLimit("symlink size_bytes", value.sizeBytes(), Limits.MAX_OBJECT_BYTES);
+      } else if (value.mode() == FileMode.SYMLINK
+          && SymlinkTargets.isValidSize(value.sizeBytes())) {
         pendingSymlink = path;
       } else {
         getTar().beginFile(path, value.mode() == FileMode.EXECUTABLE, value.sizeBytes());
@@ -148,9 +147,12 @@ public final class ArchiveWriter implements Walker.Visitor {
     try {
       if (pendingSymlink != null) {
         byte[] target = content.decode();
-        // Stored history may hold a NUL, at which tar would end the target.
-        SymlinkTargets.checkNoNul(pendingSymlink, target);
-        getTar().writeSymlink(pendingSymlink, target);
+        if (SymlinkTargets.isValidTarget(target)) {
+          getTar().writeSymlink(pendingSymlink, target);
+        } else {
+          getTar().beginFile(pendingSymlink, false, target.length);
+          getTar().writeContent(target);
+        }
         pendingSymlink = null;
       } else {
         getTar().writeContent(content.decode());

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.model.Decoder;
 import dev.piton.model.FileMode;
 import dev.piton.model.Manifest;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.SymlinkTargets;
@@ -24,10 +23,8 @@ import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.IndexWriter;
 import dev.piton.workspace.state.Layout;
-import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -128,24 +125,24 @@ public final class StagingSink implements FileSink, AutoCloseable {
     pipeline.writePiece(
         new FilePipeline.Piece(
             file.entry.path(),
-            version.mode(),
+            version.mode() == FileMode.SYMLINK && !isValidTarget(content, version.sizeBytes())
+                ? FileMode.FILE
+                : version.mode(),
             version.sizeBytes(),
             offset,
             content.getSizeBytes(),
-            bytes -> decodeContent(file.entry, content, bytes)),
+            bytes -> decoder.accept(content, bytes)),
         status -> recordStatus(file, status));
     offset += content.getSizeBytes();
   }
 
-  private void decodeContent(IndexEntry entry, StoredObject content, byte[] bytes) {
-    decoder.accept(content, bytes);
-    if (entry.version().mode() == FileMode.SYMLINK) {
-      try {
-        SymlinkTargets.checkTarget(entry.path(), Arrays.copyOf(bytes, content.getSizeBytes()));
-      } catch (PitonException e) {
-        throw new WorkspaceException(String.valueOf(e.getMessage()));
-      }
+  private boolean isValidTarget(StoredObject content, long fileSizeBytes) {
+    if (!SymlinkTargets.isValidSize(fileSizeBytes)) {
+      return false;
     }
+    byte[] target = new byte[content.getSizeBytes()];
+    decoder.accept(content, target);
+    return SymlinkTargets.isValidTarget(target);
   }
 
   private void recordStatus(BufferedEntry file, FileStatus status) {

@@ -7,10 +7,12 @@ import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.FileMode;
+import dev.piton.model.SymlinkTargets;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.FileDigests;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.OpenFile;
 import org.jspecify.annotations.Nullable;
 
 /** A file's mode and content, comparable between a tree and the disk. */
@@ -39,6 +41,30 @@ public record FileVersion(FileMode mode, BlobId blob, long sizeBytes) {
     FileMode mode = requireNonNull(status.getFileMode(), "a special file has no version");
     FileDigests.Content content = FileDigests.computeDigest(directory, name, status);
     return new FileVersion(mode, new BlobId(content.digest()), content.sizeBytes());
+  }
+
+  /** Returns whether {@code status} has the type and size of {@link #isSubstitutedBy}. */
+  boolean mayBeSubstitutedBy(FileStatus status) {
+    return mode == FileMode.SYMLINK
+        && (status.getFileMode() == FileMode.FILE || status.getFileMode() == FileMode.EXECUTABLE)
+        && status.sizeBytes() == sizeBytes;
+  }
+
+  /**
+   * Returns whether this is a symlink with an invalid target, and {@code name} is the regular file
+   * that a checkout writes for it.
+   */
+  public boolean isSubstitutedBy(Directory directory, String name, FileStatus status) {
+    if (!mayBeSubstitutedBy(status)) {
+      return false;
+    }
+    if (!SymlinkTargets.isValidSize(sizeBytes)) {
+      return compute(directory, name, status).blob.equals(blob);
+    }
+    try (OpenFile file = directory.openFile(name)) {
+      byte[] target = file.readUpTo((int) sizeBytes + 1);
+      return !SymlinkTargets.isValidTarget(target) && ofContent(mode, target).equals(this);
+    }
   }
 
   public FileVersion withMode(FileMode newMode) {

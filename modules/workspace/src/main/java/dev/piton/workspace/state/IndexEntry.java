@@ -38,9 +38,8 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
   public boolean matchesFile(Directory directory, FileStatus status, ExecutableBit executableBit) {
     return fingerprint == computeFingerprint(status)
         || (hasModeAndSizeOf(status, executableBit)
-            && FileVersion.compute(directory, path.getName(), status)
-                .blob()
-                .equals(version.blob()));
+            && FileVersion.compute(directory, path.getName(), status).blob().equals(version.blob()))
+        || version.isSubstitutedBy(directory, path.getName(), status);
   }
 
   boolean hasModeAndSizeOf(FileStatus status, ExecutableBit executableBit) {

@@ -3,6 +3,7 @@ package dev.piton.workspace.state;
 import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
@@ -85,8 +86,24 @@ public final class TreeListing {
       }
       pipeline.flush();
     }
+    listing.verifySubstitutes(root);
     WorkspaceException.checkNotInterrupted();
     return listing;
+  }
+
+  private void verifySubstitutes(Directory root) {
+    try (DirectoryCursor cursor = new DirectoryCursor(root)) {
+      for (Tracked file : trackedFiles) {
+        FileStatus status = file.status;
+        FileVersion version = file.entry.version();
+        if (!file.isUnchanged && status != null && version.mayBeSubstitutedBy(status)) {
+          RepositoryPath path = file.entry.path();
+          Directory parent = cursor.findParent(path);
+          file.isUnchanged =
+              parent != null && version.isSubstitutedBy(parent, path.getName(), status);
+        }
+      }
+    }
   }
 
   /** Returns every directory above an entry and every submodule, each before its descendants. */

@@ -16,6 +16,7 @@ import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.ManifestId;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.SymlinkTargets;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
@@ -170,8 +171,12 @@ final class LocalMerge implements MergeContent, AutoCloseable {
     try (DirectoryCursor cursor = new DirectoryCursor(staging)) {
       values.forEach((path, value) -> {
         Directory parent = cursor.ensureParent(path);
-        if (value.mode() == FileMode.SYMLINK) {
-          parent.createSymlink(path.getName(), openReader(Stream.of()).apply(value.blob()));
+        byte[] target =
+            value.mode() == FileMode.SYMLINK && SymlinkTargets.isValidSize(value.sizeBytes())
+                ? openReader(Stream.of()).apply(value.blob())
+                : null;
+        if (target != null && SymlinkTargets.isValidTarget(target)) {
+          parent.createSymlink(path.getName(), target);
         } else {
           try (OpenFile file =
               parent.createFile(path.getName(), value.mode() == FileMode.EXECUTABLE)) {

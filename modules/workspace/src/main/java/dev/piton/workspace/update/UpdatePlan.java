@@ -179,6 +179,9 @@ final class UpdatePlan {
     if (status.isDirectory()) {
       return FileVersion.SUBMODULE.equals(oldVersion) ? oldVersion : null;
     }
+    if (expected != null && expected.isSubstitutedBy(parent, path.getName(), status)) {
+      return expected;
+    }
     FileVersion version = FileVersion.compute(parent, path.getName(), status);
     return version.withMode(
         executableBit.resolveMode(version.mode(), expected == null ? null : expected.mode()));
