@@ -598,7 +598,7 @@ paths:
       summary: 200 if the node is ready, otherwise 503.
       responses:
         '200':
-          description: Success.
+          description: Success. A cache that reaches none of its upstream nodes adds the header Piton-Isolated.
           content:
             application/json:
               schema: {$ref: '#/components/schemas/Health'}

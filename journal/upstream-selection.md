@@ -1,0 +1,75 @@
+# Leaving an upstream that is slow but alive
+
+## Problem
+
+On 90 hosts, delaying one of a region's two caches by 30 to 60 ms took that region's median checkout from 104 to 185 ms for as long as the delay
+lasted. Health was a flag. Six places set it, with six thresholds, and any successful probe cleared it. A hedge never fired, since its delay follows
+the host's own median. Each earlier remedy was a special case beside the flag: [alternating reads of main](far-tail.md), a [standby feed](standby-feed.md), and a rule for a quiet feed.
+
+Two facts rule out the usual balancers. A remote read of main includes 80 ms that no choice changes, and its noise. And a host sends about 10
+requests a second, so a policy that tries a slow node once every few seconds puts that node into the p99.
+
+## Options
+
+`FleetRoutingTest.main` runs each in a seeded discrete-event model: 300 hosts at 5 jobs/s, each job a read of main and a fetch, caches with a queue at 35% utilization, and hosts
+whose busy core delays responses. The costs are assumed: 0.3, 1.5 and 0.1 ms of a cache's CPU, and 4, 60 and 0.2 KB, for a read of main, a fetch and a probe. The model has no
+hedges, and does not charge a host for its requests. The last row runs the product's code; the others are short versions of the published designs, with one setting each.
+
+Job p99 in ms from 2 s after the onset, with 2 caches; with 6. One cache is delayed by 30 to 60 ms, or stops for half of the time in periods of 30 ms, or has a third of its CPU.
+
+| Choice | No fault | Delayed | Stalling | Starved | Requests per job | Cache CPU | Bytes |
+|---|---|---|---|---|---|---|---|
+| Rendezvous hashing alone | 109; 110 | 207; 201 | 346; 252 | 6,257; 311 | 2 | 1 | 1 |
+| Choice of two by peak latency and outstanding requests | 109; 110 | 202; 189 | 167; 133 | 111; 112 | 2 | 1 | 1 |
+| A pool of probes, after Prequal | 109; 110 | 186; 111 | 247; 166 | 115; 114 | 6; 8 | 1.22; 1.33 | 1.02 |
+| Each read of main to two caches | 99; 100 | 110; 105 | 133; 106 | 102; 102 | 3 | 1.17 | 1.06 |
+| **Rendezvous hashing, with outliers ejected by probe latency** | 109; 110 | 110; 110 | 133; 111 | 115; 112 | 2.9 | 1.05 | 1.003 |
+
+No option herded or oscillated. With 6 caches, the busiest one's share of a second's fetches was at most 1.2 times an even split for the choice of two and the pool,
+1.3 for duplication, and 1.47 with ejection, against 1.45 for hashing alone. No cache's share had a standard deviation over time above 0.1 of an even split.
+Cache hits do not differ, since [every region cache holds the whole tip](region-sharding.md).
+
+- **The choice of two** explores with real requests. A slow cache costs twice as much as a fast one, and so does one outstanding request.
+- **The pool** avoids the caches with the most requests in flight. A delayed cache that gets no jobs has the fewest, so with two caches it is sometimes the only candidate.
+- **Duplication** has the best tail, also without a fault, though part of that is the model's independent noise. It adds a request to each job's budget of 3 or 4, every
+  bundle travels twice, and the central caches get twice the reads. It was not run on real machines, and is the option to try if those costs become acceptable.
+- **Ejection** never prefers the fastest node, so the split stays that of the hash. A probe excludes the 80 ms, and no job pays for learning that a node is still slow.
+
+A probe of `/healthz` does not show that a cache is cut off from its own upstream. Probing with a read of main would, but it loads the stores of an idle cluster and
+brings the 80 ms back. So a cache reports its own selector's verdict in `Piton-Isolated`. A doubling hold-down time bounds the cost of any other fault that probes miss.
+
+## Results
+
+One pair of `piton sim run`, old and new at the same time at a load average of 33 to 45: 30 hosts, 2 caches in each region, 3 stores. It ran the first version, with the median.
+Cells are the p50 and p99 in ms of the affected regions' checkouts.
+
+| Fault | Before | After |
+|---|---|---|
+| A region cache delayed by 45 ms, from 2 s after the onset | 93; 202 | 89; 118 |
+| A central cache delayed by 45 ms, the same | 93; 181 | 90; 101 |
+| The first 2 s after a region cache pauses | 92; 225 | 90; 224 |
+| The 4 s after a cut of 8 s heals | 89; 761 | 89; 423 |
+
+The third row led to the early hedge: the first read of main waited 1.5 round trips before it went elsewhere. A probe now goes out with it, and is late after 30 ms.
+
+On real machines: 5 stores, 2 central and 6 region caches, 30 one-core hosts at the peak load per host, and 50 merges/s. One run each. The old code ran with a shared daemon and
+the new with jobs in containers and other changes, so compare only within a column.
+
+| | Before (`5e8f82a`) | First version (`9d00fc9`) |
+|---|---|---|
+| Checkout p99 without a fault | 199 ms | 162 ms |
+| With one central cache and one region cache in each region delayed by 30 to 60 ms | 312 ms, 1.57 times | 162 ms, 1.00 times |
+| In the 10 s after a region cache is killed; a follower | | 164; 155 ms |
+| Longest gap in lands; in reads, when the leader is killed or paused | | 0.75; 0.54 s |
+| Median read normal after a cut of 6 s heals | | 1.5 s |
+
+After that cut the first land ended at 0.52 s, the first file at 0.78 and the first checkout at 0.98, and the last waiting job at 2.0. Each host had 17 checkouts waiting, which is 0.8 s of its core.
+
+## What failed
+
+- **The median of five probes** found a delayed cache, and missed a stalling one: half of its probes are quick, and a probe that follows a slow one starts just
+  as the cache runs again. The model's p99 was 180 and 123 ms. With the third highest of eight, and a probe every 100 ms instead of 500, it is 133 and 111. The two changes were not measured apart.
+- **Reconnecting the data lanes only after the control lane** spared a paused node some handshakes, and cost a cut region three more round trips. They now wait only while another node is reachable.
+- **A flag for a feed's gap** stayed set after the other feed had filled the gap, so the next gap was skipped too early. A scripted test found it.
+- **Counting a feed request once it had connected** hid the reconnections to a paused source from the metric. A system test found it.
+- Three pairs of `piton sim run` at a load average of 100 to 150 measured only the machine.
