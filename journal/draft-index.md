@@ -54,6 +54,12 @@ these runs show no loss but do not prove that bound.
 | First release | 3,018 (61), 2,509 (67), 2,768 (70) | 1,065 (78), 854 (89), 1,052 (58) |
 | With the index | 3,056 (78), 3,533 (76), 4,120 (44) | 968 (59), 1,109 (54), 990 (34) |
 
+The rate with a million drafts present is open, and may be a loss. One store of the first release averaged 3,326 drafts a second (90% landed) while it
+grew from 250,000 to a million, at load averages between about 25 and 170. Migrated and restarted, the same store took 2,023 (76) and 1,796 (72).
+Landing every draft, it took 1,504 (103), 1,681 (79) and 1,311 (106), alternating with 2,385 (107), 3,526 (92) and 943 (99) on an empty store of
+the first release. Size, cache state and load all differ, so the index's share is unknown. The comparison needs two copies of one store on an
+idle machine. `verify` of that store was stopped unfinished after 14 minutes.
+
 ## A queue on a real repository
 
 pytest's history (7,979 changesets), three stores and two hosts, at a load average of 170. Twenty agents, each with a draft token for one of
