@@ -4,7 +4,7 @@ A diff, grep, rebase or revert runs in a `query` slot, which is also its reserva
 ends after a second, but a patch or a rebase runs for as long as its input requires, and a patch also for as long as its client reads
 64 KiB every 2 s. Two such requests made every other query of that host a 429.
 
-The options were compared by reasoning and with `QueryPreemptionTest`; none was benchmarked.
+Only the chosen option was built.
 
 | Option | Result |
 |---|---|
@@ -21,3 +21,6 @@ possible:
 - A free slot goes to the waiting subject with the fewest. With round-robin, the preempted subject's backlog could take it first.
 
 The cost: on a host with two slots, a third query ends the newer of two that both need over 6 s, and that one's work is lost.
+
+In one run on a default host, two clients read a 32 MB patch at under 2 MB/s each, and a third then sent a grep. Before, the grep got a
+429 after 7.0 s. Now it got its answer after 5.6 s and the next grep after 0.05 s; the older patch completed, and the newer was aborted.
