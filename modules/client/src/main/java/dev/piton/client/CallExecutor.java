@@ -108,12 +108,7 @@ final class CallExecutor {
   }
 
   private void startAttempt(Endpoint endpoint) throws InterruptedException {
-    SocketPool sockets = endpoint.getSocketPool();
-    Duration timeout = planner.getRemainingTime();
-    pending.add(
-        sockets != null && router.getEndpointCount() == 1 && SocketAttempt.canSend(call)
-            ? SocketAttempt.run(endpoint, sockets, call, timeout, completions)
-            : AsyncAttempt.start(endpoint, call, timeout, completions));
+    pending.add(Attempt.start(endpoint, call, planner.getRemainingTime(), completions));
     if (call.bodyStream() != null) {
       // The timeout counts from the end of an upload.
       planner.restartTimeout(computeTimeout());

@@ -20,7 +20,6 @@ import org.eclipse.jetty.client.Result;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Transport;
-import org.jspecify.annotations.Nullable;
 
 /** The connections to one node. Thread-safe. */
 final class Endpoint {
@@ -40,7 +39,6 @@ final class Endpoint {
   private final String url;
   private final ClientOptions options;
   private final HttpClient client;
-  private final @Nullable SocketPool socketPool;
   private final Map<Call.Lane, LanePool> pools = new EnumMap<>(Call.Lane.class);
 
   /** The lanes that jobs wait on, other than the control lane, which carries the health probes. */
@@ -58,7 +56,6 @@ final class Endpoint {
     URI origin = isUnix ? URI.create("http://localhost") : parseOrigin(url);
     Path socket = isUnix ? Path.of(url.substring(unixPrefix.length())) : null;
     Transport transport = socket != null ? new Transport.TCPUnix(socket) : Transport.TCP_IP;
-    this.socketPool = socket != null ? httpTransport.getSocketPool(socket) : null;
     this.client = httpTransport.getClient(origin.getScheme().equalsIgnoreCase("https"));
     for (Call.Lane lane : Call.Lane.values()) {
       pools.put(
@@ -101,7 +98,7 @@ final class Endpoint {
         : request.body(new BytesRequestContent(call.contentType(), call.body()));
   }
 
-  HttpFields.Mutable createHeaders(Call call, Duration timeout) {
+  private HttpFields.Mutable createHeaders(Call call, Duration timeout) {
     String token = call.token() != null ? call.token() : options.token();
     long timeoutMillis = Math.max(timeout.toMillis() - ERROR_MARGIN_MILLIS, timeout.toMillis() / 2);
     HttpFields.Mutable headers = HttpFields.build();
@@ -117,11 +114,6 @@ final class Endpoint {
       headers.put(Headers.REQUEST_ID, Headers.CURRENT_REQUEST_ID.get());
     }
     return headers;
-  }
-
-  /** Returns null unless the node is behind a Unix socket. */
-  @Nullable SocketPool getSocketPool() {
-    return socketPool;
   }
 
   LanePool getPool(Call.Lane lane) {

@@ -1,9 +1,6 @@
 package dev.piton.client;
 
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.client.HttpClient;
@@ -73,7 +70,6 @@ public final class HttpTransport implements AutoCloseable {
 
   private final @Nullable SSLContext sslContext;
   private final ReceiveWindows windows;
-  private final Map<Path, SocketPool> socketPools = new HashMap<>();
   private @Nullable HttpClient plainClient;
   private @Nullable HttpClient tlsClient;
 
@@ -94,11 +90,6 @@ public final class HttpTransport implements AutoCloseable {
     }
     plainClient = plainClient != null ? plainClient : startPlainClient();
     return plainClient;
-  }
-
-  /** Clients share these connections, since a host's jobs have many tokens. */
-  synchronized SocketPool getSocketPool(Path socket) {
-    return socketPools.computeIfAbsent(socket, SocketPool::new);
   }
 
   private static HttpClient startPlainClient() {
@@ -160,7 +151,6 @@ public final class HttpTransport implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    socketPools.values().forEach(SocketPool::close);
     LifeCycle.stop(plainClient);
     LifeCycle.stop(tlsClient);
   }

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads through a Unix socket, from a server that sends exactly the bytes that a test chooses. */
-class SocketAttemptTest {
+class UnixSocketTest {
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(200);
   private static final String CHUNKED = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
@@ -62,7 +62,7 @@ class SocketAttemptTest {
   }
 
   @Test
-  void answersSurviveAnySplitAndShareOneConnection() throws IOException {
+  void answersSurviveAnySplit() throws IOException {
     Random random = new Random(5);
     Router router =
         startServer(
@@ -83,8 +83,6 @@ class SocketAttemptTest {
       Call call = Call.ofBody("POST", "/v1/echo", Call.Kind.FETCH, Headers.BINARY_TYPE, body, null);
       assertThat(router.exchange(call)).isEqualTo(body);
     }
-
-    assertThat(connections).hasSize(1);
   }
 
   @Test
@@ -111,25 +109,6 @@ class SocketAttemptTest {
     Router router = startServer(LONG_TIMEOUT, answerWith(answer, false));
 
     assertUnavailable(() -> router.exchange(QUERY), "no answer from unix://");
-  }
-
-  @Test
-  void idleConnectionsThatTheNodeClosedAreNotUsed() throws IOException {
-    Router router = startServer(LONG_TIMEOUT, answerWith(CHUNKED + "1\r\na\r\n0\r\n\r\n", true));
-    List<Attempt> attempts =
-        List.of(router.openStream(QUERY), router.openStream(QUERY), router.openStream(QUERY));
-    for (Attempt attempt : attempts) {
-      try (attempt) {
-        attempt.setReadTimeout(LONG_TIMEOUT);
-        assertThat(attempt).hasContent("a");
-      }
-    }
-    for (SocketChannel connection : connections) {
-      connection.shutdownOutput();
-    }
-
-    assertThat(router.exchange(QUERY)).containsExactly('a');
-    assertThat(requestHeads).hasSize(4);
   }
 
   @Test
@@ -182,7 +161,7 @@ class SocketAttemptTest {
 
   @Test
   void absentSocketIsUnavailable() {
-    assertUnavailable(() -> createRouter(LONG_TIMEOUT).exchange(QUERY), "No such file");
+    assertUnavailable(() -> createRouter(LONG_TIMEOUT).exchange(QUERY), "Could not connect to");
   }
 
   private static void assertUnavailable(Runnable call, String message) {
