@@ -176,7 +176,11 @@ final class MergeCase {
       Version lower = draftStates.getFirst().get(id);
       // An upper draft may change again what main and the lower draft changed alike. Draft by draft
       // that merges, in Git too; as one change, it conflicts or keeps main's version.
-      boolean isDraftByDraft = isStack && isDraftByDraft(original, ours, lower, theirs, result);
+      // A stack without any conflict was merged draft by draft, and may have no other outcome.
+      boolean isDraftByDraft =
+          isStack
+              && isDraftByDraft(
+                  original, ours, lower, theirs, conflictPaths.isEmpty() ? null : result);
       Version expected =
           isDraftByDraft
               ? mergeVersions(lower, mergeVersions(original, ours, lower), theirs)
@@ -208,15 +212,18 @@ final class MergeCase {
         .forEach(line -> assertThat(lines).as("paths=%s", paths).contains(line));
   }
 
-  /** Returns whether both drafts merge in turn, and {@code result} has the outcome. */
+  /** Returns whether both drafts merge in turn, and any {@code result} has the outcome. */
   private static boolean isDraftByDraft(
       @Nullable Version original,
       @Nullable Version ours,
       @Nullable Version lower,
       @Nullable Version theirs,
-      Map<String, File> result) {
+      @Nullable Map<String, File> result) {
     try {
       Version expected = mergeVersions(lower, mergeVersions(original, ours, lower), theirs);
+      if (result == null) {
+        return true;
+      }
       return expected == null
           ? ours == null || !result.containsKey(ours.path)
           : expected.toFile().equals(result.get(expected.path));
