@@ -51,6 +51,8 @@ Cells are the p50 and p99 in ms of the affected regions' checkouts.
 | The 4 s after a cut of 8 s heals | 89; 761 | 89; 423 |
 
 The third row led to the early hedge: the first read of main waited 1.5 round trips before it went elsewhere. A probe now goes out with it, and is late after 30 ms.
+In a second pair, at a load average near 35, a region cache paused 8 times. The p99 of the first 2 s was 220 to 242 ms on the old code and 129 to 132 on the final code.
+Behind a delayed region cache it was 191 and 92. The six region caches used 1.03 and 1.18 cores; the builds also differ in other changes.
 
 On real machines: 5 stores, 2 central and 6 region caches, 30 one-core hosts at the peak load per host, and 50 merges/s. One run each. The old code ran with a shared daemon and
 the new with jobs in containers and other changes, so compare only within a column.
@@ -64,6 +66,29 @@ the new with jobs in containers and other changes, so compare only within a colu
 | Median read normal after a cut of 6 s heals | | 1.5 s |
 
 After that cut the first land ended at 0.52 s, the first file at 0.78 and the first checkout at 0.98, and the last waiting job at 2.0. Each host had 17 checkouts waiting, which is 0.8 s of its core.
+
+The final code (`66acf07`) ran once on 90 hosts. The faults hit one of the two caches of one region.
+
+| Period | That region's checkout p99, ms |
+|---|---|
+| No fault | 174 |
+| The cache paused for 5 s | 174 |
+| 1% packet loss | 204 |
+| A cap of 50 Mbit/s | 238 |
+| 48 busy loops on its 4 cores | 247 |
+
+With a central cache cut off only from the stores for 9 s, no job failed, and the p99 of the hosts with this code was 232 ms, against 169 without a fault.
+The probes cost a host's TLS thread 0.3 ms per checkout, 2.4 against 2.1, beside hosts with the first version.
+
+| Cut | First waiting file read ends, s after the heal | Median read is normal after | Before the lanes reconnected together and misses stopped waiting for a late feed |
+|---|---|---|---|
+| 6 s | 0.62 | 1.25 to 1.5 s | 0.78; 1.5 s |
+| 30 s | 0.60 | 2.25 s | 0.72; 2.5 s |
+
+## What remains
+
+- After a cut of 30 s a region takes over 2 s to be normal. Routing is done after 0.6 s. The rest is probably the hosts' backlog of up to 8 s of jobs, and the feed's backlog; they were not measured apart.
+- Loss, a bandwidth cap and a starved CPU raise the region's p99 by 17 to 42%. A small probe may be quick where a large response is not; that was not confirmed.
 
 ## What failed
 
