@@ -35,8 +35,10 @@ public final class MachineResources {
    */
   static void reserveHeap(long sizeBytes) {
     long reservedBytes = Math.min(sizeBytes, Runtime.getRuntime().maxMemory() / 4 * 3);
+    System.gc();
+    long liveBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     List<byte[]> ballast =
-        LongStream.range(0, reservedBytes / BALLAST_BLOCK_BYTES)
+        LongStream.range(0, (reservedBytes - liveBytes) / BALLAST_BLOCK_BYTES)
             .parallel()
             .mapToObj(_ -> new byte[BALLAST_BLOCK_BYTES])
             .collect(Collectors.toCollection(ArrayList::new));
