@@ -21,6 +21,8 @@ enum {
   MAX_QUEUED_BATCH_COUNT = 4 * MAX_WORKER_COUNT,
   /* Deeper directories share the last level, which bounds the open descriptors. */
   MAX_CURSOR_DEPTH = 24,
+  /* Above the descriptors of two full cursors for each thread. */
+  DESCRIPTOR_TABLE_SIZE = 512,
 };
 
 /* The open directories along the last path, so that paths in order open each directory once. */
@@ -158,6 +160,8 @@ static void *run_worker(void *unused) {
 
 /* The main thread gets every signal, and runs the batches itself if no thread can start. */
 static void start_worker(void) {
+  /* Once threads share the descriptor table, growing it waits about 20 ms for an RCU grace period. */
+  if (worker_count == 0) close(fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, DESCRIPTOR_TABLE_SIZE - 1));
   sigset_t all_signals, previous_signals;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
