@@ -57,7 +57,11 @@ final class FeedStream {
             "the feed from " + source + " failed: " + e.getMessage(), e);
       }
     }
-    throw PitonException.unavailable("the feed moves from " + source + " to a preferred node");
+    throw createMoveError();
+  }
+
+  private PitonException createMoveError() {
+    return PitonException.unavailable("the feed moves from " + source + " to a preferred node");
   }
 
   private Attempt openStream(long afterSequence) {
@@ -67,9 +71,10 @@ final class FeedStream {
     try {
       return new CallExecutor(router, call, source, this::shouldMove).openResponse();
     } catch (PitonException e) {
-      if (!shouldMove()) {
-        router.recordFailure(source);
+      if (shouldMove()) {
+        throw createMoveError();
       }
+      router.recordFailure(source);
       throw e;
     }
   }
