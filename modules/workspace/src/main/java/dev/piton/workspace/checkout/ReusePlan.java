@@ -23,9 +23,6 @@ final class ReusePlan {
 
   final List<TreeDiff.Difference> incoming = new ArrayList<>();
 
-  /** How the scan found each kept or outgoing file. */
-  final Map<RepositoryPath, FileStatus> statuses = new HashMap<>();
-
   private final TreeListing listing;
   private final List<ListingSink.File> newFiles;
 
@@ -58,7 +55,6 @@ final class ReusePlan {
     IndexEntry entry = file.getEntry();
     FileStatus status = file.getStatus();
     if (status != null) {
-      statuses.put(entry.path(), status);
       if (replacement != null
           && file.isUnchanged()
           && entry.version().equals(FileVersion.of(replacement.value()))) {
@@ -107,9 +103,16 @@ final class ReusePlan {
         && newFiles.stream().anyMatch(file -> file.path().isBelow(path));
   }
 
-  boolean hasMountWithin(RepositoryPath subtree) {
-    return Stream.concat(listing.getDirectories().entrySet().stream(), statuses.entrySet().stream())
-        .anyMatch(file -> file.getValue().isMountRoot() && file.getKey().isWithin(subtree));
+  /** Returns how the scan found each kept or outgoing file at or below {@code subtree}. */
+  Map<RepositoryPath, FileStatus> collectStatuses(RepositoryPath subtree) {
+    Map<RepositoryPath, FileStatus> statuses = new HashMap<>();
+    for (TreeListing.Tracked file : listing.getTrackedFiles()) {
+      FileStatus status = file.getStatus();
+      if (status != null && file.getEntry().path().isWithin(subtree)) {
+        statuses.put(file.getEntry().path(), status);
+      }
+    }
+    return statuses;
   }
 
   List<FileStatus> listDirectoriesWithin(RepositoryPath subtree) {

@@ -134,7 +134,7 @@ final class WorkspaceReuse {
   Base replaceFiles(Directory parent, String name) {
     StagingArea.removeStaleAreas(parent);
     RepositoryPath subtree = plan.findChangedSubtree();
-    if (subtree == null || !canExchange(subtree) || !tryExchange(parent, name, subtree)) {
+    if (subtree == null || !tryExchange(parent, name, subtree)) {
       try (Transaction transaction = new Transaction(workspace)) {
         stageFiles(transaction.getStaging(), List.of());
         transaction.commit(false, writer -> plan.outgoing.forEach(writer::appendEntry));
@@ -143,11 +143,13 @@ final class WorkspaceReuse {
     return base;
   }
 
-  private boolean canExchange(RepositoryPath subtree) {
+  private boolean canExchange(RepositoryPath subtree, Map<RepositoryPath, FileStatus> statuses) {
+    List<FileStatus> directories = plan.listDirectoriesWithin(subtree);
     return !workspace.holdsWorkingDirectory(subtree.toString())
         && !untracked.hasKeptFileWithin(subtree)
-        && !plan.hasMountWithin(subtree)
-        && hasDefaultAccess(plan.listDirectoriesWithin(subtree));
+        && Stream.concat(directories.stream(), statuses.values().stream())
+            .noneMatch(FileStatus::isMountRoot)
+        && hasDefaultAccess(directories);
   }
 
   /** An exchange recreates {@code directories}, with the access that the metadata directory got. */
@@ -160,6 +162,10 @@ final class WorkspaceReuse {
   }
 
   private boolean tryExchange(Directory parent, String name, RepositoryPath subtree) {
+    Map<RepositoryPath, FileStatus> statuses = plan.collectStatuses(subtree);
+    if (!canExchange(subtree, statuses)) {
+      return false;
+    }
     List<IndexEntry> linked = plan.listKeptWithin(subtree);
     List<IndexEntry> displaced = new ArrayList<>(linked);
     displaced.addAll(plan.outgoing);
@@ -173,7 +179,7 @@ final class WorkspaceReuse {
             stageFiles(staging, linked);
             DisplacedTree.recordEntries(workspace, displaced);
           },
-          published -> finishExchange(published, linked));
+          published -> finishExchange(published, linked, statuses));
     }
     try (Transaction transaction = new Transaction(workspace)) {
       try {
@@ -189,7 +195,7 @@ final class WorkspaceReuse {
         return false;
       }
     }
-    finishExchange(workspace, linked);
+    finishExchange(workspace, linked, statuses);
     return true;
   }
 
@@ -261,24 +267,29 @@ final class WorkspaceReuse {
     }
   }
 
-  private void finishExchange(LockedWorkspace published, List<IndexEntry> linked) {
-    DisplacedTree.removeFiles(published, plan.statuses);
+  private void finishExchange(
+      LockedWorkspace published,
+      List<IndexEntry> linked,
+      Map<RepositoryPath, FileStatus> statuses) {
+    DisplacedTree.removeFiles(published, statuses);
     try {
-      refreshFingerprints(published, linked);
+      refreshFingerprints(published, linked, statuses);
     } catch (SystemCallException | PitonException _) {
       // The checkout is complete. Without the fingerprints, the next command hashes those files.
     }
   }
 
   /** Adding and removing a link changes a file's status, so its fingerprint is taken again. */
-  private void refreshFingerprints(LockedWorkspace published, List<IndexEntry> linked) {
+  private void refreshFingerprints(
+      LockedWorkspace published,
+      List<IndexEntry> linked,
+      Map<RepositoryPath, FileStatus> statuses) {
     if (linked.isEmpty()) {
       return;
     }
     Map<RepositoryPath, IndexEntry> refreshed = new HashMap<>();
     for (TreeListing.Tracked file :
-        TreeListing.scanFiles(
-                published.getRoot(), published.getExecutableBit(), linked, plan.statuses)
+        TreeListing.scanFiles(published.getRoot(), published.getExecutableBit(), linked, statuses)
             .getTrackedFiles()) {
       FileStatus status = file.getStatus();
       // Any later write moves the modification time, since that precedes the scan.
