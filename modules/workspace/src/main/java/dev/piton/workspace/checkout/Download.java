@@ -49,9 +49,6 @@ public final class Download implements AutoCloseable {
   /** For more files, the wait for main is negligible. */
   static final int MAX_SPECULATIVE_FILE_COUNT = 10_000;
 
-  /** A download of at most this many objects is too short to wait in the {@link DownloadQueue}. */
-  private static final int UNQUEUED_CONTENT_COUNT = 16;
-
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
   /** Receives the progress of a download, on its thread. */
@@ -174,13 +171,9 @@ public final class Download implements AutoCloseable {
       ChangesetId changeset, FileSink sink, Progress progress, long maxFileCount) {
     Walk walk = new Walk(changeset, sink, progress, maxFileCount);
     Want.Depth depth = sink.needsContent() ? Want.Depth.CONTENT : Want.Depth.TREES;
-    try {
-      Walker.visitWalk(repository, new Want.Walk(changeset, PathSelection.of(paths), depth), walk);
-      walk.checkFileComplete();
-      sink.flush();
-    } finally {
-      walk.leaseRelease.run();
-    }
+    Walker.visitWalk(repository, new Want.Walk(changeset, PathSelection.of(paths), depth), walk);
+    walk.checkFileComplete();
+    sink.flush();
     return walk;
   }
 
@@ -222,8 +215,6 @@ public final class Download implements AutoCloseable {
     /** The first trees of the walk, against which a bundle is a difference. */
     private final List<StoredObject> metadata = new ArrayList<>();
 
-    private Runnable leaseRelease = () -> {};
-    private long contentCount;
     private long metadataBytes;
     private @Nullable Changeset header;
     private RepositoryPath outermostSelected = RepositoryPath.ROOT;
@@ -279,9 +270,6 @@ public final class Download implements AutoCloseable {
       WorkspaceException.checkNotInterrupted();
       if (mainTip != null && mainTip.state() == Future.State.FAILED) {
         awaitMain();
-      }
-      if (contentCount++ == UNQUEUED_CONTENT_COUNT) {
-        leaseRelease = DownloadQueue.SHARED.acquireLease();
       }
       remainingBytes -= content.getSizeBytes();
       sizeBytes += content.getSizeBytes();
