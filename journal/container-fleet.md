@@ -14,6 +14,35 @@ Variants run side by side on interleaved hosts, since the machines' CPU time for
 
 Latencies are p50, p99 and maximum in ms. A checkout is one of main, with up to 500 files and 5 MB. CPU time is per checkout, and includes the 0.67 other reads that come with one.
 
+## From a JVM per job to the host cache
+
+One run each on 30 hosts, each with its own trace. The checker passed each but the third, of which five histories were not collected.
+
+| Code | Jobs | Checkout at peak | One file p99 | Checkout p99 in the first 30 s | With slow servers |
+|---|---|---|---|---|---|
+| `5e8f82a` | Containers, at 4% of the load | 2,665; 15,378; 15,529 | 12,260 | | |
+| `5e8f82a` | A shared daemon | 103; 199; 391 | 139 | 10,082 | 128; 312; 543 |
+| `4774ae2`: the host cache runs the command | Containers | 104; 178; 330 | 157 | 1,221 | |
+| `9d00fc9`: new routing and the warm-up, with the options below | Containers | 100; 162; 299 | 127 | 340 | 99; 162; 294 |
+
+On an idle host, a checkout by id took 861 to 1,485 ms with a JVM, or 49 to 76 times `tar x`. In the host cache it took 33 to 42 ms, or 1.06 to 1.37 times.
+
+## Where the CPU time goes
+
+**Wrong guess:** that one JVM instead of two would reach 30 ms. The machine's total went only from 50 to 48 ms: the daemon's 29 became 10 more in the host cache and
+13 more in the job's process. From `perf` on four hosts and JFR on four others, at `4774ae2`:
+
+| Part | ms | Detail |
+|---|---|---|
+| The job's process | 16.5 | 92% in the kernel: creating files 33%, writing 21%, directories 19% |
+| The host cache's virtual threads | 17.0 | zstd 27%, writing the response 9%, sending upstream requests 8%, SHA-256 4%. The rest is flat |
+| Its collector, TLS reads and Jetty's selector | 5.7 | Decompressed content was 43% of the 15 MB/s allocated |
+| The tunnel | 2.7 | 4.2 among 106 machines |
+| Kernel threads | 5 | Includes the deletion of the jobs' files |
+
+Decompressing into one buffer (`07a8c2c`) cut the collector from 1.3 to 0.9 ms. Side by side the host cache's total stayed at 23.0 against 23.1, since newer routing added 0.3.
+The same checkout, repeated on an idle host, takes only 6 ms more than `tar x`. Under load half of the objects miss, and the processor's caches are probably cold.
+
 ## JVM options of a one-core host
 
 Two runs at `4774ae2`, with 6 and 10 hosts for each variant, from 60 to 120 s. With about 1,100 and 1,900 checkouts, a p99 varies by 15 ms between equal variants.
@@ -36,3 +65,35 @@ Two runs at `4774ae2`, with 6 and 10 hosts for each variant, from 60 to 120 s. W
   [It had failed](host-compilation.md#what-failed) on a host that is pinned on a large machine, so it applies up to 8 GiB.
 - **Wrong guess:** that C2 would pay now that the host runs each checkout's per-file loops. It saved 1.6 ms and spent 2.2, and took 38 ms more per checkout in the first 30 s.
 - **Wrong guess:** that the AOT cache's missing commands slowed a new host. The training still had to change, since the daemon's classes had dropped out of the client's cache.
+
+## The order of checkouts
+
+From another region, a checkout that had its host to itself had a p99 of 135 ms. With up to 400, up to 800 and more files of other checkouts in flight, it was 154, 200 and 414.
+So two schedules were tried, and neither is kept.
+
+| Schedule | Checkouts | p99 with; without | Larger checkouts' p99 with; without |
+|---|---|---|---|
+| Large checkouts pause while a small one writes | 5,400 each, on 30 hosts | 174; 164 | 289; 252 |
+| One at a time in order of arrival, with a lease of 80 ms | 25,000 each, in a crossover on 90 hosts | 164; 166 | 196; 208 |
+
+**Wrong guess:** a queue model on the recorded arrivals predicted that the order of arrival would lower the p99 by 16 to 20%. The model has no waits for the upstream, during which
+a lease holder leaves the core idle, and no differences between machines; which of these matters is unknown. The code is in the commit
+"Write a one-core process's downloads in order of arrival". Two hosts of the second crossover run were not ready at its start, so that run is unchecked.
+
+## Three runs on 90 hosts
+
+[Performance](../docs/performance.md#real-machines) has their figures, at `16ee4d9`. Their checkout p99s of 169 to 198 ms are worse than the 162 to 169 of the runs before, on nearly the same
+code. They have other seeds, and the first has 314 files per checkout against 270 to 285. The hosts' own p99s range from under 100 ms to over 300.
+
+**The third run missed with slow servers:** 328 ms against 198. Region 1 had a p99 of 419, and the others 152 and 191. Its hosts had left the delayed cache, as designed, but the machine of the
+other cache then became slow for a minute. A UDP probe to another process on it took 8 to 16 ms instead of 3, and that process's timer fired 20 to 51 ms late instead of 7. Region 2's
+cache had the same load and neither symptom. The slowness outlasted the injected delay, and spoiled the next two faults too. With two caches in a region, one slow machine leaves no margin.
+
+**A cut** heals more slowly than required. The first waiting read is answered after 0.5 to 0.9 s, and then each host has about 15 waiting checkouts to finish on its one core. After a cut of 30 s
+the median read was under 150 ms after 2.25 s, and reads that had passed their deadline had ended with exit code 4. One earlier run with such cuts lacked a fault mark in its trace,
+so the checker, which found no violation, failed it for answering only 97.4% of the jobs.
+
+## Left
+
+- The checkout p99 and the CPU time miss their requirements. The job's process and the kernel alone take 21 ms, so 30 ms needs a host cache that costs a quarter of today's.
+- A blame from another region has a p99 of 185 ms even with no checkout in flight on its host. That is about two round trips; the cause was not examined.

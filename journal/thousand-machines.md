@@ -3,7 +3,7 @@
 ## Rehearsals
 
 Each size has the peak load per host and 50 merges/s. [host-tail.md](host-tail.md) has the runs on 30 hosts, and
-the last column is the first run on 975, at `f21e261`. [Performance](../docs/performance.md) has the second.
+the last column is the first run on 975, at `f21e261`. The second is [below](#the-second-run-in-full).
 
 | | 30 hosts | 150 hosts | 975 hosts |
 |---|---|---|---|
@@ -84,3 +84,52 @@ The rehearsals promised a gain, and the large run was worse than the first. Two 
 
 The last row is a diagnosis, not a result: a fleet has slow machines. Among 25 servers that should have been expected, yet every
 fault so far had been a stop, a pause or a cut. The [second feed](standby-feed.md) removes the first cause on 30 hosts. The second is open, and so is the slower recovery from the cut, which took until 8 s after the heal.
+
+## The second run in full
+
+One run of 9 minutes and 2.5 million jobs, at commit `fcc45b1`, with a seed that no tuning had used. No job failed, and the checker, with
+[clock probes](../docs/simulator-clocks.md#probes), found no violation. 5 stores and 2 central caches have 8 cores each, 18 region caches have 4, and there are 975 hosts.
+
+The peak is 5 minutes of 5,000 jobs/s and 50 merges/s, with 5,000 more jobs in one second of every ten.
+
+| At peak, ms | p50 | p99 | Maximum | Required p99 | Goal |
+|---|---|---|---|---|---|
+| Tip checkout | 106 | **258** | 1,182 | 250, missed | 150 |
+| One file | 102 | 219 | 744 | 150, missed | 100 |
+| Blame | 107 | 235 | 575 | 500 | 200, missed |
+| Land request | 113 | 365 | 2,700 | 500 | 150, missed |
+| Merge, with reading its files first | 145 | 500 | 2,867 | | |
+| Tip checkout in a stampede | 110 | 320 | 1,117 | | |
+| Larger checkout | 115 | 357 | 1,131 | | |
+
+The limit was two slow machines, a central cache and a region cache. Jobs that depended on neither, 46% of all, had a p99 of 200 ms for a tip checkout and 154 for one
+file, and there the limit is the host's core. By region, tip checkout p99 was 192 beside the stores, 254 and 292.
+
+Since that commit a region cache follows [two central caches](standby-feed.md), which hides a slow one on 30 hosts. That has not run on 1,000 machines.
+The first run had 220 and 161 ms.
+
+![Tip checkout latency over the run](fleet-latency.svg)
+
+| Period | Seconds | Tip checkout p50, ms | p99 | One file p99 | Required |
+|---|---|---|---|---|---|
+| Cold start: empty host caches and no daemons, at 290 jobs/s | 30 | 184 | 3,303 | 2,739 | |
+| Ramp: the peak load, while hosts compile | 60 | 111 | 486 | 278 | |
+| 290 jobs/s and 0.5 merges/s | 30 | 103 | 145 | 133 | |
+| 290 jobs/s and 5 merges/s | 30 | 105 | 155 | 133 | |
+| Peak, with a region cache killed for 10 s | 20 | 107 | 281 | 233 | 1,000; goal 300 |
+| Peak, with a follower killed for 10 s | 20 | 107 | 301 | 246 | 1,000; goal 300, missed |
+| Peak, with the leader killed for 10 s | 20 | 108 | 513 | 465 | Resumes in 5 s; goal 1.5. Reads stalled for 0.5 s, and lands for 0.6 |
+| Peak, with a region cut off for 5 s | 30 | 107 | 8,680 | 6,991 | |
+
+At peak the stores used 4 of their 40 cores, and the region caches 18 of 72. Over the run, a host used a quarter of its core and had 47% of its objects cached, and 13% of the merges conflicted.
+Store load grows far more slowly than the fleet, at the same load per host and 50 merges/s. The point for 150 hosts is from commit `9bd97c2`, in a run that was not checked.
+
+![Store load against the number of hosts](store-load.svg)
+
+To repeat the run, follow [many machines](../docs/simulator.md#many-machines) with `--warm-up 0`, clock probes, a split trace and this load:
+
+```sh
+piton sim generate load --seed 60317 --traces mean
+piton sim generate traces --repository load/repo.git --seed 60317 --hosts 975 --job-rate 1.0235 --segments \
+cold=mean:30,ramp=peak:60,peak=peak:300,mean=mean:30,busy=busy:30,cache=peak:20,follower=peak:20,leader=peak:20,partition=peak:30
+```
