@@ -313,3 +313,50 @@ No run was repeated. Two were not clean:
   The consensus code is that of `fcc45b1`.
 - **Seed 9105 crashed before its first job.** The simulator ran out of memory in `MachineResources.reserveHeap`, which fills up to three quarters of its own heap, here of `-Xmx1g`. It is not fixed.
   Seed 9107 replaced it, with the same options.
+
+## Fifth check, for 0.2.0
+
+A model that wrote none of this release, except for the [upgrade's fixes](rolling-upgrade.md) and `b2e9220`, listed the promises of the brief and of docs/guarantees.md and
+recorded the runs below. **No run had a loss or a wrong answer. One run failed, on `explicit-failure`.** The only run at `2bf3031` is that one, and later commits were not checked.
+Each run had 8 cores of a shared machine, whose load average was 8 to 267 on 32 cores.
+
+The commands are the third check's, with `--warm-up 5` and the generator's faults. Container runs had 6 hosts and `--job-rate 6`.
+
+| Seed | Commit | Stores | Jobs run as | Seconds | Faults | Jobs | Errors | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 61901 | `c83bccc` | 3 | Containers | 150 | 8 | 3,004 | 200 | 0 |
+| 61903 | `c83bccc` | 3 | SDK | 200 | 9 | 5,383 | 27 | 0 |
+| 61902 | `b2e9220` | 5 | SDK | 240 | 13 | 6,464 | 683 | 0 |
+| 61912 | `b2e9220` | 3 | SDK | 140 | 5 | 3,749 | 69 | 0 |
+| 61911 | `2bf3031` | 5 | Containers | 140 | 5, and 2 skipped | 2,779 | 1,591 | **126** |
+
+In the four runs that passed, lands stalled for at most 1.8 s after a leader's kill, wipe, partition, hung disk or failed writeback. A voter change that also stops the other stores stalled them for up to 29 s.
+
+| Promise | Recorded | Violations |
+|---|---|---|
+| `durability`, `linear-history`, `exact-content`, `monotonic-main` | The five runs | 0 |
+| `explicit-failure`, `atomic-stack`, `complete-watch` | The same | 126 of `explicit-failure`, in seed 61911 |
+| An abandoned draft never lands; a repeated land is marked | A separate client at `c83bccc`, 3 stores, 6 kills and pauses of the leader: 506 races of a land and an abandonment, each with one winner, as listed afterwards | 0 |
+| A draft token cannot land or leave its paths | The same client, 182 times | 0 |
+| A checkout through a host's socket is exact and fresh | The same client, 214 checkouts into one workspace | 0 |
+| A backup has every earlier land | The same client, by the sequence of one backup among the faults | 0 |
+| A rolling restart fails no job | The upgrade's runs | 0 |
+| Deadlines, overload, refill, clocks, collection, a killed checkout, other access rules, import and export | Not recorded again | |
+
+### The run that failed
+
+Seed 61911 has `fail-writeback` on region 0, so all five stores stop, restart, lose power and restart again. The fault lasted 101 s, and no land succeeded for about 80 s. So 126 watches did not reach main's tip within
+the checker's 50 s, and fewer than half of the jobs got an answer. Main returned by itself with every acknowledged land.
+
+| Step, from the stores' logs | First restart | Second restart |
+|---|---|---|
+| Until all five stores serve | 9 s after they stopped | About 30 s after the last land |
+| Until all gates are open | 10 s | 25 s |
+| Until a store logs that it leads | 9 s | 10 s |
+
+Nineteen nodes shared the 8 cores with other work, and the load average ended at 267, so CPU starvation is the likely cause. That was not confirmed on an idle machine. It is not fixed.
+
+### Two runs that crashed
+
+Both had `-Xmx1g`, and the simulator ran out of heap. Seed 61902 did so in `reserveHeap`, as in the fourth check; `b2e9220` fixes that. Seed 61911 did so at `b2e9220`, during the same fault, which lasted 94 s. It
+left no verdict, and what filled the heap is not known. Its run in the table had `-Xmx4g`.

@@ -31,3 +31,7 @@ overwrite another event of a rebase's entry.
 | Stores, then each tier below | 2,207 | None |
 | The same, with an upgraded leader over two followers of 0.1.0, one of them emptied | 2,884 | None |
 | Hosts first | 2,885 | Rebases got the 503 until the last store was upgraded |
+| An upgraded, empty store receives a snapshot of 0.1.0, and migrates it | 1,347 | None |
+
+A store of 0.1.0 that receives an upgraded leader's snapshot stops. After its own upgrade it caught up, and `piton verify` found no problem.
+The CI guide, the agent guide and the SDK example of 0.1.0 ran unchanged against the upgraded cluster.
