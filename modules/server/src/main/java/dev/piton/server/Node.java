@@ -11,6 +11,7 @@ import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -79,13 +80,20 @@ public final class Node {
       }
     } catch (InterruptedException e) {
       LOG.info("interrupted before the node had started or drained");
-    } catch (IOException e) {
-      if (!(e.getCause() instanceof InterruptedException)) {
+    } catch (IOException | UncheckedIOException e) {
+      if (!isCausedByInterrupt(e)) {
         throw e;
       }
       LOG.info("interrupted before the node had started");
     }
     LOG.info("stopped");
+  }
+
+  /** Recovery syncs files, and an interrupt closes the channel that it is using. */
+  private static boolean isCausedByInterrupt(@Nullable Throwable failure) {
+    return failure instanceof InterruptedException
+        || failure instanceof ClosedByInterruptException
+        || (failure != null && isCausedByInterrupt(failure.getCause()));
   }
 
   private void runCache(Path launcher) throws IOException, InterruptedException {
