@@ -171,12 +171,9 @@ public final class Download implements AutoCloseable {
       ChangesetId changeset, FileSink sink, Progress progress, long maxFileCount) {
     Walk walk = new Walk(changeset, sink, progress, maxFileCount);
     Want.Depth depth = sink.needsContent() ? Want.Depth.CONTENT : Want.Depth.TREES;
-    try (DownloadPriority.Member priority = DownloadPriority.SHARED.addDownload()) {
-      walk.priority = priority;
-      Walker.visitWalk(repository, new Want.Walk(changeset, PathSelection.of(paths), depth), walk);
-      walk.checkFileComplete();
-      sink.flush();
-    }
+    Walker.visitWalk(repository, new Want.Walk(changeset, PathSelection.of(paths), depth), walk);
+    walk.checkFileComplete();
+    sink.flush();
     return walk;
   }
 
@@ -219,7 +216,6 @@ public final class Download implements AutoCloseable {
     private final List<StoredObject> metadata = new ArrayList<>();
 
     private long metadataBytes;
-    private DownloadPriority.@Nullable Member priority;
     private @Nullable Changeset header;
     private RepositoryPath outermostSelected = RepositoryPath.ROOT;
     private long fileCount;
@@ -277,7 +273,6 @@ public final class Download implements AutoCloseable {
       }
       remainingBytes -= content.getSizeBytes();
       sizeBytes += content.getSizeBytes();
-      requireNonNull(priority).yieldIfLarge(totalFileCount, sizeBytes);
       requireNonNull(sink).appendContent(content);
       progress.reportProgress(fileCount, totalFileCount, sizeBytes);
     }
