@@ -12,6 +12,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Collecting uploads that nothing refers to](upload-collection.md)
 - [Verifying a store](store-verification.md)
 - [Backup, restore and membership commands](backup.md)
+- [Verifying a backup before it replaces another](backup-verification.md)
+- [Upgrading a running 0.1.0 cluster](rolling-upgrade.md)
 - [Repository size](repository-size.md)
 
 ## Landing
@@ -21,6 +23,9 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Large changes on a small host](large-changes.md)
 - [Small lands beside large binaries](large-binaries.md)
 - [The stores' garbage collector](store-collector.md)
+- [Validation of writes](write-validation.md)
+- [The draft index](draft-index.md)
+- [Round trips of a commit and a land](write-round-trips.md)
 
 ## Consensus and recovery
 
@@ -30,6 +35,9 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [A leader with a wrong clock or a slow disk](leader-handover.md)
 - [When a damaged store may discard its state](damaged-store-recovery.md)
 - [Full and unusable disks](full-disk.md)
+- [A voter that misses a membership change](membership-changes.md)
+- [A failed writeback, a restart and a power loss](failed-writeback.md)
+- [A slow or hung disk under virtual threads](hung-disk.md)
 
 ## Caches and the read of main
 
@@ -46,6 +54,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Reaching the tier above](upstream-failover.md)
 - [The tail of a read from another region](far-tail.md)
 - [Following the feed from two central caches](standby-feed.md)
+- [Leaving an upstream that is slow but alive](upstream-selection.md)
+- [The cost of a hop](hop-cost.md)
 
 ## Serving
 
@@ -53,10 +63,15 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Admission control](admission-control.md)
 - [One deadline, and requests that wait without a slot](request-deadline.md)
 - [Writing archives](archive-format.md)
+- [Compressed archives](archive-compression.md)
+- [Answers that cannot look complete](streamed-answers.md)
+- [Charging what a request holds](request-memory.md)
+- [Long queries and the slots that they hold](query-preemption.md)
 - [Local clusters, deployment and keys](local-cluster-and-keys.md)
 
 ## Checkout on a host
 
+- [Running a job's command in its host cache](hosted-jobs.md)
 - [Process start: a native launcher, a daemon and AOT caches](process-start.md)
 - [The daemon's memory: a full collection when the heap outgrows the live data](daemon-memory.md)
 - [Overlapping a checkout with the read of main](checkout-overlap.md)
@@ -69,6 +84,13 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [What a request costs a host cache](host-request-cost.md)
 - [Reading from the host's socket on the calling thread](host-socket.md)
 - [What a workspace records](workspace-state.md)
+- [A checkout into an existing workspace](workspace-reuse.md)
+- [Ways around creating a job's files](file-creation.md)
+- [Warming up a host before it is ready](host-warm-up.md)
+- [Who may share a daemon](daemon-isolation.md)
+- [JVM options as files, and older platforms](jvm-options.md)
+- [Which new files a land takes](untracked-files.md)
+- [Discarding, committing and searching chosen paths](chosen-paths.md)
 
 ## History and Git
 
@@ -76,6 +98,9 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [History queries on a cold cache](history-queries.md)
 - [Rebase and revert](three-way-merge.md)
 - [Git import](git-import.md)
+- [One merge, with resolutions](one-merge.md)
+- [A search that can stop inside a line](grep-engine.md)
+- [The Git mirror, and imports beside lands](git-mirror.md)
 
 ## The simulator
 
@@ -83,6 +108,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Keeping the simulator out of its own latencies](simulator-overhead.md)
 - [Checking freshness without a bound on the clocks](unknown-clock-offsets.md)
 - [Measuring Git and the floors in the same run](peer-benchmark.md)
+- [Membership changes, disk faults and containers in the simulator](simulator-faults.md)
 
 ## Whole-system runs
 
@@ -91,10 +117,13 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Every interface, from one file to the whole repository](interfaces.md)
 - [The first run on separate machines](first-fleet-run.md)
 - [From 30 machines to 1,000](thousand-machines.md)
+- [The main job in containers, on separate machines](container-fleet.md)
 - [Faults and operations on real machines](real-machine-faults.md)
 
 ## Checks and reviews
 
 - [Independent check of the promises](independent-check.md)
 - [Independent review of the changes after 1f240f8](independent-review.md)
+- [Independent check of the membership and writeback fixes](membership-review.md)
+- [An independent check of hosted jobs and of reused workspaces](hosted-jobs-check.md)
 - [Design review](design-review.md)
