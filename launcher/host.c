@@ -121,12 +121,21 @@ static int serve_operations(void) {
   return result;
 }
 
+static bool asks_for_help(char **arguments) {
+  for (char **argument = arguments; *argument != NULL && strcmp(*argument, "--") != 0; argument++) {
+    if (strcmp(*argument, "--help") == 0 || strcmp(*argument, "-h") == 0) return true;
+  }
+  return false;
+}
+
 static int run_attempt(void) {
   encode_request();
   int result = COMMAND_NOT_STARTED;
   int status = open_exchange(job.url + strlen("unix://"), job.token, job.arguments[0], job.is_checkout);
   if (status == STATUS_UNREACHABLE) {
+    /* A JVM for each job would only learn the same, and take the processor from a host that is starting. */
     set_failure(EXIT_UNAVAILABLE, "no answer from the host cache: ", strerror(errno));
+    if (!asks_for_help(job.arguments)) result = HOST_UNAVAILABLE;
   } else if (status == 404) {
     set_failure(EXIT_ERROR, "PITON_URL is not a host cache of this version", "");
   } else if (status != 200 && status != STATUS_LOST) {
@@ -163,7 +172,8 @@ static bool is_token_valid(const char *token) {
 int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
   job.url = read_variable("PITON_URL", ",");
   job.token = read_variable("PITON_TOKEN", "");
-  if (!is_hosted(arguments) || strncmp(job.url, "unix:///", strlen("unix:///")) != 0 || !is_token_valid(job.token)) {
+  bool is_plain_socket = strncmp(job.url, "unix:///", strlen("unix:///")) == 0 && strchr(job.url, '%') == NULL;
+  if (!is_hosted(arguments) || !is_plain_socket || !is_token_valid(job.token)) {
     return COMMAND_NOT_STARTED;
   }
   job.arguments = arguments;

@@ -110,6 +110,18 @@ class HostedJobTest {
   }
 
   @Test
+  void hostThatIsDownStartsNoJvmUnlessThereIsAnotherUrl() {
+    String socket = "PITON_URL=unix://$PWD/absent";
+    createScript("PITON_JAVA_OPTIONS=-XX:+AbsentOption " + socket + " \"$1\" cat fixed/a")
+        .run()
+        .assertExitCode(4);
+    createScript(socket + " \"$1\" cat --help").runSuccessfully();
+    String urls = socket + "," + CLUSTER.getFirstHost().url();
+    assertThat(createScript(urls + " \"$1\" cat fixed/a").runSuccessfully().getStdout())
+        .isEqualTo("1\nnew\n");
+  }
+
+  @Test
   void failedWriteNamesItsFileAndLeavesNothing() {
     CommandResult result = createScript("ulimit -f 100; \"$0\" checkout out fixed").run();
     assertThat(result.assertExitCode(1).stderr()).contains("fixed/large: file too large");
