@@ -354,7 +354,16 @@ the checker's 50 s, and fewer than half of the jobs got an answer. Main returned
 | Until all gates are open | 10 s | 25 s |
 | Until a store logs that it leads | 9 s | 10 s |
 
-Nineteen nodes shared the 8 cores with other work, and the load average ended at 267, so CPU starvation is the likely cause. That was not confirmed on an idle machine. It is not fixed.
+Nineteen nodes shared the 8 cores with other work, and the load average ended at 267, so CPU starvation was the first guess. The author then repeated the same trace on the same 8 cores.
+
+| Build | Other work on the machine | Watches that timed out | The fault lasted |
+|---|---|---|---|
+| `96eecdf` | None | 79 | 81 s |
+| `b73d281` | A build and its static checks | 5 | 80 s, with no land for 56 s |
+
+Between the two, the launcher stopped starting a JVM for each job whose only host is down. That commit's message overstates its share: the
+fault is as long without those JVMs. **The run still fails,** by 5 watch timeouts and no other violation. After each restart, 12 to 15 s pass between
+open gates and a store's report that it leads. The cause of that is not known, and the trace has not run on more cores.
 
 ### Two runs that crashed
 
