@@ -1,5 +1,6 @@
 package dev.piton.client;
 
+import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.time.Duration;

@@ -7,8 +7,8 @@ import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftService;
 import dev.piton.api.DraftUpdate;
-import dev.piton.client.wire.ContentUploader;
-import dev.piton.client.wire.Rpc;
+import dev.piton.client.protocol.ContentUploader;
+import dev.piton.client.protocol.Rpc;
 import dev.piton.model.ChangesetId;
 
 /** The draft index over HTTP. Thread-safe. */

@@ -15,12 +15,17 @@ import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
-import dev.piton.client.wire.Bodies;
-import dev.piton.client.wire.ContentUploader;
-import dev.piton.client.wire.FetchProtocol;
-import dev.piton.client.wire.Headers;
-import dev.piton.client.wire.Json;
-import dev.piton.client.wire.Rpc;
+import dev.piton.client.protocol.Bodies;
+import dev.piton.client.protocol.ContentUploader;
+import dev.piton.client.protocol.FetchProtocol;
+import dev.piton.client.protocol.Headers;
+import dev.piton.client.protocol.Json;
+import dev.piton.client.protocol.Rpc;
+import dev.piton.client.routing.CallExecutor;
+import dev.piton.client.routing.FeedStream;
+import dev.piton.client.routing.ResumableStream;
+import dev.piton.client.routing.Router;
+import dev.piton.client.transport.Call;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -239,7 +244,7 @@ public class HttpRepository implements Repository {
 
   /** Returns whether the probes find every node down or itself isolated. */
   public boolean isIsolated() {
-    return router.getContext().selector().isEveryEndpointDown();
+    return router.isEveryEndpointDown();
   }
 
   /** Calls {@code rpc} with the token of {@code caller}, or if that is null, the client's own. */

@@ -16,10 +16,13 @@ import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
 import dev.piton.api.query.ShowPage;
 import dev.piton.api.query.WatchListener;
-import dev.piton.client.wire.Bodies;
-import dev.piton.client.wire.ContentUploader;
-import dev.piton.client.wire.Headers;
-import dev.piton.client.wire.Json;
+import dev.piton.client.protocol.Bodies;
+import dev.piton.client.protocol.ContentUploader;
+import dev.piton.client.protocol.Headers;
+import dev.piton.client.protocol.Json;
+import dev.piton.client.routing.ResumableStream;
+import dev.piton.client.transport.Attempt;
+import dev.piton.client.transport.Call;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -47,6 +50,7 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
   /** For work whose duration follows its input, such as a rebase. */
   private static final Duration EXPENSIVE_CALL_TIMEOUT = Duration.ofMinutes(2);
 
+  private final @Nullable String token;
   private final @Nullable HttpTransport ownTransport;
 
   /**
@@ -58,7 +62,8 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
 
   private PitonClient(
       ClientOptions options, HttpTransport transport, @Nullable HttpTransport ownTransport) {
-    super(new Router(options, transport));
+    super(transport.createRouter(options));
+    this.token = options.token();
     this.ownTransport = ownTransport;
   }
 
@@ -81,7 +86,7 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
 
   /** Returns the caller for writes with this client's own token. */
   public Caller getCaller() {
-    return Caller.ofToken(requireNonNull(router.getOptions().token(), "the client has no token"));
+    return Caller.ofToken(requireNonNull(token, "the client has no token"));
   }
 
   @Override

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.WatchListener;
-import dev.piton.client.wire.Bodies;
-import dev.piton.client.wire.Json;
+import dev.piton.client.protocol.Bodies;
+import dev.piton.client.protocol.Json;
+import dev.piton.client.routing.ResumableStream;
+import dev.piton.client.transport.Call;
 import dev.piton.model.RepositoryPath;
 import java.io.BufferedReader;
 import java.io.EOFException;

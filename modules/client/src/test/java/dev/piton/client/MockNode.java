@@ -2,7 +2,7 @@ package dev.piton.client;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.piton.client.wire.Headers;
+import dev.piton.client.protocol.Headers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

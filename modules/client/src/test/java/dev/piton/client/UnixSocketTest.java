@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piton.client.wire.Headers;
+import dev.piton.client.protocol.Headers;
+import dev.piton.client.routing.Router;
+import dev.piton.client.routing.RoutingPolicy;
+import dev.piton.client.transport.Attempt;
+import dev.piton.client.transport.Call;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.io.ByteArrayOutputStream;
@@ -193,9 +197,8 @@ class UnixSocketTest {
 
   private Router createRouter(Duration timeout) {
     List<String> urls = List.of("unix://" + directory.resolve("socket"));
-    return new Router(
-        new ClientOptions(urls, "token", null, null, RoutingPolicy.APPLICATION, timeout),
-        transport);
+    return transport.createRouter(
+        new ClientOptions(urls, "token", null, null, RoutingPolicy.APPLICATION, timeout));
   }
 
   private Router startServer(Duration timeout, Handler handler) throws IOException {

@@ -9,7 +9,7 @@ import dev.piton.cache.Tier;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
-import dev.piton.client.RoutingPolicy;
+import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.config.NodeConfig;
 import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;

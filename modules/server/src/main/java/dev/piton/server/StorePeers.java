@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
-import dev.piton.client.RoutingPolicy;
+import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.Voter;
 import dev.piton.model.PitonException;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
-import dev.piton.client.wire.ErrorBody;
-import dev.piton.client.wire.Json;
+import dev.piton.client.protocol.ErrorBody;
+import dev.piton.client.protocol.Json;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.config.NodeConfig;

@@ -11,7 +11,7 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
 /** The JSON of the HTTP API, extended for what only commands print. */
 public final class Json {
   static final JsonMapper MAPPER =
-      dev.piton.client.wire.Json.MAPPER
+      dev.piton.client.protocol.Json.MAPPER
           .rebuild()
           .addModule(
               new SimpleModule("commands")

@@ -6,7 +6,7 @@ import dev.piton.cli.framework.HostedJob;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.TerminalText;
-import dev.piton.client.wire.Headers;
+import dev.piton.client.protocol.Headers;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.server.http.Exchange;

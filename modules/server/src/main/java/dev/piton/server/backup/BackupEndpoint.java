@@ -2,7 +2,7 @@ package dev.piton.server.backup;
 
 import dev.piton.api.Tip;
 import dev.piton.client.PitonClient;
-import dev.piton.client.wire.Headers;
+import dev.piton.client.protocol.Headers;
 import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;

@@ -2,7 +2,7 @@ package dev.piton.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piton.client.wire.Json;
+import dev.piton.client.protocol.Json;
 import dev.piton.io.AtomicFiles;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;

@@ -2,7 +2,7 @@ package dev.piton.server.backup;
 
 import dev.piton.api.Deadline;
 import dev.piton.client.PitonClient;
-import dev.piton.client.wire.Json;
+import dev.piton.client.protocol.Json;
 import dev.piton.io.FileOperations;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;

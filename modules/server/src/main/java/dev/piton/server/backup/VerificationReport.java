@@ -3,7 +3,7 @@ package dev.piton.server.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.client.PitonClient;
-import dev.piton.client.wire.Json;
+import dev.piton.client.protocol.Json;
 import dev.piton.model.PitonException;
 import dev.piton.store.storage.StorageVerifier;
 import java.io.BufferedReader;

@@ -10,7 +10,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.query.Queries;
-import dev.piton.client.wire.ContentUploader;
+import dev.piton.client.protocol.ContentUploader;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;

@@ -3,7 +3,7 @@ package dev.piton.server.endpoint;
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
-import dev.piton.client.wire.Headers;
+import dev.piton.client.protocol.Headers;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Digest;
 import dev.piton.model.PitonException;

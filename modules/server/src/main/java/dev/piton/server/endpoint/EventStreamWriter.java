@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.WatchListener;
-import dev.piton.client.wire.Bodies;
+import dev.piton.client.protocol.Bodies;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.QueryParameters;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package dev.piton.server.endpoint;
 import dev.piton.api.FileContent;
 import dev.piton.api.Repository;
 import dev.piton.api.Want;
-import dev.piton.client.wire.Headers;
+import dev.piton.client.protocol.Headers;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;

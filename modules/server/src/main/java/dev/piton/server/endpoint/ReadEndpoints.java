@@ -8,7 +8,7 @@ import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
-import dev.piton.client.wire.Headers;
+import dev.piton.client.protocol.Headers;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;

@@ -2,7 +2,7 @@ package dev.piton.server.http;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Scope;
-import dev.piton.client.wire.Headers;
+import dev.piton.client.protocol.Headers;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.security.NodeIdentity;

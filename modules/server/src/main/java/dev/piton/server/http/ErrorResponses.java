@@ -3,9 +3,9 @@ package dev.piton.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.LandResult;
-import dev.piton.client.wire.ErrorBody;
-import dev.piton.client.wire.Headers;
-import dev.piton.client.wire.Rpc;
+import dev.piton.client.protocol.ErrorBody;
+import dev.piton.client.protocol.Headers;
+import dev.piton.client.protocol.Rpc;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;

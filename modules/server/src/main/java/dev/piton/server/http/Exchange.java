@@ -1,9 +1,9 @@
 package dev.piton.server.http;
 
 import dev.piton.api.Caller;
-import dev.piton.client.wire.ErrorBody;
-import dev.piton.client.wire.Headers;
-import dev.piton.client.wire.Json;
+import dev.piton.client.protocol.ErrorBody;
+import dev.piton.client.protocol.Headers;
+import dev.piton.client.protocol.Json;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Limits;

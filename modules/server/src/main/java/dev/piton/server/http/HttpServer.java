@@ -1,6 +1,6 @@
 package dev.piton.server.http;
 
-import dev.piton.client.BatchingSslConnection;
+import dev.piton.client.transport.BatchingSslConnection;
 import dev.piton.config.HostPort;
 import dev.piton.config.NodeConfig;
 import java.io.IOException;

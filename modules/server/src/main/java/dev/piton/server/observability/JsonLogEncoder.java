@@ -3,7 +3,7 @@ package dev.piton.server.observability;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.encoder.EncoderBase;
-import dev.piton.client.wire.Headers;
+import dev.piton.client.protocol.Headers;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;

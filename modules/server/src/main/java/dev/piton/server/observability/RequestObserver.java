@@ -2,7 +2,7 @@ package dev.piton.server.observability;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.client.wire.ErrorBody;
+import dev.piton.client.protocol.ErrorBody;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;

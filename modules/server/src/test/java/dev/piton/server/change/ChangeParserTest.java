@@ -8,7 +8,7 @@ import dev.piton.api.Blobs;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
-import dev.piton.client.wire.Json;
+import dev.piton.client.protocol.Json;
 import dev.piton.model.BlobId;
 import dev.piton.model.Changeset;
 import dev.piton.model.ErrorCode;

@@ -7,7 +7,7 @@ import dev.piton.cache.SharedObjectPool;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
-import dev.piton.client.RoutingPolicy;
+import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.cluster.LocalNode;
 import dev.piton.config.Role;
 import dev.piton.security.TlsContexts;

@@ -1,0 +1,137 @@
+package dev.piton.client.protocol;
+
+import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
+import dev.piton.api.ImportedCommit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.model.BlobId;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.RepositoryPath;
+
+/** The binary forms of changes and lands. */
+final class ChangeCodecs {
+  static final Codec<Change> CHANGE =
+      new Codec<>(ChangeCodecs::writeChange, ChangeCodecs::readChange);
+  static final Codec<LandRequest> LAND_REQUEST =
+      new Codec<>(ChangeCodecs::writeRequest, ChangeCodecs::readRequest);
+  static final Codec<LandResult> LAND_RESULT =
+      new Codec<>(ChangeCodecs::writeResult, ChangeCodecs::readResult);
+
+  private ChangeCodecs() {}
+
+  private static void writeChange(Change change, Encoder encoder) {
+    encoder
+        .writeDigest(change.base().digest())
+        .writeString(change.author())
+        .writeString(change.message());
+    encoder
+        .writeList(change.files(), ChangeCodecs::writeEdit)
+        .writeList(change.requireUnchanged(), (path, output) -> output.writePath(path));
+  }
+
+  private static Change readChange(Decoder decoder) {
+    return new Change(
+        decoder.readChangesetId(),
+        decoder.readString(),
+        decoder.readString(),
+        decoder.readList(ChangeCodecs::readEdit),
+        decoder.readList(Decoder::readPath));
+  }
+
+  private static void writeEdit(FileEdit edit, Encoder encoder) {
+    encoder.writePath(edit.path()).writeBoolean(edit instanceof FileEdit.Write);
+    if (edit instanceof FileEdit.Write write) {
+      switch (write.content()) {
+        case FileEdit.Inline inline -> encoder.writeByte(0).writeBytes(inline.bytes());
+        case FileEdit.Uploaded uploaded -> encoder.writeByte(1).writeDigest(uploaded.id().digest());
+        case FileEdit.Submodule submodule -> submodule.commit().writeTo(encoder.writeByte(2));
+      }
+      encoder
+          .writeOptional(write.mode(), (mode, output) -> output.writeByte(mode.getCode()))
+          .writeOptional(write.copyFrom(), (path, output) -> output.writePath(path));
+    }
+  }
+
+  private static FileEdit readEdit(Decoder decoder) {
+    RepositoryPath path = decoder.readPath();
+    if (!decoder.readBoolean()) {
+      return new FileEdit.Delete(path);
+    }
+    FileEdit.Content content =
+        switch (decoder.readByte()) {
+          case 0 -> new FileEdit.Inline(decoder.readBytes());
+          case 1 -> new FileEdit.Uploaded(new BlobId(decoder.readDigest()));
+          case 2 -> new FileEdit.Submodule(GitCommitId.readFrom(decoder));
+          default -> throw new CorruptDataException("a file edit has an unknown content type");
+        };
+    return new FileEdit.Write(
+        path,
+        content,
+        decoder.readOptional(input -> FileMode.fromCode(input.readByte())),
+        decoder.readOptional(Decoder::readPath));
+  }
+
+  private static void writeRequest(LandRequest request, Encoder encoder) {
+    encoder.writeString(request.idempotencyKey());
+    switch (request) {
+      case LandRequest.OfChange land -> writeChange(land.change(), encoder.writeByte(0));
+      case LandRequest.OfDraft land when land.requireUnchanged().isEmpty() ->
+          encoder.writeByte(1).writeDigest(land.draft().digest());
+      case LandRequest.OfDraft land ->
+          encoder
+              .writeByte(3)
+              .writeDigest(land.draft().digest())
+              .writeList(land.requireUnchanged(), (path, output) -> output.writePath(path));
+      case LandRequest.OfImport land ->
+          encoder
+              .writeByte(2)
+              .writeDigest(land.expectedTip().digest())
+              .writeList(land.commits(), ImportedCommit::writeTo);
+    }
+  }
+
+  private static LandRequest readRequest(Decoder decoder) {
+    String key = decoder.readString();
+    return switch (decoder.readByte()) {
+      case 0 -> new LandRequest.OfChange(key, readChange(decoder));
+      case 1 -> new LandRequest.OfDraft(key, decoder.readChangesetId());
+      case 2 ->
+          new LandRequest.OfImport(
+              key, decoder.readChangesetId(), decoder.readList(ImportedCommit::readFrom));
+      case 3 ->
+          new LandRequest.OfDraft(
+              key, decoder.readChangesetId(), decoder.readList(Decoder::readPath));
+      default -> throw new CorruptDataException("a land request has an unknown type");
+    };
+  }
+
+  private static void writeResult(LandResult result, Encoder encoder) {
+    switch (result) {
+      case LandResult.Landed landed ->
+          encoder
+              .writeByte(landed.isReplayed() ? 3 : 0)
+              .writeDigest(landed.changeset().digest())
+              .writeVarint(landed.sequence());
+      case LandResult.Conflict conflict ->
+          encoder
+              .writeByte(1)
+              .writeList(conflict.paths(), (path, output) -> output.writePath(path));
+      case LandResult.Unknown unknown -> encoder.writeByte(2).writeString(unknown.reason());
+    }
+  }
+
+  private static LandResult readResult(Decoder decoder) {
+    return switch (decoder.readByte()) {
+      case 0 -> new LandResult.Landed(decoder.readChangesetId(), decoder.readVarint());
+      case 1 -> new LandResult.Conflict(decoder.readList(Decoder::readPath));
+      case 2 -> new LandResult.Unknown(decoder.readString());
+      case 3 -> new LandResult.Landed(decoder.readChangesetId(), decoder.readVarint(), true);
+      default -> throw new CorruptDataException("a land result has an unknown type");
+    };
+  }
+}

@@ -1,0 +1,95 @@
+package dev.piton.client.protocol;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.piton.api.MainUnavailableException;
+import dev.piton.api.query.ConflictException;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** The JSON body of every error, and its mapping to and from exceptions. */
+public record ErrorBody(Detail error) {
+  /**
+   * @param landed on an error of a land: "no" or "unknown"
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Detail(
+      String code,
+      String message,
+      @Nullable String landed,
+      @Nullable List<RepositoryPath> paths,
+      @Nullable List<ConflictException.Conflict> conflicts,
+      @Nullable ChangesetId onto,
+      @Nullable ChangesetId lastKnown) {}
+
+  public static ErrorBody of(PitonException error, @Nullable String landed) {
+    ConflictException conflict = error instanceof ConflictException exception ? exception : null;
+    return new ErrorBody(
+        new Detail(
+            error.getCode().getWireName(),
+            String.valueOf(error.getMessage()),
+            landed,
+            conflict == null ? null : conflict.getPaths(),
+            conflict == null ? null : conflict.getConflicts(),
+            conflict == null ? null : conflict.getOnto(),
+            error instanceof MainUnavailableException unavailable
+                ? unavailable.getLastKnown()
+                : null));
+  }
+
+  public static int getStatus(ErrorCode code) {
+    return switch (code) {
+      case INVALID_REQUEST -> 400;
+      case UNAUTHENTICATED -> 401;
+      case FORBIDDEN -> 403;
+      case NOT_FOUND -> 404;
+      case CONFLICT -> 409;
+      case TOO_LARGE -> 413;
+      case OVERLOADED -> 429;
+      case UNAVAILABLE -> 503;
+    };
+  }
+
+  public byte[] toBytes() {
+    return Json.MAPPER.writeValueAsBytes(this);
+  }
+
+  /**
+   * Returns the refusal in {@code body}, or null if the body is not one or leaves a land's outcome
+   * unknown.
+   */
+  public static @Nullable PitonException parseRefusal(byte[] body) {
+    Detail detail;
+    try {
+      detail =
+          Optional.ofNullable(Json.MAPPER.readValue(body, ErrorBody.class))
+              .map(ErrorBody::error)
+              .orElse(null);
+    } catch (JacksonException _) {
+      return null;
+    }
+    if (detail == null || Objects.equals(detail.landed(), "unknown")) {
+      return null;
+    }
+    if (detail.lastKnown() != null) {
+      return new MainUnavailableException(detail.message(), detail.lastKnown(), null);
+    }
+    if (detail.onto() != null
+        && detail.conflicts() != null
+        && detail.conflicts().stream().allMatch(Objects::nonNull)) {
+      return new ConflictException(detail.message(), detail.onto(), detail.conflicts());
+    }
+    return Stream.of(ErrorCode.values())
+        .filter(code -> code.getWireName().equals(detail.code()))
+        .findFirst()
+        .map(code -> new PitonException(code, detail.message()))
+        .orElse(null);
+  }
+}

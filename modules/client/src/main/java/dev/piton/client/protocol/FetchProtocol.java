@@ -1,0 +1,115 @@
+package dev.piton.client.protocol;
+
+import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
+import dev.piton.api.Want;
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Digest;
+import dev.piton.model.ObjectId;
+import dev.piton.model.ObjectKind;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code POST /v1/fetch}. The answer is a sequence of frames: an object's 33-byte key, its encoded
+ * length in 4 bytes and its encoded form. It ends with the byte 0, or with the byte 255, a length
+ * and an {@link ErrorBody}.
+ */
+public final class FetchProtocol {
+  public static final String PATH = "/v1/fetch";
+  private static final int END_TAG = 0;
+  private static final int ERROR_TAG = 0xff;
+  private static final int FRAME_HEADER_BYTES = ObjectId.KEY_BYTES + Integer.BYTES;
+
+  /**
+   * @param skipCount the number of leading objects to omit. The order is fixed, so any node can
+   *     resume an answer
+   */
+  public record Request(List<Want> wants, long skipCount) {
+    public static final Codec<Request> CODEC =
+        new Codec<>(
+            (request, encoder) ->
+                encoder.writeList(request.wants(), Want::writeTo).writeVarint(request.skipCount()),
+            decoder -> new Request(Want.readWants(decoder), decoder.readVarint()));
+  }
+
+  private FetchProtocol() {}
+
+  /**
+   * The server side. {@code output} should buffer. A failure before the first object is thrown, so
+   * that it can become an error status; a later one ends the answer with an error frame.
+   */
+  public static void serveRequest(Repository repository, Request request, OutputStream output)
+      throws IOException {
+    AtomicLong objectCount = new AtomicLong();
+    RequestContext context = RequestContext.getCurrent();
+    byte[] header = new byte[FRAME_HEADER_BYTES];
+    try {
+      repository.fetch(
+          request.wants(),
+          object -> {
+            if (objectCount.get() == request.skipCount()) {
+              // An answer of one object has no other reservation.
+              context.holdMemory(object.encoded().length);
+            }
+            if (objectCount.incrementAndGet() > request.skipCount()) {
+              writeObject(object, header, output);
+            } else {
+              context.checkDeadline();
+            }
+          });
+      output.write(END_TAG);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (PitonException e) {
+      if (objectCount.get() <= request.skipCount()) {
+        throw e;
+      }
+      output.write(ERROR_TAG);
+      Frames.writeFrame(ErrorBody.of(e, null).toBytes(), output);
+    }
+  }
+
+  private static void writeObject(StoredObject object, byte[] header, OutputStream output) {
+    ByteBuffer.wrap(header)
+        .put(0, (byte) object.id().kind().getCode())
+        .putInt(ObjectId.KEY_BYTES, object.encoded().length);
+    object.id().digest().writeTo(header, 1);
+    try {
+      output.write(header);
+      output.write(object.encoded());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * The client side: returns the next object, unverified, or null at the end. Throws the error of
+   * an error frame.
+   */
+  public static @Nullable StoredObject readObject(InputStream input) throws IOException {
+    int tag = input.read();
+    if (tag == END_TAG) {
+      return null;
+    }
+    if (tag == ERROR_TAG) {
+      PitonException error =
+          ErrorBody.parseRefusal(Frames.readFrame(input, StoredObject.MAX_ENCODED_BYTES));
+      throw error != null
+          ? error
+          : new CorruptDataException("a fetch ended with a malformed error");
+    }
+    Digest digest = Digest.fromBytes(Frames.readFully(input, Digest.SIZE_BYTES), 0);
+    return new StoredObject(
+        ObjectKind.fromCode(tag).createId(digest),
+        Frames.readFrame(input, StoredObject.MAX_ENCODED_BYTES));
+  }
+}

@@ -1,0 +1,36 @@
+package dev.piton.client.protocol;
+
+/** The HTTP headers and media types that Piton defines. */
+public final class Headers {
+  public static final String CHANGESET = "Piton-Changeset";
+  public static final String SEQUENCE = "Piton-Sequence";
+  public static final String EPOCH = "Piton-Epoch";
+  public static final String REQUEST_ID = "Piton-Request-Id";
+
+  /** Marks the answer of a land that repeats the result of an earlier request. */
+  public static final String REPLAYED = "Piton-Replayed";
+
+  /** The milliseconds within which the sender needs an answer or an error. */
+  public static final String TIMEOUT = "Piton-Timeout";
+
+  /** In the answer to a node's probe of {@code /healthz}, marks the store that leads. */
+  public static final String LEADER = "Piton-Leader";
+
+  /** In the response to {@code /healthz}, marks a cache that reaches none of its upstream nodes. */
+  public static final String ISOLATED = "Piton-Isolated";
+
+  public static final String BINARY_TYPE = "application/octet-stream";
+
+  /** The type of an RPC whose sender decodes a replayed land, which release 0.1.0 does not. */
+  public static final String RPC_TYPE = BINARY_TYPE + ";version=2";
+
+  public static final String JSON_TYPE = "application/json";
+
+  /**
+   * While bound, the client sends this value as {@link #REQUEST_ID}, so that the id follows a job
+   * through the tiers.
+   */
+  public static final ScopedValue<String> CURRENT_REQUEST_ID = ScopedValue.newInstance();
+
+  private Headers() {}
+}

@@ -1,0 +1,285 @@
+package dev.piton.client.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.piton.api.LandRefusals;
+import dev.piton.client.routing.RoutingPolicy.Retry;
+import dev.piton.client.transport.Call;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where and when one call is sent: failover, hedging and retries, until a node responds or
+ * the timeout passes. It does no I/O. A node has at most one pending attempt. Not thread-safe.
+ *
+ * @param <E> identifies a node
+ */
+final class AttemptPlanner<E> {
+  /** What the calls of one client share. {@code random} must be thread-safe. */
+  record Context<E>(
+      EndpointSelector<E> selector,
+      HedgeBudget budget,
+      LongSupplier clock,
+      RandomGenerator random) {}
+
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(320).toNanos();
+  private static final long SETTLE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /**
+   * A short call is hedged before its delay is over if a probe of its node is this late. A read of
+   * main from another region would otherwise wait for longer than the round trip between regions.
+   */
+  private static final long LATE_PROBE_NANOS = Duration.ofMillis(30).toNanos();
+
+  private static final long LATE_PROBE_CHECK_NANOS = Duration.ofMillis(40).toNanos();
+
+  /** A call that is too costly to hedge checks this often whether its node is down. */
+  private static final long FAILOVER_CHECK_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Such a call leaves an unresponsive node only after this. */
+  private static final long LONG_CALL_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Context<E> context;
+  private final EndpointSelector<E> selector;
+  private final Call call;
+  private final Retry retry;
+  private final @Nullable E onlyEndpoint;
+
+  /** The start time of each pending attempt, in the order of their starts. */
+  private final Map<E, Long> pending = new LinkedHashMap<>();
+
+  private final List<E> attempted = new ArrayList<>();
+  private final List<E> refusing = new ArrayList<>();
+  private List<E> ranked = List.of();
+  private long originNanos;
+  private long timeoutNanos;
+  private long nextAttemptNanos;
+  private long hedgeNanos;
+  private boolean hasUnansweredAttempt;
+  private @Nullable PitonException lastError;
+  private @Nullable PitonException finalRefusal;
+
+  /** If {@code onlyEndpoint} is not null, the call goes to no other node. */
+  AttemptPlanner(
+      Context<E> context, Call call, Retry retry, @Nullable E onlyEndpoint, Duration timeout) {
+    this.context = context;
+    this.selector = context.selector();
+    this.call = call;
+    this.retry = retry;
+    this.onlyEndpoint = onlyEndpoint;
+    restartTimeout(timeout);
+    context.budget().recordCall();
+  }
+
+  void restartTimeout(Duration timeout) {
+    originNanos = context.clock().getAsLong();
+    timeoutNanos = timeout.toNanos();
+  }
+
+  /** Returns the node to which the caller must send an attempt now, or null. */
+  @Nullable E pollAttempt() {
+    if (getElapsedNanos() < nextAttemptNanos) {
+      return null;
+    }
+    ranked = onlyEndpoint == null ? selector.rankEndpoints(call.kind()) : List.of(onlyEndpoint);
+    E endpoint = attempted.isEmpty() ? ranked.getFirst() : chooseNextEndpoint();
+    if (endpoint != null) {
+      attempted.add(endpoint);
+      pending.put(endpoint, context.clock().getAsLong());
+      selector.countAttempt(endpoint, call.kind(), 1);
+    }
+    boolean mayHedge =
+        call.bodyStream() == null
+            && pending.size() < ranked.size()
+            && (endpoint == null || hasUntriedEndpoint() || retry == Retry.UNAVAILABLE);
+    if (endpoint != null || getElapsedNanos() >= hedgeNanos) {
+      hedgeNanos = getElapsedNanos() + getHedgeDelayNanos();
+    }
+    nextAttemptNanos = mayHedge ? hedgeNanos : NEVER;
+    if (mayHedge && call.kind().isHedged && getElapsedNanos() < HedgeBudget.MIN_DELAY_NANOS) {
+      nextAttemptNanos = Math.min(hedgeNanos, getElapsedNanos() + LATE_PROBE_CHECK_NANOS);
+    }
+    return endpoint;
+  }
+
+  /** Leaving nodes that are down is a failover. It needs no budget, and applies to long calls. */
+  private @Nullable E chooseNextEndpoint() {
+    List<E> candidates =
+        ranked.stream()
+            .filter(endpoint -> !pending.containsKey(endpoint))
+            .sorted(Comparator.comparingInt(endpoint -> Collections.frequency(attempted, endpoint)))
+            .toList();
+    long minDelayNanos = call.kind().isHedged ? 0 : LONG_CALL_WAIT_NANOS;
+    for (E next : candidates) {
+      if (pending.keySet().stream()
+          .allMatch(current -> selector.shouldFailOver(current, next, minDelayNanos))) {
+        return next;
+      }
+    }
+    boolean isLate =
+        getElapsedNanos() >= hedgeNanos
+            || pending.keySet().stream()
+                .allMatch(current -> selector.getProbeDelayNanos(current) > LATE_PROBE_NANOS);
+    boolean isHedged =
+        isLate && !candidates.isEmpty() && call.kind().isHedged && tryAcquireExtraAttempt();
+    return isHedged ? candidates.getFirst() : null;
+  }
+
+  private long getHedgeDelayNanos() {
+    return call.kind().isHedged
+        ? context.budget().getDelayNanos(call.kind()) * pending.size()
+        : FAILOVER_CHECK_NANOS;
+  }
+
+  /** Returns how long the caller may wait for a response before it calls {@link #pollAttempt}. */
+  long getWaitNanos() {
+    return Math.min(timeoutNanos, nextAttemptNanos) - getElapsedNanos();
+  }
+
+  /** Records the headers of a successful response. Its body may still fail. */
+  void recordHeaders(E endpoint) {
+    long latencyNanos = context.clock().getAsLong() - requireNonNull(pending.get(endpoint));
+    context.budget().recordLatency(call.kind(), latencyNanos);
+    selector.recordResponse(endpoint);
+  }
+
+  /**
+   * A node that refused, or was asked earlier, is at fault, since the tiers above it served this.
+   */
+  void recordSuccess(E winner) {
+    pending.keySet().stream().takeWhile(other -> !other.equals(winner)).forEach(refusing::add);
+    for (E endpoint : refusing) {
+      if (!endpoint.equals(winner)) {
+        selector.recordFailure(endpoint);
+      }
+    }
+    endAttempt(winner);
+  }
+
+  /** {@code hasBegun} is whether the node may have received the request. */
+  void recordFailure(E endpoint, IOException failure, boolean hasBegun) {
+    endAttempt(endpoint);
+    hasUnansweredAttempt |= hasBegun;
+    selector.recordFailure(endpoint);
+    // A node's own refusal says more than a later failure to reach another node.
+    if (refusing.isEmpty()) {
+      String reason = requireNonNullElse(failure.getMessage(), failure.toString());
+      lastError = PitonException.unavailable("no answer from " + endpoint + ": " + reason, failure);
+    }
+    // The one spare attempt covers a pooled connection that the node had already closed.
+    scheduleAttempt(hasBegun, retry != Retry.NONE || attempted.size() <= ranked.size());
+  }
+
+  /** Throws {@code refusal} if it ends the call. */
+  void recordRefusal(E endpoint, PitonException refusal) {
+    endAttempt(endpoint);
+    selector.recordResponse(endpoint);
+    // Each node verifies a token with its own clock and key set, so one other node is asked.
+    boolean isTokenRechecked =
+        refusal.getCode() == ErrorCode.UNAUTHENTICATED
+            && refusing.isEmpty()
+            && hasAlternativeTo(endpoint);
+    if (finalRefusal == null && !refusal.getCode().isTransient() && !isTokenRechecked) {
+      if (call.kind() != Call.Kind.LAND || LandRefusals.isFinal(refusal, !pending.isEmpty())) {
+        throw refusal;
+      }
+      // An abandoned hedge would make the outcome unknown, so its response is awaited.
+      finalRefusal = refusal;
+      timeoutNanos = Math.min(timeoutNanos, getElapsedNanos() + SETTLE_NANOS);
+    }
+    lastError = refusal;
+    refusing.add(endpoint);
+    if (retry == Retry.UNAVAILABLE && refusal.getCode() == ErrorCode.UNAVAILABLE) {
+      scheduleAttempt(true, true);
+      return;
+    }
+    boolean isFirstRefusal = finalRefusal == null && refusing.size() == 1;
+    scheduleAttempt(
+        true,
+        isFirstRefusal && hasUntriedEndpoint() && (isTokenRechecked || tryAcquireExtraAttempt()));
+  }
+
+  private void scheduleAttempt(boolean hasBegun, boolean isPermitted) {
+    if (!isPermitted || finalRefusal != null || (call.bodyStream() != null && hasBegun)) {
+      nextAttemptNanos = NEVER;
+      return;
+    }
+    int retryCount = attempted.size() - ranked.size();
+    long backoffNanos =
+        retryCount <= 0
+            ? 0
+            : Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(retryCount - 1, 8));
+    nextAttemptNanos =
+        getElapsedNanos() + context.random().nextLong(backoffNanos / 2, backoffNanos + 1);
+    hedgeNanos = nextAttemptNanos;
+  }
+
+  /** Throws the call's error if it has timed out, or if no attempt is pending or planned. */
+  void checkProgress() {
+    boolean isExhausted = pending.isEmpty() && nextAttemptNanos == NEVER;
+    if (!isExhausted && getElapsedNanos() < timeoutNanos) {
+      return;
+    }
+    pending.keySet().forEach(selector::recordFailure);
+    PitonException error = finalRefusal != null ? finalRefusal : lastError;
+    if (error != null) {
+      throw error;
+    }
+    List<E> endpoints = ranked.isEmpty() ? selector.rankEndpoints(call.kind()) : ranked;
+    throw PitonException.unavailable(
+        "no answer from " + endpoints + " within " + timeoutNanos / 1_000_000 + " ms");
+  }
+
+  /** Ends the call, whatever its outcome. The caller aborts the pending attempts. */
+  void endCall() {
+    hasUnansweredAttempt |= !pending.isEmpty();
+    List.copyOf(pending.keySet()).forEach(this::endAttempt);
+  }
+
+  private void endAttempt(E endpoint) {
+    pending.remove(endpoint);
+    selector.countAttempt(endpoint, call.kind(), -1);
+  }
+
+  /**
+   * After {@link #endCall}: returns whether a node may have received the call and not refused it.
+   */
+  boolean hasUnansweredAttempt() {
+    return hasUnansweredAttempt;
+  }
+
+  /** Returns whether a node other than {@code endpoint} could still serve the call. */
+  boolean hasAlternativeTo(E endpoint) {
+    return hasUntriedEndpoint() || pending.size() > (pending.containsKey(endpoint) ? 1 : 0);
+  }
+
+  private boolean hasUntriedEndpoint() {
+    return !attempted.containsAll(ranked);
+  }
+
+  private boolean tryAcquireExtraAttempt() {
+    return context.budget().tryAcquireAttempt(context.clock().getAsLong());
+  }
+
+  Duration getRemainingTime() {
+    return Duration.ofNanos(timeoutNanos - getElapsedNanos());
+  }
+
+  private long getElapsedNanos() {
+    return context.clock().getAsLong() - originNanos;
+  }
+}

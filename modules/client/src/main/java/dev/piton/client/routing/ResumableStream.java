@@ -1,0 +1,60 @@
+package dev.piton.client.routing;
+
+import dev.piton.client.transport.Attempt;
+import dev.piton.client.transport.Call;
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+
+/** Reads a streamed answer, and resumes it on any node when its connection fails or goes silent. */
+public final class ResumableStream {
+  /**
+   * Reads from the position that it has reached; an IOException means that the connection failed.
+   */
+  public interface Reader {
+    Call createCall();
+
+    void readAnswer(InputStream input) throws IOException;
+
+    /** Returns a number that grows with every unit read. */
+    long getProgress();
+  }
+
+  private ResumableStream() {}
+
+  /**
+   * {@code stallTimeout} applies while there is another node to resume on; otherwise the client's
+   * timeout does.
+   */
+  public static void readStream(Router router, Duration stallTimeout, Reader reader) {
+    Router.Options options = router.getOptions();
+    int failureCount = 0;
+    while (true) {
+      long progress = reader.getProgress();
+      Attempt attempt = router.openStream(reader.createCall());
+      try (attempt) {
+        attempt.setReadTimeout(
+            router.getEndpointCount() > 1 && failureCount == 0 ? stallTimeout : options.timeout());
+        if (failureCount == 0 && router.getEndpointCount() > 1) {
+          attempt.setReplaceable(() -> router.shouldFailOver(attempt.getEndpoint()));
+        }
+        reader.readAnswer(attempt);
+        return;
+      } catch (IOException e) {
+        router.recordFailure(attempt.getEndpoint());
+        failureCount = reader.getProgress() == progress ? failureCount + 1 : 0;
+        boolean hasTimedOut = e instanceof SocketTimeoutException && router.getEndpointCount() == 1;
+        if (failureCount > 1 || hasTimedOut || Thread.currentThread().isInterrupted()) {
+          throw PitonException.unavailable(
+              "the answer from "
+                  + attempt.getEndpoint()
+                  + " failed in mid-stream: "
+                  + e.getMessage(),
+              e);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package dev.piton.client.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.client.protocol.Headers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.eclipse.jetty.client.OutputStreamRequestContent;
+import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.io.Content;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP exchange with one node, and then the blocking stream of its answer. It is reported at
+ * most once, by joining a queue of completions when its headers arrive or it fails. Jetty's threads
+ * only signal the calling thread, which does all reading, so its pace is the back-pressure.
+ */
+public final class Attempt extends InputStream {
+  private static final int UPLOAD_BUFFER_BYTES = 64 << 10;
+  private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final long SILENCE_CHECK_NANOS = Duration.ofMillis(25).toNanos();
+
+  private final Endpoint endpoint;
+  private final LanePool pool;
+  private final Request request;
+  private final AtomicBoolean isReported = new AtomicBoolean();
+  private final CountDownLatch connectedOrFailed = new CountDownLatch(1);
+  private final Semaphore contentSignal = new Semaphore(0);
+  private volatile boolean hasBegun;
+  private volatile int status;
+  private volatile Content.@Nullable Source source;
+  private volatile @Nullable Throwable failure;
+  private Content.Chunk chunk = Content.Chunk.EMPTY;
+  private long readTimeoutNanos;
+  private @Nullable BooleanSupplier isReplaceable;
+
+  public static Attempt start(
+      Endpoint endpoint, Call call, Duration timeout, Queue<Attempt> completions)
+      throws InterruptedException {
+    Attempt attempt =
+        new Attempt(
+            endpoint, endpoint.getPool(call.kind().lane), endpoint.createRequest(call, timeout));
+    if (call.bodyStream() == null) {
+      attempt.sendRequest(completions);
+    } else {
+      attempt.sendStream(call.bodyStream(), completions);
+    }
+    return attempt;
+  }
+
+  private Attempt(Endpoint endpoint, LanePool pool, Request request) {
+    this.endpoint = endpoint;
+    this.pool = pool;
+    this.request = request;
+  }
+
+  public Endpoint getEndpoint() {
+    return endpoint;
+  }
+
+  private void sendRequest(Queue<Attempt> completions) {
+    request
+        .onRequestBegin(_ -> {
+          hasBegun = true;
+          connectedOrFailed.countDown();
+        })
+        .onResponseContentSource((response, contentSource) -> {
+          status = response.getStatus();
+          source = contentSource;
+          pool.recordData();
+          reportOnce(completions);
+        })
+        .send(result -> {
+          failure = result.getFailure();
+          reportOnce(completions);
+          connectedOrFailed.countDown();
+          contentSignal.release();
+        });
+  }
+
+  private void reportOnce(Queue<Attempt> completions) {
+    if (isReported.compareAndSet(false, true)) {
+      completions.add(this);
+    }
+  }
+
+  /**
+   * Reads {@code body} only once connected, so that a refused connection leaves it intact for
+   * another node.
+   */
+  private void sendStream(InputStream body, Queue<Attempt> completions)
+      throws InterruptedException {
+    OutputStreamRequestContent content = new OutputStreamRequestContent(Headers.BINARY_TYPE);
+    request.body(content).idleTimeout(UPLOAD_IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    sendRequest(completions);
+    boolean isComplete = false;
+    try {
+      connectedOrFailed.await();
+      byte[] buffer = new byte[UPLOAD_BUFFER_BYTES];
+      int byteCount = 1;
+      while (byteCount > 0 && !isReported.get()) {
+        byteCount = body.readNBytes(buffer, 0, buffer.length);
+        writeChunk(content, buffer, byteCount);
+      }
+      isComplete = true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      if (!isComplete) {
+        abortExchange();
+      }
+    }
+  }
+
+  private void writeChunk(OutputStreamRequestContent content, byte[] buffer, int byteCount) {
+    try {
+      if (byteCount == 0) {
+        content.close();
+      } else {
+        content.getOutputStream().write(buffer, 0, byteCount);
+      }
+    } catch (IOException e) {
+      // An answer that has arrived explains the failure better than the failed write.
+      if (source == null) {
+        var _ = request.abort(e);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the node may have received the request. Final only once the attempt has been
+   * reported.
+   */
+  public boolean hasBegun() {
+    return hasBegun;
+  }
+
+  /** Returns the status of a reported attempt, or throws its failure. */
+  public int getStatus() throws IOException {
+    if (source == null) {
+      throw toIoException(failure);
+    }
+    return status;
+  }
+
+  public void setReadTimeout(Duration timeout) {
+    readTimeoutNanos = timeout.toNanos();
+  }
+
+  /**
+   * Permits a wait for data to end early once {@code condition} holds: when other calls have found
+   * the node silent, this one need not wait for its own timeout.
+   */
+  public void setReplaceable(BooleanSupplier condition) {
+    isReplaceable = condition;
+  }
+
+  @Override
+  public int read() throws IOException {
+    return fillChunk() ? chunk.getByteBuffer().get() & 0xff : -1;
+  }
+
+  @Override
+  public int read(byte[] buffer, int offset, int length) throws IOException {
+    if (length == 0) {
+      return 0;
+    }
+    return fillChunk() ? chunk.get(buffer, offset, length) : -1;
+  }
+
+  private boolean fillChunk() throws IOException {
+    while (!chunk.hasRemaining()) {
+      if (Content.Chunk.isFailure(chunk)) {
+        throw toIoException(chunk.getFailure());
+      }
+      if (chunk.isLast()) {
+        return false;
+      }
+      chunk.release();
+      chunk = Content.Chunk.EMPTY;
+      chunk = awaitChunk(requireNonNull(source));
+      pool.recordData();
+    }
+    return true;
+  }
+
+  private Content.Chunk awaitChunk(Content.Source contentSource) throws IOException {
+    try {
+      Content.Chunk next = contentSource.read();
+      while (next == null) {
+        if (failure != null) {
+          throw toIoException(failure);
+        }
+        contentSource.demand(contentSignal::release);
+        awaitSignal();
+        next = failure == null ? contentSource.read() : null;
+      }
+      return next;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  private void awaitSignal() throws InterruptedException, SocketTimeoutException {
+    long waitStartNanos = System.nanoTime();
+    long intervalNanos = isReplaceable == null ? Long.MAX_VALUE : SILENCE_CHECK_NANOS;
+    while (!contentSignal.tryAcquire(
+        Math.min(readTimeoutNanos, intervalNanos), TimeUnit.NANOSECONDS)) {
+      long waitedNanos = System.nanoTime() - waitStartNanos;
+      if (waitedNanos >= readTimeoutNanos
+          || (isReplaceable != null && isReplaceable.getAsBoolean())) {
+        throw new SocketTimeoutException("no data for " + waitedNanos / 1_000_000 + " ms");
+      }
+    }
+  }
+
+  /** Aborts the exchange unless its answer was read to the end. */
+  @Override
+  public void close() {
+    boolean isComplete = chunk.isLast() && !Content.Chunk.isFailure(chunk);
+    chunk.release();
+    chunk = Content.Chunk.EOF;
+    if (!isComplete || (request.getBody() instanceof OutputStreamRequestContent && status != 200)) {
+      abortExchange();
+    }
+  }
+
+  private void abortExchange() {
+    var _ = request.abort(new CancellationException("abandoned"));
+  }
+
+  private static IOException toIoException(@Nullable Throwable cause) {
+    return cause instanceof IOException exception
+        ? exception
+        : new IOException(cause == null ? "no answer" : cause.toString(), cause);
+  }
+}

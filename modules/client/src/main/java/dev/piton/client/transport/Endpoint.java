@@ -1,0 +1,220 @@
+package dev.piton.client.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.client.protocol.Headers;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.eclipse.jetty.client.BytesRequestContent;
+import org.eclipse.jetty.client.HttpClient;
+import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.client.Result;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Transport;
+import org.jspecify.annotations.Nullable;
+
+/** The connections to one node. Thread-safe. */
+public final class Endpoint {
+  /** A monitored lane that has been idle for this long is probed. */
+  private static final long IDLE_PROBE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A probe has then been unanswered for at least {@link #IDLE_PROBE_NANOS}. */
+  private static final long RECONNECT_IDLE_NANOS = 2 * IDLE_PROBE_NANOS;
+
+  private static final long MIN_RECONNECT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long MAX_URGENT_RECONNECT_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long MAX_RECONNECT_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** The node times out this much sooner than its caller, so that its own error arrives. */
+  private static final long ERROR_MARGIN_MILLIS = 500;
+
+  /**
+   * @param token the bearer token of a call that has none of its own
+   * @param isMonitored whether the owner calls {@link #repairConnections} periodically
+   */
+  public record Options(@Nullable String token, @Nullable String epoch, boolean isMonitored) {
+    /** Omits the token, which must not reach a log. */
+    @Override
+    public String toString() {
+      return "Options[epoch=" + epoch + "]";
+    }
+  }
+
+  private final String url;
+  private final Options options;
+  private final HttpClient client;
+  private final Map<Call.Lane, LanePool> pools = new EnumMap<>(Call.Lane.class);
+
+  /** The lanes that jobs wait on, other than the control lane, which carries the health probes. */
+  private final List<Call.Lane> dataLanes;
+
+  private volatile boolean hasLostConnection;
+
+  public Endpoint(String url, Options options, HttpClients clients) {
+    this.dataLanes =
+        options.isMonitored() ? List.of(Call.Lane.FETCH, Call.Lane.FEED) : List.of(Call.Lane.FETCH);
+    this.url = url;
+    this.options = options;
+    String unixPrefix = "unix://";
+    boolean isUnix = url.regionMatches(true, 0, unixPrefix + "/", 0, unixPrefix.length() + 1);
+    URI origin = isUnix ? URI.create("http://localhost") : parseOrigin(url);
+    Path socket = isUnix ? Path.of(url.substring(unixPrefix.length())) : null;
+    Transport transport = socket != null ? new Transport.TCPUnix(socket) : Transport.TCP_IP;
+    this.client = clients.getClient(origin.getScheme().equalsIgnoreCase("https"));
+    for (Call.Lane lane : Call.Lane.values()) {
+      pools.put(
+          lane,
+          new LanePool(
+              client, target -> client.newRequest(origin).transport(transport).path(target)));
+    }
+  }
+
+  private static URI parseOrigin(String url) {
+    String message =
+        "url="
+            + PitonException.quoteValue(url)
+            + " is not http://HOST:PORT, https://HOST:PORT or unix:///PATH";
+    try {
+      URI uri = URI.create(url);
+      if (uri.getHost() == null
+          || uri.getScheme() == null
+          || !uri.getScheme().matches("(?i)https?")
+          || uri.getPath().length() > 1
+          || uri.getPort() > 0xffff) {
+        throw PitonException.invalidRequest(message);
+      }
+      return uri;
+    } catch (IllegalArgumentException e) {
+      throw new PitonException(ErrorCode.INVALID_REQUEST, message, e);
+    }
+  }
+
+  /** {@code timeout} is how long the caller will wait for the answer. */
+  Request createRequest(Call call, Duration timeout) {
+    Request request = getPool(call.kind().lane).createRequest(call.target()).method(call.method());
+    request.headers(headers -> headers.add(createHeaders(call, timeout)));
+    return call.body() == null
+        ? request
+        : request.body(new BytesRequestContent(call.contentType(), call.body()));
+  }
+
+  private HttpFields.Mutable createHeaders(Call call, Duration timeout) {
+    String token = call.token() != null ? call.token() : options.token();
+    long timeoutMillis = Math.max(timeout.toMillis() - ERROR_MARGIN_MILLIS, timeout.toMillis() / 2);
+    HttpFields.Mutable headers = HttpFields.build();
+    // Rounded, so that HTTP/2 finds the value in its header table.
+    headers.put(Headers.TIMEOUT, Math.ceilDiv(timeoutMillis, 100) * 100);
+    if (token != null) {
+      headers.put(HttpHeader.AUTHORIZATION, "Bearer " + token);
+    }
+    if (options.epoch() != null) {
+      headers.put(Headers.EPOCH, options.epoch());
+    }
+    if (Headers.CURRENT_REQUEST_ID.isBound()) {
+      headers.put(Headers.REQUEST_ID, Headers.CURRENT_REQUEST_ID.get());
+    }
+    return headers;
+  }
+
+  public LanePool getPool(Call.Lane lane) {
+    return requireNonNull(pools.get(lane));
+  }
+
+  /** {@code listener} may run on a thread of the transport, and must not block. */
+  public void sendProbe(Consumer<ProbeResult> listener) {
+    getPool(Call.Lane.CONTROL)
+        .sendProbe(result -> {
+          if (result.isSucceeded() && hasLostConnection) {
+            client.getExecutor().execute(this::warmDataLanes);
+          }
+          hasLostConnection = !result.isSucceeded();
+          // After a partition, TCP's retransmission backoff can keep an old connection idle for
+          // minutes.
+          if (result.getFailure() instanceof TimeoutException
+              && getIdleNanos() >= LanePool.PROBE_TIMEOUT.toNanos()) {
+            client.getExecutor().execute(this::closeIdleConnections);
+          }
+          listener.accept(parseProbe(result));
+        });
+  }
+
+  private static ProbeResult parseProbe(Result result) {
+    if (!result.isSucceeded()) {
+      return ProbeResult.NO_RESPONSE;
+    }
+    if (result.getResponse().getStatus() != 200) {
+      return ProbeResult.UNREADY;
+    }
+    HttpFields headers = result.getResponse().getHeaders();
+    if (headers.contains(Headers.ISOLATED)) {
+      return ProbeResult.ISOLATED;
+    }
+    return headers.contains(Headers.LEADER) ? ProbeResult.LEADER : ProbeResult.READY;
+  }
+
+  /** Returns the time since the node last sent part of a response. */
+  private long getIdleNanos() {
+    return pools.values().stream().mapToLong(LanePool::getIdleNanos).min().orElseThrow();
+  }
+
+  /** Opens or refreshes the connections of the data lanes. */
+  public void warmDataLanes() {
+    dataLanes.forEach(lane -> getPool(lane).sendProbe(_ -> {}));
+  }
+
+  /**
+   * Replaces the connections that do not respond to probes. A paused node accepts each connection
+   * and has all their handshakes to do when it resumes. So unless {@code isUrgent}, the interval
+   * grows with the outage, and the data lanes wait for the control lane. The bulk lane is left
+   * alone, since an upload can delay a probe and cannot be repeated.
+   */
+  public void repairConnections(boolean isUrgent, Runnable onControlLaneReplaced) {
+    LanePool control = getPool(Call.Lane.CONTROL);
+    long idleNanos = control.getIdleNanos();
+    boolean isControlLaneIdle = idleNanos > RECONNECT_IDLE_NANOS;
+    long intervalNanos =
+        isUrgent
+            ? Math.clamp(
+                idleNanos / 100, MIN_RECONNECT_INTERVAL_NANOS, MAX_URGENT_RECONNECT_INTERVAL_NANOS)
+            : Math.clamp(idleNanos / 5, MIN_RECONNECT_INTERVAL_NANOS, MAX_RECONNECT_INTERVAL_NANOS);
+    if (isControlLaneIdle) {
+      control.reconnect(intervalNanos, onControlLaneReplaced);
+    }
+    for (Call.Lane lane : dataLanes) {
+      LanePool pool = getPool(lane);
+      if (pool.getIdleNanos() > RECONNECT_IDLE_NANOS && (isUrgent || !isControlLaneIdle)) {
+        pool.reconnect(isControlLaneIdle ? intervalNanos : RECONNECT_IDLE_NANOS, () -> {});
+      }
+      if (!isControlLaneIdle) {
+        pool.probeIfIdle(IDLE_PROBE_NANOS);
+      }
+    }
+  }
+
+  /** Monitoring replaces the other lanes' connections, and closing would end its reconnections. */
+  private void closeIdleConnections() {
+    if (options.isMonitored()) {
+      getPool(Call.Lane.BULK).closeIdleConnections();
+    } else {
+      pools.values().forEach(LanePool::closeIdleConnections);
+    }
+  }
+
+  public void closeConnections() {
+    pools.values().forEach(LanePool::closeConnections);
+  }
+
+  @Override
+  public String toString() {
+    return url;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.piton.client.routing;
+
+import static dev.piton.client.routing.RoutingPolicy.APPLICATION;
+import static dev.piton.client.routing.RoutingPolicy.CENTRAL;
+import static dev.piton.client.routing.RoutingPolicy.HOST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.client.routing.EndpointHealth.Status;
+import dev.piton.client.transport.Call;
+import dev.piton.client.transport.ProbeResult;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AttemptPlannerTest {
+  @Test
+  void hedgeThatWinsMakesTheFirstNodeSuspect() {
+    ScriptedClient host = new ScriptedClient(HOST, "a", "b");
+    AttemptPlanner<String> call = host.startCall(Call.Kind.MAIN);
+    assertThat(call.pollAttempt()).isEqualTo("a");
+
+    assertThat(host.advanceUntil(() -> "b".equals(call.pollAttempt()))).isEqualTo(150);
+    call.recordSuccess("b");
+
+    assertThat(host.selector.getStatus("a")).isEqualTo(Status.SUSPECT);
+  }
+
+  @Test
+  void lateProbeStartsTheHedgeEarly() {
+    ScriptedClient host = new ScriptedClient(HOST, "a", "b");
+    host.advanceUntil(() -> host.probed.contains("a"));
+    host.advanceMillis(99);
+    host.pauseNode("a");
+    AttemptPlanner<String> call = host.startCall(Call.Kind.MAIN);
+    assertThat(call.pollAttempt()).isEqualTo("a");
+
+    assertThat(host.advanceUntil(() -> "b".equals(call.pollAttempt()))).isEqualTo(40);
+  }
+
+  @Test
+  void hedgeThatLosesBlamesNoNode() {
+    ScriptedClient host = new ScriptedClient(HOST, "a", "b");
+    AttemptPlanner<String> call = host.startCall(Call.Kind.MAIN);
+    host.advanceUntil(() -> "b".equals(call.pollAttempt()));
+    call.recordSuccess("a");
+
+    assertThat(List.of("a", "b")).allMatch(node -> host.selector.getStatus(node) == Status.HEALTHY);
+  }
+
+  @Test
+  void hedgeDelayIgnoresAFewSlowResponses() {
+    HedgeBudget budget = new HedgeBudget(0);
+    for (int index = 0; index < 30; index++) {
+      budget.recordLatency(Call.Kind.MAIN, Duration.ofMillis(index % 4 == 0 ? 5000 : 80).toNanos());
+    }
+
+    assertThat(Duration.ofNanos(budget.getDelayNanos(Call.Kind.MAIN))).hasMillis(120);
+  }
+
+  @Test
+  void slowTierGetsFewHedgesButEveryCallLeavesANodeThatIsDown() {
+    ScriptedClient host = new ScriptedClient(HOST, "a", "b");
+    int callCount = 200;
+    List<AttemptPlanner<String>> calls =
+        Stream.generate(() -> host.startCall(Call.Kind.MAIN)).limit(callCount).toList();
+    assertThat(countAttempts(host, calls, 1)).isEqualTo(callCount);
+
+    long hedgeCount = countAttempts(host, calls, 1000);
+    assertThat(hedgeCount).isEqualTo(HedgeBudget.BURST_COUNT + 1);
+
+    host.pauseNode("a");
+    assertThat(countAttempts(host, calls, 800)).isEqualTo(callCount - hedgeCount);
+  }
+
+  @Test
+  void longCallLeavesAnUnresponsiveNodeOnlyAfterASecond() {
+    ScriptedClient central = new ScriptedClient(CENTRAL, "a", "b");
+    AttemptPlanner<String> call = central.startCall(Call.Kind.BULK);
+    assertThat(countAttempts(central, List.of(call), 3000)).isOne();
+
+    central.pauseNode("a");
+
+    assertThat(central.advanceUntil(() -> "b".equals(call.pollAttempt()))).isBetween(1000L, 1500L);
+  }
+
+  @Test
+  void callReachesTheNewLeaderWithoutBudgetWhileTheOldOneIsPaused() {
+    ScriptedClient central = new ScriptedClient(CENTRAL, "old", "dead", "new");
+    AttemptPlanner<String> call = central.startCall(Call.Kind.LAND);
+    assertThat(call.pollAttempt()).isEqualTo("old");
+    central.pauseNode("old");
+    central.setResult("dead", ProbeResult.NO_RESPONSE);
+    central.setResult("new", ProbeResult.UNREADY);
+    List<String> attempts = new ArrayList<>();
+    for (int millis = 0; millis < 1500; millis++) {
+      central.advanceMillis(1);
+      while (central.context.budget().tryAcquireAttempt(central.context.clock().getAsLong())) {
+        // Other calls use the whole budget.
+      }
+      String node = call.pollAttempt();
+      if (node != null) {
+        attempts.add(node);
+        call.recordRefusal(node, PitonException.unavailable("no leader"));
+      }
+    }
+    assertThat(attempts).containsOnly("new").hasSizeBetween(3, 12);
+
+    central.setResult("new", ProbeResult.LEADER);
+    assertThat(central.advanceUntil(() -> "new".equals(call.pollAttempt()))).isLessThan(330);
+  }
+
+  @Test
+  void hostRetriesUnansweredAttemptsUntilItsTimeout() {
+    ScriptedClient host = new ScriptedClient(HOST, "a", "b");
+    AttemptPlanner<String> call = host.startCall(Call.Kind.MAIN);
+    List<String> attempts = new ArrayList<>();
+    while (call.getRemainingTime().isPositive()) {
+      call.checkProgress();
+      String node = call.pollAttempt();
+      if (node != null) {
+        attempts.add(node);
+        call.recordFailure(node, new IOException("connection refused"), false);
+      }
+      host.advanceMillis(1);
+    }
+
+    assertThat(attempts).startsWith("a", "b").hasSizeBetween(35, 70);
+    assertThatThrownBy(call::checkProgress).hasMessageContaining("connection refused");
+    call.endCall();
+    assertThat(call.hasUnansweredAttempt()).isFalse();
+  }
+
+  @Test
+  void refusedLandAwaitsItsHedge() {
+    ScriptedClient application = new ScriptedClient(APPLICATION, "a", "b", "c");
+    AttemptPlanner<String> call = application.startCall(Call.Kind.LAND);
+    application.advanceUntil(() -> "b".equals(call.pollAttempt()));
+    PitonException forbidden = new PitonException(ErrorCode.FORBIDDEN, "out of scope");
+    call.recordRefusal("b", forbidden);
+    assertThat(countAttempts(application, List.of(call), 2000)).isZero();
+    call.checkProgress();
+
+    call.recordRefusal("a", forbidden);
+
+    assertThatThrownBy(call::checkProgress).isSameAs(forbidden);
+    call.endCall();
+    assertThat(call.hasUnansweredAttempt()).isFalse();
+  }
+
+  /** Returns how many attempts {@code calls} start within {@code millis}. */
+  private static long countAttempts(
+      ScriptedClient client, List<AttemptPlanner<String>> calls, int millis) {
+    long attemptCount = 0;
+    for (int step = 0; step < millis; step++) {
+      attemptCount +=
+          calls.stream().map(AttemptPlanner::pollAttempt).filter(Objects::nonNull).count();
+      client.advanceMillis(1);
+    }
+    return attemptCount;
+  }
+}
