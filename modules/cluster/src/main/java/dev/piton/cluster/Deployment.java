@@ -98,7 +98,7 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
                 directory.getKeyFiles().tokenKeys(),
                 directory.getRaftKeyStore()));
     NodeConfig newConfig = NodeConfigFile.read(directory.getConfigFile());
-    if (oldConfig != null && oldConfig.withPeersOf(newConfig).equals(newConfig)) {
+    if (oldConfig != null && oldConfig.withReloadedKeysOf(newConfig).equals(newConfig)) {
       reloadedFiles.add(directory.getConfigFile());
     }
     Action action;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Places the nodes of a {@link ClusterShape} on this machine. */
 final class LocalTopology {
@@ -37,7 +38,7 @@ final class LocalTopology {
                 shape.getHeapBytes(role)));
       }
     }
-    return new Topology(nodes);
+    return new Topology(nodes, Map.of());
   }
 
   static Path getDataDirectory(Path directory, String nodeName) {

@@ -7,11 +7,14 @@ import dev.piton.config.Role;
 import dev.piton.config.TomlTable;
 import dev.piton.config.Values;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,8 @@ record TopologyFile(Topology topology, Path installDirectory, Path configDirecto
 
   static TopologyFile read(Path file) {
     TomlTable root =
-        TomlTable.read(file).allowKeys("install_directory", "config_directory", "user", "nodes");
+        TomlTable.read(file)
+            .allowKeys("install_directory", "config_directory", "user", "nodes", "regions");
     List<TomlTable> tables = root.getTables("nodes");
     List<NodeSpec> nodes = new ArrayList<>();
     Map<String, String> ownersByResource = new HashMap<>();
@@ -48,10 +52,31 @@ record TopologyFile(Topology topology, Path installDirectory, Path configDirecto
       checkUpstream(nodes.get(index), tables.get(index), nodes);
     }
     return new TopologyFile(
-        new Topology(nodes),
+        new Topology(nodes, readRegions(root, nodes)),
         root.findValue("install_directory", TopologyFile::parsePath).orElse(Path.of("/opt/piton")),
         root.findValue("config_directory", TopologyFile::parsePath).orElse(Path.of("/etc/piton")),
         root.findValue("user", Values::parseName).orElse("piton"));
+  }
+
+  private static Map<Integer, Duration> readRegions(TomlTable root, List<NodeSpec> nodes) {
+    Map<Integer, Duration> minRoundTrips = NodeConfigFile.readRegions(root);
+    for (TomlTable table : root.getTables("regions")) {
+      int region = table.getValue("region", Values::parseRegion);
+      Set<Role> roles =
+          nodes.stream()
+              .filter(node -> node.region() == region)
+              .map(NodeSpec::role)
+              .collect(Collectors.toSet());
+      if (!roles.contains(Role.REGION)) {
+        throw table.createError("region", "no node with role \"region\" is in this region");
+      }
+      if (roles.contains(Role.STORE)
+          && minRoundTrips.getOrDefault(region, Duration.ZERO).isPositive()) {
+        throw table.createError(
+            "min_round_trip_ms", "a store is in this region, so the minimum is 0");
+      }
+    }
+    return minRoundTrips;
   }
 
   private static NodeSpec readNode(TomlTable table) {

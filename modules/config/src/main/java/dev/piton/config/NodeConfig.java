@@ -2,7 +2,9 @@ package dev.piton.config;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -58,16 +60,22 @@ public record NodeConfig(
    *     does not wait. It restores a leader when too few stores remain to pass the recovery gate.
    *     Empty by default, because a write is lost if such a store held its last copy. See
    *     journal/recovery-gate.md
+   * @param minRoundTrips by region with local reads: its minimum round trip to any store. Empty by
+   *     default, because reads then rest on clock rates and on this declaration, and lands take
+   *     longer. Declare a distant region to save the round trip of each read. See
+   *     journal/local-reads.md
    */
   public record Raft(
       HostPort listen,
       Path keyStore,
       Path trustStore,
       List<StorePeer> stores,
-      List<String> lostStores) {
+      List<String> lostStores,
+      Map<Integer, Duration> minRoundTrips) {
     public Raft {
       lostStores = List.copyOf(lostStores);
       stores = List.copyOf(stores);
+      minRoundTrips = Map.copyOf(minRoundTrips);
     }
   }
 
@@ -112,10 +120,10 @@ public record NodeConfig(
     return configured != null ? configured : Math.min(getFileSystemBytes() / 50, 2L << 30);
   }
 
-  /** Returns a copy with the keys of {@code other} that a running node reloads: its peers. */
-  public NodeConfig withPeersOf(NodeConfig other) {
+  /** Returns a copy with the keys of {@code other} that a running node reloads. */
+  public NodeConfig withReloadedKeysOf(NodeConfig other) {
     return raft != null && other.raft != null
-        ? withStores(other.raft.stores())
+        ? withStores(other.raft.stores()).withMinRoundTrips(other.raft.minRoundTrips())
         : withUpstreams(other.upstreams);
   }
 
@@ -130,9 +138,23 @@ public record NodeConfig(
   }
 
   public NodeConfig withStores(List<StorePeer> stores) {
+    return withRaft(stores, getRaft().minRoundTrips());
+  }
+
+  public NodeConfig withMinRoundTrips(Map<Integer, Duration> minRoundTrips) {
+    return withRaft(getRaft().stores(), minRoundTrips);
+  }
+
+  private NodeConfig withRaft(List<StorePeer> stores, Map<Integer, Duration> minRoundTrips) {
     Raft old = getRaft();
     Raft newRaft =
-        new Raft(old.listen(), old.keyStore(), old.trustStore(), stores, old.lostStores());
+        new Raft(
+            old.listen(),
+            old.keyStore(),
+            old.trustStore(),
+            stores,
+            old.lostStores(),
+            minRoundTrips);
     return new NodeConfig(
         name, role, region, epoch, dataDirectory, listeners, upstreams, newRaft, keys, capacity);
   }

@@ -7,13 +7,19 @@ import dev.piton.config.NodeConfig.Raft;
 import dev.piton.config.NodeConfig.StorePeer;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Reads and validates a node's TOML file; docs/configuration.md describes the keys. */
 public final class NodeConfigFile {
+  /** Keeps a leader's wait at its takeover well below the timeout of a request. */
+  private static final int MAX_ROUND_TRIP_MILLIS = 500;
+
   private NodeConfigFile() {}
 
   /** Throws a {@link ConfigException} that names the file, the key and the value. */
@@ -30,11 +36,15 @@ public final class NodeConfigFile {
                 "listen",
                 "keys",
                 "capacity",
-                "raft");
+                "raft",
+                "regions");
     String name = root.getValue("name", Values::parseName);
     Role role = root.getValue("role", Role::parse);
     if (role != Role.STORE && root.hasKey("raft")) {
       throw root.createError("raft", "only a store has Raft settings");
+    }
+    if (role != Role.STORE && root.hasKey("regions")) {
+      throw root.createError("regions", "only a store declares regions; caches learn them from it");
     }
     return new NodeConfig(
         name,
@@ -44,7 +54,7 @@ public final class NodeConfigFile {
         root.getValue("data_directory", root::resolvePath),
         readListeners(root, role),
         readUpstreams(root, role),
-        role == Role.STORE ? readRaft(root.getTable("raft"), name) : null,
+        role == Role.STORE ? readRaft(root.getTable("raft"), name, readRegions(root)) : null,
         readKeys(root.getTable("keys")),
         readCapacity(root.getTable("capacity")));
   }
@@ -56,6 +66,24 @@ public final class NodeConfigFile {
         table.findValue("cache_memory", Values::parseSize).orElse(null),
         table.findValue("cache_disk", Values::parseSize).orElse(null),
         table.findValue("disk_reserve", Values::parseSize).orElse(null));
+  }
+
+  /** Reads the minimum round trips of the {@code regions} tables, which topology files have too. */
+  public static Map<Integer, Duration> readRegions(TomlTable root) {
+    Map<Integer, Duration> minRoundTrips = new HashMap<>();
+    Set<Integer> regions = new HashSet<>();
+    for (TomlTable table : root.getTables("regions")) {
+      table.allowKeys("region", "min_round_trip_ms");
+      int region = table.getValue("region", Values::parseRegion);
+      if (!regions.add(region)) {
+        throw table.createError("region", "another table has this region");
+      }
+      table
+          .findValue(
+              "min_round_trip_ms", text -> Values.parseInteger(text, 0, MAX_ROUND_TRIP_MILLIS))
+          .ifPresent(millis -> minRoundTrips.put(region, Duration.ofMillis(millis)));
+    }
+    return minRoundTrips;
   }
 
   private static Listeners readListeners(TomlTable root, Role role) {
@@ -104,7 +132,8 @@ public final class NodeConfigFile {
         table.getValue("token_keys", table::resolvePath));
   }
 
-  private static Raft readRaft(TomlTable table, String nodeName) {
+  private static Raft readRaft(
+      TomlTable table, String nodeName, Map<Integer, Duration> minRoundTrips) {
     table.allowKeys("listen", "key_store", "trust_store", "stores", "lost_stores");
     List<StorePeer> stores = new ArrayList<>();
     Set<String> names = new HashSet<>();
@@ -136,6 +165,7 @@ public final class NodeConfigFile {
         table.getValue("key_store", table::resolvePath),
         table.getValue("trust_store", table::resolvePath),
         stores,
-        lostStores);
+        lostStores,
+        minRoundTrips);
   }
 }

@@ -201,7 +201,7 @@ public final class Node {
     if (newConfig.name().equals(config.name())
         && newConfig.role() == config.role()
         && newConfig.epoch().equals(config.epoch())) {
-      NodeConfig reloadedConfig = config.withPeersOf(newConfig);
+      NodeConfig reloadedConfig = config.withReloadedKeysOf(newConfig);
       try {
         backend.updatePeers(reloadedConfig);
         config = reloadedConfig;
