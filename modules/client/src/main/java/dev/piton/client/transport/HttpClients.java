@@ -1,8 +1,13 @@
 package dev.piton.client.transport;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import org.eclipse.jetty.client.Destination;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.HttpClientTransport;
 import org.eclipse.jetty.client.transport.HttpClientTransportOverHTTP;
@@ -12,6 +17,7 @@ import org.eclipse.jetty.http2.client.transport.HttpClientTransportOverHTTP2;
 import org.eclipse.jetty.io.ArrayByteBufferPool;
 import org.eclipse.jetty.io.ClientConnectionFactory;
 import org.eclipse.jetty.io.ClientConnector;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ssl.SslClientConnectionFactory;
 import org.eclipse.jetty.io.ssl.SslConnection;
@@ -41,6 +47,14 @@ public final class HttpClients implements AutoCloseable {
         SslContextFactory.@Nullable Client requestedTls, ClientConnectionFactory next) {
       SslContextFactory.Client tls = requestedTls != null ? requestedTls : getSslContextFactory();
       return new SslClientConnectionFactory(tls, getByteBufferPool(), getExecutor(), next) {
+        @Override
+        public Connection newConnection(EndPoint endPoint, Map<String, Object> context)
+            throws IOException {
+          LanePool.recordHandshake(
+              (Destination) requireNonNull(context.get(Destination.CONTEXT_KEY)));
+          return super.newConnection(endPoint, context);
+        }
+
         @Override
         protected SslConnection newSslConnection(EndPoint endPoint, SSLEngine engine) {
           return new BatchingSslConnection(

@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.eclipse.jetty.client.Destination;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
 import org.eclipse.jetty.client.Result;
@@ -25,6 +26,7 @@ public final class LanePool {
   private volatile long resetNanos = System.nanoTime();
   private volatile long lastDataNanos = resetNanos;
   private volatile long lastProbeNanos = resetNanos;
+  private volatile long lastHandshakeNanos = resetNanos;
   private long lastReconnectNanos = resetNanos;
 
   /** {@code requestFactory} takes the path and the encoded query. */
@@ -39,6 +41,13 @@ public final class LanePool {
 
   void recordData() {
     lastDataNanos = System.nanoTime();
+  }
+
+  /** Records that the node accepted a TCP connection, whose TLS handshake starts now. */
+  static void recordHandshake(Destination destination) {
+    if (destination.getOrigin().getTag() instanceof PoolTag tag) {
+      tag.lane().lastHandshakeNanos = System.nanoTime();
+    }
   }
 
   /** Returns the time since the node last sent part of a response here. */
@@ -66,7 +75,7 @@ public final class LanePool {
    */
   public synchronized void reconnect(long intervalNanos, Runnable onReplaced) {
     long startNanos = System.nanoTime();
-    if (startNanos - lastReconnectNanos < intervalNanos) {
+    if (startNanos - lastReconnectNanos < intervalNanos || isAwaitingHandshake(startNanos)) {
       return;
     }
     lastReconnectNanos = startNanos;
@@ -83,6 +92,15 @@ public final class LanePool {
                 }
               });
         });
+  }
+
+  /**
+   * A node that accepts TCP connections is reachable. If it is slow, as after a restart, each
+   * further handshake takes the CPU that it needs to finish the first, and to elect a leader.
+   */
+  private boolean isAwaitingHandshake(long nowNanos) {
+    return lastHandshakeNanos - lastDataNanos > 0
+        && nowNanos - lastHandshakeNanos < PROBE_TIMEOUT.toNanos();
   }
 
   /** Returns the tag that is not current afterwards. */
