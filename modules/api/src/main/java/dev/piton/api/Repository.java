@@ -11,7 +11,6 @@ import dev.piton.model.StoredObject;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,26 +25,15 @@ import org.jspecify.annotations.Nullable;
 public interface Repository extends ObjectSource {
   /**
    * Returns main's tip, linearizably: it includes every land that was acknowledged before this call
-   * began.
+   * began. A cache adds the requested objects that it holds, up to a small size.
    *
    * @throws MainUnavailableException if no quorum confirms the tip in time
    */
-  Tip readMain();
+  TipBundle readMain(MainRequest request);
 
-  /**
-   * As {@link #readMain()}. While it waits, a cache loads what {@code hint} names at a recent tip;
-   * most will still apply.
-   */
-  default Tip readMain(ReadHint hint) {
-    return readMain();
-  }
-
-  /**
-   * As {@link #readMain()}. A cache adds the objects of {@code requests} that it holds, up to a
-   * small size.
-   */
-  default TipBundle readMainBundle(List<TipBundle.Request> requests) {
-    return new TipBundle(readMain(), List.of());
+  /** As {@link #readMain(MainRequest)}, for the tip alone. */
+  default Tip readMain() {
+    return readMain(MainRequest.TIP_ONLY).tip();
   }
 
   /** Returns a tip that this instance saw lately, or null. It never waits, and may be stale. */
@@ -86,18 +74,6 @@ public interface Repository extends ObjectSource {
    * Limits#MAX_BLAME_BYTES}.
    */
   Blame readBlame(ChangesetId changeset, RepositoryPath path);
-
-  /**
-   * Passes each {@link FeedEvent} after {@code afterSequence} to {@code sink}, on the calling
-   * thread. Returns only by throwing: when the thread is interrupted, the sink throws or the source
-   * fails. Hosts have no feed.
-   */
-  void streamFeed(long afterSequence, Consumer<FeedEvent> sink);
-
-  /** Returns how many concurrent calls of {@link #streamFeed} are served by different nodes. */
-  default int getFeedSourceCount() {
-    return 1;
-  }
 
   /**
    * Streams {@code content} to a quorum of stores. INVALID_REQUEST unless it hashes to {@code id}.

@@ -70,8 +70,10 @@ public sealed interface Revision {
   }
 
   /** As {@link #resolveId(Repository)}, letting a cache prefetch during a read of main. */
-  default ChangesetId resolveId(Repository repository, ReadHint hint) {
-    return this instanceof Main ? repository.readMain(hint).changeset() : resolveId(repository);
+  default ChangesetId resolveId(Repository repository, MainRequest request) {
+    return this instanceof Main
+        ? repository.readMain(request).tip().changeset()
+        : resolveId(repository);
   }
 
   /** Returns the id, without checking that a given id exists. */

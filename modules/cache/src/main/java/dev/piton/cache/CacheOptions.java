@@ -10,13 +10,12 @@ import org.jspecify.annotations.Nullable;
  *     much again
  * @param diskDirectory null for a cache in memory only
  */
-public record CacheOptions(
-    Tier tier, long memoryBytes, @Nullable Path diskDirectory, long diskBytes) {
-  public static CacheOptions ofMemory(Tier tier, long memoryBytes) {
-    return new CacheOptions(tier, memoryBytes, null, 0);
+public record CacheOptions(long memoryBytes, @Nullable Path diskDirectory, long diskBytes) {
+  public static CacheOptions ofMemory(long memoryBytes) {
+    return new CacheOptions(memoryBytes, null, 0);
   }
 
-  boolean hasDisk() {
-    return diskDirectory != null && diskBytes > 0;
+  long getCapacityBytes() {
+    return Math.max(memoryBytes, diskDirectory == null ? 0 : diskBytes);
   }
 }

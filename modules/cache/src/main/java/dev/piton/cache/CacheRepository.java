@@ -3,19 +3,27 @@ package dev.piton.cache;
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.api.Deadline;
 import dev.piton.api.DraftService;
-import dev.piton.api.FeedEvent;
-import dev.piton.api.FileEdit;
+import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
-import dev.piton.api.ReadHint;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
-import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
+import dev.piton.cache.blame.BlameTracker;
+import dev.piton.cache.fetch.FetchPolicy;
+import dev.piton.cache.fetch.Fetcher;
+import dev.piton.cache.fetch.ObjectLoader;
+import dev.piton.cache.objects.CachedObject;
+import dev.piton.cache.objects.ObjectCache;
+import dev.piton.cache.tip.MainReader;
+import dev.piton.cache.tip.TipTracker;
+import dev.piton.cache.upstream.AnswerCache;
+import dev.piton.cache.upstream.CacheDrafts;
+import dev.piton.cache.upstream.Upstream;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -29,62 +37,49 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache over the tier above it. Reads at known ids go upstream only on a miss, reads of main
- * always do, and writes pass through with their caller's token. Thread-safe.
+ * What both kinds of cache have in common. Reads at known ids go upstream only on a miss, reads of
+ * main always do, and writes pass through with their caller's token. Thread-safe.
  */
-public final class CacheRepository implements Repository, AutoCloseable {
+public abstract sealed class CacheRepository implements Repository, AutoCloseable
+    permits HostCache, SharedCache {
   /** Below this, a read of main ends before a prefetch could help. */
   private static final long MIN_PREFETCH_LATENCY_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final int MAX_PREFETCH_COUNT = 32;
-  private static final int MAX_PREFETCHED_DRAFT_FILE_COUNT = 256;
-  private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(30);
   private static final int SMALL_ANSWER_BYTES = 200;
 
   private record BlameKey(ChangesetId changeset, RepositoryPath path) {}
 
-  /** What only a tier with a feed has. */
-  private record FeedState(
-      RecentHistory history, BlameTracker blames, TipWarmer warmer, @Nullable FeedRelay relay) {}
-
-  private final Upstream upstream;
-  private final TipTracker tips = new TipTracker();
-  private final ObjectCache objects;
+  final Upstream upstream;
+  final TipTracker tips = new TipTracker();
+  final ObjectCache objects;
+  final Fetcher fetcher;
+  final MainReader mainReader;
   private final ObjectLoader loader;
-  private final Fetcher fetcher;
-  private final MainReader mainReader;
-  private final TipPoller poller;
   private final DraftService drafts;
-  private final @Nullable FeedState feed;
   private final AnswerCache<Long, ChangesetId> changesetsBySequence;
   private final AnswerCache<GitCommitId, ChangesetId> changesetsByGitCommit;
   private final AnswerCache<BlobId, BlobRef> blobRefs;
   private final AnswerCache<HistoryQuery, List<HistoryEntry>> histories;
   private final AnswerCache<BlameKey, Blame> blames;
   private final Semaphore prefetchPermits = new Semaphore(MAX_PREFETCH_COUNT);
-  private final Deadline readyDeadline = Deadline.after(MAX_WARMING_TIME);
-  private final List<Thread> threads = new ArrayList<>();
 
-  private CacheRepository(
+  CacheRepository(
       Repository upstreamRepository,
-      CacheOptions options,
-      Function<StoredObject, CachedObject> verifier) {
-    long memoryBytes = options.memoryBytes();
+      ObjectCache objects,
+      FetchPolicy fetchPolicy,
+      long memoryBytes) {
+    this.objects = objects;
     upstream = new Upstream(upstreamRepository);
-    objects = new ObjectCache(options, verifier);
     loader = new ObjectLoader(upstream, objects);
-    fetcher = new Fetcher(options, objects, loader, tips);
+    fetcher = new Fetcher(fetchPolicy, memoryBytes, objects, loader, tips);
     mainReader = new MainReader(upstream, tips, objects);
-    poller = new TipPoller(upstream, tips);
     drafts = new CacheDrafts(upstream);
     changesetsBySequence = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
     changesetsByGitCommit = new AnswerCache<>(memoryBytes / 1024, (_, _) -> SMALL_ANSWER_BYTES);
@@ -95,100 +90,29 @@ public final class CacheRepository implements Repository, AutoCloseable {
             (query, entries) -> SMALL_ANSWER_BYTES * (query.paths().size() + entries.size()));
     blames =
         new AnswerCache<>(memoryBytes / 64, (_, blame) -> BlameTracker.estimateHeapBytes(blame));
-    RecentHistory history = new RecentHistory(memoryBytes / 16);
-    feed =
-        options.tier() == Tier.HOST
-            ? null
-            : new FeedState(
-                history,
-                new BlameTracker(this, upstream, history, tips, memoryBytes / 8),
-                new TipWarmer(fetcher, tips, options),
-                options.tier() == Tier.CENTRAL ? new FeedRelay(memoryBytes / 16) : null);
   }
 
-  /**
-   * Starts a cache, whether or not {@code upstream} is reachable. Closing it does not close {@code
-   * upstream}.
-   */
-  public static CacheRepository open(Repository upstream, CacheOptions options) {
-    return startThreads(new CacheRepository(upstream, options, CachedObject::verify));
-  }
+  /** Returns the feed that this cache serves to the tier below. */
+  public abstract FeedSource getFeedSource();
 
-  /** Starts one of many caches in this process, which share {@code pool}. */
-  public static CacheRepository open(
-      Repository upstream, CacheOptions options, SharedObjectPool pool) {
-    return startThreads(new CacheRepository(upstream, options, pool::verifyObject));
-  }
-
-  private static CacheRepository startThreads(CacheRepository cache) {
-    FeedState feed = cache.feed;
-    if (feed != null) {
-      // Platform threads, so that a flood of requests on the virtual threads' carriers cannot delay
-      // the feed.
-      FeedApplier applier =
-          new FeedApplier(
-              cache.upstream,
-              cache.objects,
-              cache.tips,
-              feed.history(),
-              feed.warmer(),
-              feed.relay());
-      // A central cache has one subscription, so that a new object leaves the stores once for it.
-      int subscriptionCount = feed.relay() == null ? 2 : 1;
-      for (int index = 0; index < subscriptionCount; index++) {
-        Runnable subscription = new FeedSubscription(index, cache.upstream, cache.tips, applier);
-        cache.threads.add(Thread.ofPlatform().name("feed-" + index).daemon().start(subscription));
-      }
-      cache.threads.add(Thread.ofPlatform().name("tip-warmer").daemon().start(feed.warmer()));
-    }
-    return cache;
-  }
-
-  @Override
-  public Tip readMain() {
-    return mainReader.awaitRead(mainReader.startRead(List.of()));
-  }
-
-  @Override
-  public Tip readMain(ReadHint hint) {
-    // The prefetch loads the paths at the known tip, and the bundle what has changed since.
-    Future<Tip> read =
-        mainReader.startRead(
-            feed == null
-                    && hint instanceof ReadHint.Files files
-                    && files.depth() == Want.Depth.CONTENT
-                ? TipBundle.Request.listChangesSince(findKnownTip(), files.paths().toPaths())
-                : List.of());
-    startPrefetch(hint);
-    return mainReader.awaitRead(read);
-  }
-
-  /** A host passes the requests upstream. The other tiers get the new objects from the feed. */
-  @Override
-  public TipBundle readMainBundle(List<TipBundle.Request> requests) {
-    Future<Tip> read = mainReader.startRead(feed == null ? requests : List.of());
-    for (TipBundle.Request request : requests) {
-      if (feed != null && request.base() == null) {
-        startPrefetch(new ReadHint.Files(PathSelection.of(request.paths()), Want.Depth.CONTENT));
-      }
-    }
-    Tip tip = mainReader.awaitRead(read);
-    tips.awaitFeed(tip.sequence());
-    return BundleCollector.collectBundle(objects, tip, requests);
-  }
+  /** Returns false while the cache first warms the tip. */
+  abstract boolean isReady();
 
   @Override
   public @Nullable Tip findKnownTip() {
     return tips.findRecentTip();
   }
 
-  private void startPrefetch(ReadHint hint) {
+  /**
+   * Runs {@code read} at a recent tip, since most of what it loads also applies to the real one.
+   */
+  final void startPrefetch(MainRequest.Read read) {
     if (mainReader.getMeanLatencyNanos() >= MIN_PREFETCH_LATENCY_NANOS) {
-      startPrefetchTask(() -> prefetch(hint));
+      startPrefetchTask(() -> prefetch(read));
     }
   }
 
-  private void startPrefetchTask(Runnable task) {
+  final void startPrefetchTask(Runnable task) {
     if (prefetchPermits.tryAcquire()) {
       Thread.startVirtualThread(() -> {
         try {
@@ -202,12 +126,13 @@ public final class CacheRepository implements Repository, AutoCloseable {
     }
   }
 
-  private void prefetch(ReadHint hint) {
+  private void prefetch(MainRequest.Read read) {
     ChangesetId recent = readRecentTip().changeset();
-    switch (hint) {
-      case ReadHint.Files files ->
-          fetcher.prefetch(new Want.Walk(recent, files.paths(), files.depth()));
-      case ReadHint.BlameOf blame -> readBlame(recent, blame.path());
+    PathSelection paths = PathSelection.of(read.paths());
+    switch (read.kind()) {
+      case BUNDLE, CONTENT -> fetcher.prefetch(new Want.Walk(recent, paths, Want.Depth.CONTENT));
+      case ENTRIES -> fetcher.prefetch(new Want.Walk(recent, paths, Want.Depth.PATH));
+      case BLAME -> read.paths().forEach(path -> readBlame(recent, path));
     }
   }
 
@@ -222,26 +147,9 @@ public final class CacheRepository implements Repository, AutoCloseable {
   }
 
   @Override
-  public Tip awaitTip(long afterSequence, Duration timeout) {
-    return tips.hasFeed()
-        ? tips.awaitTip(afterSequence, Deadline.after(timeout))
-        : poller.awaitTip(afterSequence, Deadline.after(timeout));
-  }
-
-  @Override
   public ChangesetId resolveSequence(long sequence) {
     return changesetsBySequence.getAnswer(
-        sequence,
-        () -> {
-          List<HistoryEntry> recent =
-              feed == null || sequence < 1
-                  ? null
-                  : feed.history()
-                      .findHistory(HistoryQuery.ofLastChange(RepositoryPath.ROOT, sequence));
-          return recent != null
-              ? recent.getFirst().changeset()
-              : upstream.beginRequest().resolveSequence(sequence);
-        });
+        sequence, () -> upstream.beginRequest().resolveSequence(sequence));
   }
 
   @Override
@@ -291,30 +199,14 @@ public final class CacheRepository implements Repository, AutoCloseable {
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
-    tips.awaitFeed(query.throughSequence());
-    List<HistoryEntry> recent =
-        feed == null || !tips.hasFeed() ? null : feed.history().findHistory(query);
-    return recent != null
-        ? recent
-        : histories.getAnswer(query, () -> List.copyOf(upstream.beginRequest().readHistory(query)));
+    return histories.getAnswer(
+        query, () -> List.copyOf(upstream.beginRequest().readHistory(query)));
   }
 
   @Override
   public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
-    Long sequence = feed == null ? null : readChangeset(changeset).sequence();
-    if (feed != null && sequence != null) {
-      return feed.blames().readBlame(changeset, sequence, path);
-    }
     return blames.getAnswer(
         new BlameKey(changeset, path), () -> upstream.beginRequest().readBlame(changeset, path));
-  }
-
-  @Override
-  public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
-    if (feed == null || feed.relay() == null) {
-      throw PitonException.invalidRequest("only stores and central caches serve the feed");
-    }
-    feed.relay().streamFeed(afterSequence, sink);
   }
 
   @Override
@@ -329,14 +221,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
 
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
-    ChangesetId draft = upstream.beginRequest().createDraft(caller, change);
-    if (feed != null && change.files().size() <= MAX_PREFETCHED_DRAFT_FILE_COUNT) {
-      // The feed carries no drafts. A draft's new trees are those along its paths, so one request
-      // loads what its author's next command would otherwise miss level by level.
-      PathSelection paths = PathSelection.of(change.files().stream().map(FileEdit::path).toList());
-      startPrefetchTask(() -> fetcher.prefetch(new Want.Walk(draft, paths, Want.Depth.PATH)));
-    }
-    return draft;
+    return upstream.beginRequest().createDraft(caller, change);
   }
 
   @Override
@@ -354,10 +239,9 @@ public final class CacheRepository implements Repository, AutoCloseable {
   }
 
   public CacheStatus getStatus() {
-    boolean isReady =
-        feed == null || feed.warmer().hasWarmedTip() || readyDeadline.getRemainingNanos() <= 0;
+
     return new CacheStatus(
-        isReady,
+        isReady(),
         tips.getNewestTip().sequence(),
         upstream.requestCount.sum(),
         upstream.feedRequestCount.sum(),
@@ -372,7 +256,7 @@ public final class CacheRepository implements Repository, AutoCloseable {
 
   @Override
   public void close() {
-    threads.forEach(Thread::interrupt);
+
     objects.close();
   }
 }

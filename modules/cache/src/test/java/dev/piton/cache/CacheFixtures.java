@@ -9,6 +9,7 @@ import dev.piton.api.Want;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import dev.piton.testing.InMemoryRepository;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,21 +22,25 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Repositories and polling for the cache tests. */
-final class CacheFixtures {
-  static final long MEMORY_BYTES = 64 << 20;
-  static final String DEEP_DIRECTORY = "a/b/c/d/e/f/g/h/i/j/k/l/m/n/o";
+public final class CacheFixtures {
+  public static final long MEMORY_BYTES = 64 << 20;
+  public static final String DEEP_DIRECTORY = "a/b/c/d/e/f/g/h/i/j/k/l/m/n/o";
 
   private CacheFixtures() {}
 
-  static CacheRepository openCache(Repository upstream, Tier tier) {
-    return CacheRepository.open(upstream, CacheOptions.ofMemory(tier, MEMORY_BYTES));
+  public static HostCache openHost(Repository upstream) {
+    return HostCache.open(upstream, CacheOptions.ofMemory(MEMORY_BYTES));
+  }
+
+  public static SharedCache openRegion(InMemoryRepository upstream) {
+    return SharedCache.openRegion(upstream, upstream, CacheOptions.ofMemory(MEMORY_BYTES));
   }
 
   /**
    * Returns {@code fileCount} files in subdirectories of {@code directory}, up to three levels
    * below it.
    */
-  static List<FileEdit> createFiles(String directory, int fileCount) {
+  public static List<FileEdit> createFiles(String directory, int fileCount) {
     return IntStream.range(0, fileCount)
         .mapToObj(index ->
             FileEdit.writeText(
@@ -44,14 +49,14 @@ final class CacheFixtures {
         .toList();
   }
 
-  static Want.Walk createWalk(Tip tip, String... paths) {
+  public static Want.Walk createWalk(Tip tip, String... paths) {
     return new Want.Walk(
         tip.changeset(),
         PathSelection.of(Stream.of(paths).map(RepositoryPath::of).toList()),
         Want.Depth.CONTENT);
   }
 
-  static List<ObjectId> fetchIds(Repository repository, Want... wants) {
+  public static List<ObjectId> fetchIds(Repository repository, Want... wants) {
     List<ObjectId> ids = new ArrayList<>();
     repository.fetch(
         List.of(wants),
@@ -62,7 +67,7 @@ final class CacheFixtures {
     return ids;
   }
 
-  static void awaitLatch(CountDownLatch latch) {
+  public static void awaitLatch(CountDownLatch latch) {
     try {
       assertThat(latch.await(30, TimeUnit.SECONDS)).isTrue();
     } catch (InterruptedException e) {
@@ -70,7 +75,7 @@ final class CacheFixtures {
     }
   }
 
-  static <T> List<T> runConcurrently(int count, IntFunction<T> task) {
+  public static <T> List<T> runConcurrently(int count, IntFunction<T> task) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       return IntStream.range(0, count)
           .mapToObj(index -> CompletableFuture.supplyAsync(() -> task.apply(index), executor))

@@ -6,11 +6,13 @@ import dev.piton.api.Change;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
+import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRefusals;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -48,7 +50,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Repository} primitives over HTTP. Thread-safe. */
-public class HttpRepository implements Repository {
+public class HttpRepository implements Repository, FeedSource {
   /** After this, the node probably knows a tip that is much closer to main. */
   private static final Duration KNOWN_TIP_LIFETIME = Duration.ofSeconds(5);
 
@@ -62,20 +64,13 @@ public class HttpRepository implements Repository {
   }
 
   @Override
-  public Tip readMain() {
-    return rememberTip(callRpc(Rpc.READ_MAIN, null, true));
-  }
-
-  @Override
-  public TipBundle readMainBundle(List<TipBundle.Request> requests) {
-    TipBundle bundle = callRpc(Rpc.READ_MAIN_BUNDLE, null, requests);
-    rememberTip(bundle.tip());
+  public TipBundle readMain(MainRequest request) {
+    TipBundle bundle =
+        request.equals(MainRequest.TIP_ONLY)
+            ? TipBundle.of(callRpc(Rpc.READ_MAIN, null, true))
+            : callRpc(Rpc.READ_MAIN_BUNDLE, null, request);
+    knownTip = new KnownTip(bundle.tip(), Deadline.after(KNOWN_TIP_LIFETIME));
     return bundle;
-  }
-
-  private Tip rememberTip(Tip tip) {
-    knownTip = new KnownTip(tip, Deadline.after(KNOWN_TIP_LIFETIME));
-    return tip;
   }
 
   @Override

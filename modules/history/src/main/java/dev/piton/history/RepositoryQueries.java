@@ -3,7 +3,7 @@ package dev.piton.history;
 import dev.piton.api.BlameRanges;
 import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
-import dev.piton.api.ReadHint;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
@@ -76,7 +76,7 @@ public final class RepositoryQueries implements Queries {
 
   @Override
   public BlameResult blameFile(Revision revision, RepositoryPath path) {
-    Snapshot snapshot = Snapshot.resolveRevision(repository, revision, new ReadHint.BlameOf(path));
+    Snapshot snapshot = Snapshot.resolveRevision(repository, revision, MainRequest.ofBlame(path));
     BlameRanges ranges = repository.readBlame(snapshot.changeset(), path).ranges();
     RequestContext.getCurrent().holdMemory(ranges.estimateHeapBytes());
     return BlameResult.of(snapshot.changeset(), snapshot.sequence(), ranges);

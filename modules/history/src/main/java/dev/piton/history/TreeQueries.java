@@ -2,11 +2,10 @@ package dev.piton.history;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.MainRequest;
 import dev.piton.api.PrefetchedTrees;
-import dev.piton.api.ReadHint;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
-import dev.piton.api.Want;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.ListPage;
@@ -20,7 +19,6 @@ import dev.piton.history.patch.PatchWriter;
 import dev.piton.history.read.Snapshot;
 import dev.piton.history.read.TreeScanner;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import java.io.IOException;
@@ -162,7 +160,7 @@ final class TreeQueries {
     return cursor != null
         ? Snapshot.readSnapshot(repository, cursor.changeset())
         : Snapshot.resolveRevision(
-            repository, revision, new ReadHint.Files(PathSelection.of(paths), Want.Depth.PATH));
+            repository, revision, MainRequest.of(MainRequest.Kind.ENTRIES, paths));
   }
 
   /** A request resolves main once. */

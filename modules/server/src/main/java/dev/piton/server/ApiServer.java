@@ -92,7 +92,7 @@ final class ApiServer implements AutoCloseable {
             new ReadEndpoints(repository).getRoutes(),
             new QueryEndpoints(repository, queries).getRoutes(),
             new WriteEndpoints(repository, queries).getRoutes(),
-            new RpcEndpoints(repository).getRoutes(),
+            new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
             new NodeEndpoints(backend::getStatus, registry).getRoutes(),
             hostRoutes.createRoutes(repository, queries),
             backend.getRoutes())

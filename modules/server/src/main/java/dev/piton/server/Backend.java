@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.config.NodeConfig;
 import dev.piton.server.endpoint.NodeStatus;
@@ -12,6 +13,10 @@ import java.util.Optional;
 /** What differs between a store and a cache. Thread-safe. */
 interface Backend extends AutoCloseable {
   Repository getRepository();
+
+  default FeedSource getFeedSource() {
+    return FeedSource.NONE;
+  }
 
   /** Contacts no other node. */
   NodeStatus getStatus();

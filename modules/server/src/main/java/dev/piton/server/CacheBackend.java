@@ -1,11 +1,13 @@
 package dev.piton.server;
 
+import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.CacheStatus;
-import dev.piton.cache.Tier;
+import dev.piton.cache.HostCache;
+import dev.piton.cache.SharedCache;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
@@ -42,26 +44,25 @@ final class CacheBackend implements Backend {
       @Nullable Path stateDirectory,
       HttpTransport transport,
       BooleanSupplier isWarmingUp) {
-    Tier tier =
-        switch (config.role()) {
-          case CENTRAL -> Tier.CENTRAL;
-          case REGION -> Tier.REGION;
-          case HOST -> Tier.HOST;
-          case STORE -> throw new IllegalArgumentException("role=store is not a cache");
-        };
-    PitonClient upstream = new PitonClient(createUpstreamOptions(config, tier), transport);
     CacheOptions options =
-        new CacheOptions(
-            tier, config.getCacheMemoryBytes(), stateDirectory, config.getCacheDiskBytes());
-    return new CacheBackend(config, upstream, CacheRepository.open(upstream, options), isWarmingUp);
+        new CacheOptions(config.getCacheMemoryBytes(), stateDirectory, config.getCacheDiskBytes());
+    PitonClient upstream = new PitonClient(createUpstreamOptions(config), transport);
+    CacheRepository cache =
+        switch (config.role()) {
+          case CENTRAL -> SharedCache.openCentral(upstream, upstream, options);
+          case REGION -> SharedCache.openRegion(upstream, upstream, options);
+          default -> HostCache.open(upstream, options);
+        };
+    return new CacheBackend(config, upstream, cache, isWarmingUp);
   }
 
-  private static ClientOptions createUpstreamOptions(NodeConfig config, Tier tier) {
+  private static ClientOptions createUpstreamOptions(NodeConfig config) {
     RoutingPolicy policy =
-        switch (tier) {
+        switch (config.role()) {
           case HOST -> RoutingPolicy.HOST;
           case REGION -> RoutingPolicy.REGION;
           case CENTRAL -> RoutingPolicy.CENTRAL;
+          case STORE -> throw new IllegalArgumentException("role=store is not a cache");
         };
     return ClientOptions.ofNode(
         config.name(), listUpstreamUrls(config), config.epoch(), policy, RequestContext.TIMEOUT);
@@ -79,6 +80,11 @@ final class CacheBackend implements Backend {
   @Override
   public Repository getRepository() {
     return cache;
+  }
+
+  @Override
+  public FeedSource getFeedSource() {
+    return cache.getFeedSource();
   }
 
   @Override

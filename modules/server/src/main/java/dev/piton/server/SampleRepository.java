@@ -7,11 +7,11 @@ import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.DraftService;
-import dev.piton.api.FeedEvent;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -114,12 +114,7 @@ final class SampleRepository implements Repository {
   }
 
   @Override
-  public Tip readMain() {
-    return readMainBundle(List.of()).tip();
-  }
-
-  @Override
-  public TipBundle readMainBundle(List<TipBundle.Request> requests) {
+  public TipBundle readMain(MainRequest request) {
     LockSupport.parkNanos(MAIN_LATENCY.toNanos());
     return main;
   }
@@ -163,11 +158,6 @@ final class SampleRepository implements Repository {
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
-    throw createRefusal();
-  }
-
-  @Override
-  public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
     throw createRefusal();
   }
 

@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.NodeConfig;
@@ -107,6 +108,11 @@ final class StoreBackend implements Backend {
 
   @Override
   public Repository getRepository() {
+    return store;
+  }
+
+  @Override
+  public FeedSource getFeedSource() {
     return store;
   }
 

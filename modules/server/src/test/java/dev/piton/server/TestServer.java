@@ -3,6 +3,7 @@ package dev.piton.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
 import dev.piton.client.protocol.ErrorBody;
@@ -196,6 +197,11 @@ final class TestServer implements AutoCloseable {
     @Override
     public Repository getRepository() {
       return repository;
+    }
+
+    @Override
+    public FeedSource getFeedSource() {
+      return repository instanceof FeedSource feed ? feed : FeedSource.NONE;
     }
 
     @Override

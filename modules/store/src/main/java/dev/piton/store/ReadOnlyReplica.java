@@ -8,14 +8,17 @@ import dev.piton.api.Change;
 import dev.piton.api.Deadline;
 import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
+import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.MainRequest;
 import dev.piton.api.MainUnavailableException;
 import dev.piton.api.Repository;
 import dev.piton.api.SmallSubtrees;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.api.WalkStep;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
@@ -45,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reads of the local replica, with no limits and no counting, as blame needs them. Thread-safe.
  */
-final class ReadOnlyReplica implements Repository {
+final class ReadOnlyReplica implements Repository, FeedSource {
   private final Storage storage;
   private final AppliedTips tips;
   private final Quorum quorum;
@@ -65,14 +68,14 @@ final class ReadOnlyReplica implements Repository {
   }
 
   @Override
-  public Tip readMain() {
+  public TipBundle readMain(MainRequest request) {
     try {
       quorum.awaitReadIndex();
     } catch (PitonException e) {
       throw new MainUnavailableException(
           requireNonNull(e.getMessage()), tips.getTip().changeset(), e);
     }
-    return tips.getTip();
+    return TipBundle.of(tips.getTip());
   }
 
   @Override

@@ -10,8 +10,10 @@ import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.LogStatus;
@@ -137,8 +139,8 @@ final class ReplicatedStore implements Store {
   }
 
   @Override
-  public Tip readMain() {
-    return replica.readMain();
+  public TipBundle readMain(MainRequest request) {
+    return replica.readMain(request);
   }
 
   @Override

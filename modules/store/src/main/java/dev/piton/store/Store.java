@@ -1,5 +1,6 @@
 package dev.piton.store;
 
+import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.consensus.ReplicatedLog;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One replica of the repository. A follower serves reads and forwards writes. Thread-safe. */
-public interface Store extends Repository, AutoCloseable {
+public interface Store extends Repository, FeedSource, AutoCloseable {
   /** Starts the replicated log that drives {@code machine}. */
   @FunctionalInterface
   interface LogFactory {

@@ -9,15 +9,18 @@ import dev.piton.api.Change;
 import dev.piton.api.DraftService;
 import dev.piton.api.DraftState;
 import dev.piton.api.FeedEvent;
+import dev.piton.api.FeedSource;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.model.BlobId;
@@ -68,7 +71,7 @@ import org.jspecify.annotations.Nullable;
  * one lock. It is also the naive model of the conflict rule. Tests override single methods to
  * inject delays and faults.
  */
-public class InMemoryRepository implements Repository {
+public class InMemoryRepository implements Repository, FeedSource {
   public static final Caller ADMIN = new Caller("test", Scope.ADMIN, "test-token");
   public static final String AUTHOR = "Test <test@example.com>";
 
@@ -127,6 +130,12 @@ public class InMemoryRepository implements Repository {
   /** Returns the number of calls of {@link #fetch}, each of which would be a round trip. */
   public long getFetchCount() {
     return fetchCount.get();
+  }
+
+  /** Calls {@link #readMain()}, so that a test overrides only that. */
+  @Override
+  public TipBundle readMain(MainRequest request) {
+    return TipBundle.of(readMain());
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.FileEdit;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -69,7 +70,7 @@ class DownloadTest {
       }
 
       @Override
-      public TipBundle readMainBundle(List<TipBundle.Request> requests) {
+      public TipBundle readMain(MainRequest request) {
         Tip tip = readMain();
         List<StoredObject> objects = new ArrayList<>();
         fetch(

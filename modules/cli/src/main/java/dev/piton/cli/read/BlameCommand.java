@@ -3,7 +3,7 @@ package dev.piton.cli.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.FileContent;
-import dev.piton.api.ReadHint;
+import dev.piton.api.MainRequest;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.BlameResult;
@@ -31,7 +31,7 @@ public final class BlameCommand extends FileCommand {
     Revision pinned =
         invocation.pinRevision(
             revision.getRevision(),
-            () -> invocation.getRepository().readMain(new ReadHint.BlameOf(path)).changeset());
+            () -> Revision.main().resolveId(invocation.getRepository(), MainRequest.ofBlame(path)));
     RequestContext context = RequestContext.getCurrent();
     BlameResult blame =
         context.computeWithMemory(() -> invocation.getQueries().blameFile(pinned, path));

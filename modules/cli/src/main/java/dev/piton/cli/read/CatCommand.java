@@ -2,6 +2,7 @@ package dev.piton.cli.read;
 
 import dev.piton.api.BundledObjects;
 import dev.piton.api.FileContent;
+import dev.piton.api.MainRequest;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -25,8 +26,7 @@ public final class CatCommand extends FileCommand {
     BundledObjects objects = new BundledObjects(repository, List.of());
     Supplier<ChangesetId> mainReader =
         () -> {
-          TipBundle bundle =
-              repository.readMainBundle(List.of(new TipBundle.Request(null, List.of(path))));
+          TipBundle bundle = repository.readMain(MainRequest.ofFile(path));
           bundle.objects().forEach(objects::addObject);
           return bundle.tip().changeset();
         };

@@ -1,7 +1,7 @@
 package dev.piton.client.protocol;
 
 import dev.piton.api.FeedEvent;
-import dev.piton.api.Repository;
+import dev.piton.api.FeedSource;
 import dev.piton.model.Limits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,10 +20,10 @@ public final class FeedProtocol {
   private FeedProtocol() {}
 
   /** The server side. Flushes after each event, and returns only by throwing. */
-  public static void serveRequest(Repository repository, byte[] body, OutputStream output)
+  public static void serveRequest(FeedSource source, byte[] body, OutputStream output)
       throws IOException {
     try {
-      repository.streamFeed(
+      source.streamFeed(
           Rpc.SEQUENCE.decodeRequest(body),
           event -> {
             try {

@@ -11,6 +11,7 @@ import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -66,15 +67,13 @@ public record Rpc<Q, A>(
   public static final Rpc<Boolean, Tip> READ_MAIN =
       create("read-main", Kind.MAIN, Codec.NONE, TIP, (repository, _, _) -> repository.readMain());
 
-  public static final Rpc<List<TipBundle.Request>, TipBundle> READ_MAIN_BUNDLE =
+  public static final Rpc<MainRequest, TipBundle> READ_MAIN_BUNDLE =
       create(
           "read-main-bundle",
           Kind.MAIN,
-          new Codec<>(
-              (requests, encoder) -> encoder.writeList(requests, TipBundle.Request::writeTo),
-              TipBundle.Request::readRequests),
+          new Codec<>(MainRequest::writeTo, MainRequest::readFrom),
           new Codec<>(TipBundle::writeTo, TipBundle::readFrom),
-          (repository, _, requests) -> repository.readMainBundle(requests));
+          (repository, _, request) -> repository.readMain(request));
 
   public static final Rpc<Boolean, Tip> READ_RECENT_TIP =
       create(

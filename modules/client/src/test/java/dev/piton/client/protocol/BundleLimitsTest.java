@@ -3,14 +3,14 @@ package dev.piton.client.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piton.api.TipBundle;
+import dev.piton.api.MainRequest;
 import dev.piton.model.RepositoryPath;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BundleLimitsTest {
-  private static List<TipBundle.Request> decodeRequests(int requestCount, int pathCount) {
+  private static List<MainRequest.Read> decodeRequests(int requestCount, int pathCount) {
     List<RepositoryPath> paths = Collections.nCopies(pathCount, RepositoryPath.of("a"));
     Codec<Boolean> unchecked =
         new Codec<>(
@@ -22,7 +22,7 @@ class BundleLimitsTest {
                             .writeOptional(null, (_, _) -> {})
                             .writeList(list, (path, pathOutput) -> pathOutput.writePath(path))),
             _ -> true);
-    return Rpc.READ_MAIN_BUNDLE.requestCodec().decodeRequest(unchecked.encode(true));
+    return Rpc.READ_MAIN_BUNDLE.requestCodec().decodeRequest(unchecked.encode(true)).reads();
   }
 
   @Test

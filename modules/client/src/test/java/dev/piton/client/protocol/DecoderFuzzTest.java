@@ -14,6 +14,7 @@ import dev.piton.api.FeedEvent;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Walker;
@@ -111,8 +112,10 @@ class DecoderFuzzTest {
     checkRpc(
         values,
         Rpc.READ_MAIN_BUNDLE,
-        List.of(new TipBundle.Request(id, List.of(values.createPath()))),
-        new TipBundle(tip, List.of()));
+        MainRequest.ofChanges(id, List.of(values.createPath())),
+        TipBundle.of(tip));
+    checkRpc(
+        values, Rpc.READ_MAIN_BUNDLE, MainRequest.ofBlame(values.createPath()), TipBundle.of(tip));
     checkRpc(values, Rpc.READ_RECENT_TIP, true, tip);
     checkRpc(values, Rpc.AWAIT_TIP, new Rpc.AwaitRequest(sequence, Duration.ofSeconds(1)), tip);
     checkRpc(values, Rpc.RESOLVE_SEQUENCE, sequence, id);

@@ -1,6 +1,6 @@
 package dev.piton.history.read;
 
-import dev.piton.api.ReadHint;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
@@ -17,10 +17,11 @@ public record Snapshot(ChangesetId changeset, @Nullable Long sequence, TreeId ro
         : readSnapshot(repository, revision.resolveId(repository));
   }
 
-  /** Lets a cache prefetch what {@code hint} names during a read of main. */
-  public static Snapshot resolveRevision(Repository repository, Revision revision, ReadHint hint) {
+  /** Lets a cache prefetch what {@code request} names during a read of main. */
+  public static Snapshot resolveRevision(
+      Repository repository, Revision revision, MainRequest request) {
     return revision instanceof Revision.Main
-        ? of(repository.readMain(hint))
+        ? of(repository.readMain(request).tip())
         : resolveRevision(repository, revision);
   }
 

@@ -3,7 +3,7 @@ package dev.piton.server.endpoint;
 import static dev.piton.server.admission.RequestClass.BULK;
 import static dev.piton.server.admission.RequestClass.READ;
 
-import dev.piton.api.ReadHint;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
@@ -13,7 +13,6 @@ import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectKind;
-import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.server.archive.ArchiveWriter;
@@ -75,18 +74,23 @@ public final class ReadEndpoints {
 
   private void serveFile(Exchange exchange) throws IOException {
     RepositoryPath path = exchange.getQuery().getPath();
-    PathSelection selection = PathSelection.of(List.of(path));
+
     Want.Depth depth =
         ContentAnswer.needsAllContent(exchange) ? Want.Depth.CONTENT : Want.Depth.PATH;
-    ChangesetId changeset = resolveRevision(exchange, selection, depth);
+    MainRequest request =
+        depth == Want.Depth.CONTENT
+            ? MainRequest.ofFile(path)
+            : MainRequest.of(MainRequest.Kind.ENTRIES, List.of(path));
+    ChangesetId changeset = resolveRevision(exchange, request);
     FileAnswer.sendFile(exchange, repository, changeset, path, depth);
   }
 
   private void serveArchive(Exchange exchange) throws IOException {
     exchange.checkCanStream();
     List<RepositoryPath> paths = exchange.getQuery().getPaths();
-    PathSelection selection = paths.isEmpty() ? PathSelection.ALL : PathSelection.of(paths);
-    ChangesetId changeset = resolveRevision(exchange, selection, Want.Depth.CONTENT);
+    List<RepositoryPath> selected = paths.isEmpty() ? List.of(RepositoryPath.ROOT) : paths;
+    ChangesetId changeset =
+        resolveRevision(exchange, MainRequest.of(MainRequest.Kind.CONTENT, selected));
     exchange.sendEncoded(
         "application/x-tar",
         output -> {
@@ -100,11 +104,11 @@ public final class ReadEndpoints {
         });
   }
 
-  private ChangesetId resolveRevision(Exchange exchange, PathSelection paths, Want.Depth depth) {
+  private ChangesetId resolveRevision(Exchange exchange, MainRequest request) {
     Revision revision = exchange.getQuery().getRevision("rev");
     // A restore reuses sequence numbers, so only an id is immutable.
     ContentAnswer.setCacheControl(exchange, revision instanceof Revision.Id);
-    return revision.resolveId(repository, new ReadHint.Files(paths, depth));
+    return revision.resolveId(repository, request);
   }
 
   private static void sendObject(Exchange exchange, StoredObject object) throws IOException {

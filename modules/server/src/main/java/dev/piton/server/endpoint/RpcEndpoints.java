@@ -1,6 +1,7 @@
 package dev.piton.server.endpoint;
 
 import dev.piton.api.Caller;
+import dev.piton.api.FeedSource;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Want;
@@ -24,9 +25,11 @@ public final class RpcEndpoints {
   private static final int MAX_READ_REQUEST_BYTES = 16 << 20;
 
   private final Repository repository;
+  private final FeedSource feed;
 
-  public RpcEndpoints(Repository repository) {
+  public RpcEndpoints(Repository repository, FeedSource feed) {
     this.repository = repository;
+    this.feed = feed;
   }
 
   public List<Route> getRoutes() {
@@ -112,6 +115,6 @@ public final class RpcEndpoints {
       exchange.getCaller().checkIsAdmin();
     }
     FeedProtocol.serveRequest(
-        repository, exchange.readBodyBytes(), exchange.openEndlessResponse(Headers.BINARY_TYPE));
+        feed, exchange.readBodyBytes(), exchange.openEndlessResponse(Headers.BINARY_TYPE));
   }
 }

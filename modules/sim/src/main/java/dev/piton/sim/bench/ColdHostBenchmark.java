@@ -3,7 +3,7 @@ package dev.piton.sim.bench;
 import dev.piton.api.Repository;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
-import dev.piton.cache.Tier;
+import dev.piton.cache.HostCache;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
@@ -78,8 +78,7 @@ final class ColdHostBenchmark {
             (hostIndex, _) -> {
               CheckoutJob job = jobs.get((int) (jobCounter.getAndIncrement() % jobs.size()));
               try (CacheRepository cache =
-                  CacheRepository.open(
-                      clients.get(hostIndex), CacheOptions.ofMemory(Tier.HOST, HOST_CACHE_BYTES))) {
+                  HostCache.open(clients.get(hostIndex), CacheOptions.ofMemory(HOST_CACHE_BYTES))) {
                 job.checkDigest("piton", digestCheckout(cache, job.paths(), null));
               }
               return true;

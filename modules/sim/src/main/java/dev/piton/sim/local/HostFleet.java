@@ -3,7 +3,7 @@ package dev.piton.sim.local;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.RequestContext;
-import dev.piton.cache.SharedObjectPool;
+import dev.piton.cache.objects.SharedObjectPool;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;

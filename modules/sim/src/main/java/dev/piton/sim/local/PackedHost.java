@@ -3,8 +3,8 @@ package dev.piton.sim.local;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.CacheStatus;
-import dev.piton.cache.SharedObjectPool;
-import dev.piton.cache.Tier;
+import dev.piton.cache.HostCache;
+import dev.piton.cache.objects.SharedObjectPool;
 import dev.piton.client.PitonClient;
 import dev.piton.sim.history.Counters;
 import dev.piton.sim.run.SimulatedHost;
@@ -82,7 +82,7 @@ final class PackedHost implements FaultSubject, AutoCloseable {
   }
 
   private CacheRepository openCache() {
-    return CacheRepository.open(upstream, CacheOptions.ofMemory(Tier.HOST, cacheBytes), pool);
+    return HostCache.open(upstream, CacheOptions.ofMemory(cacheBytes), pool);
   }
 
   @Override

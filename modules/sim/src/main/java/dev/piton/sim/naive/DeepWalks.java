@@ -3,7 +3,7 @@ package dev.piton.sim.naive;
 import dev.piton.api.Repository;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
-import dev.piton.cache.Tier;
+import dev.piton.cache.HostCache;
 import dev.piton.model.ChangesetId;
 import dev.piton.sim.local.EmptyCluster;
 import dev.piton.sim.run.RunClock;
@@ -62,8 +62,7 @@ final class DeepWalks implements Experiment {
       files.checkContents(cache::fetch, changeset);
       return cache.getMissCount();
     }
-    try (CacheRepository cache =
-        CacheRepository.open(remoteStores, CacheOptions.ofMemory(Tier.HOST, CACHE_BYTES))) {
+    try (CacheRepository cache = HostCache.open(remoteStores, CacheOptions.ofMemory(CACHE_BYTES))) {
       files.checkContents(cache::fetch, changeset);
       return cache.getStatus().upstreamRequests();
     }

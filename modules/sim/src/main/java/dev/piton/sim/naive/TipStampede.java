@@ -1,8 +1,7 @@
 package dev.piton.sim.naive;
 
-import dev.piton.api.ReadHint;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
-import dev.piton.api.Want;
 import dev.piton.sim.local.EmptyCluster;
 import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.Tasks;
@@ -85,8 +84,9 @@ final class TipStampede implements Experiment {
             naiveCaches.get(region)::fetch,
             cluster.storeClients().get(region).readMain().changeset());
       } else {
-        ReadHint hint = new ReadHint.Files(files.getSelection(), Want.Depth.CONTENT);
-        files.checkContents(host::fetch, host.readMain(hint).changeset());
+        MainRequest request =
+            MainRequest.of(MainRequest.Kind.CONTENT, files.getSelection().toPaths());
+        files.checkContents(host::fetch, host.readMain(request).tip().changeset());
       }
       return true;
     });

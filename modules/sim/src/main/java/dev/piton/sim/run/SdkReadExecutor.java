@@ -4,13 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blame;
 import dev.piton.api.FileContent;
-import dev.piton.api.ReadHint;
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
-import dev.piton.api.Want;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeDiff;
@@ -57,11 +55,8 @@ public final class SdkReadExecutor implements ReadExecutor {
     }
     RepositoryPath path = paths.getFirst();
     boolean isBlame = read.operation() == Operation.BLAME;
-    ReadHint hint =
-        isBlame
-            ? new ReadHint.BlameOf(path)
-            : new ReadHint.Files(PathSelection.of(paths), Want.Depth.CONTENT);
-    Tip tip = pinned == null ? repository.readMain(hint) : null;
+    MainRequest request = isBlame ? MainRequest.ofBlame(path) : MainRequest.ofFile(path);
+    Tip tip = pinned == null ? repository.readMain(request).tip() : null;
     ChangesetId changeset = tip == null ? requireNonNull(pinned) : tip.changeset();
     Position position = tip == null ? null : new Position(tip.sequence(), changeset.toString());
     if (isBlame) {

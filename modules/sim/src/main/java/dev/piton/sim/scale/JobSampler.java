@@ -5,7 +5,7 @@ import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
-import dev.piton.cache.Tier;
+import dev.piton.cache.HostCache;
 import dev.piton.model.Changeset;
 import dev.piton.model.RepositoryPath;
 import dev.piton.sim.generate.PathCatalog;
@@ -75,7 +75,7 @@ final class JobSampler implements AutoCloseable {
     List<String> paths = kind == JobKind.CHECKOUT ? drawDirectories() : List.of(drawPath(files));
     Repository upstream = state == CacheState.NO_CACHE ? cluster.getStores() : cluster.getRegion();
     try (CacheRepository cache =
-        CacheRepository.open(upstream, CacheOptions.ofMemory(Tier.HOST, HOST_CACHE_BYTES))) {
+        HostCache.open(upstream, CacheOptions.ofMemory(HOST_CACHE_BYTES))) {
       host.replaceRepository(cache);
       if (state == CacheState.WARM) {
         runJob(cache, kind, paths);

@@ -3,6 +3,7 @@ package dev.piton.workspace.checkout;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.BundledObjects;
+import dev.piton.api.MainRequest;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
@@ -86,7 +87,10 @@ public final class Download implements AutoCloseable {
   }
 
   private TipBundle readMain() {
-    return repository.readMainBundle(TipBundle.Request.listChangesSince(knownTip, paths));
+    return repository.readMain(
+        knownTip == null
+            ? MainRequest.TIP_ONLY
+            : MainRequest.ofChanges(knownTip.changeset(), paths));
   }
 
   /** Runs a whole download. Throws NOT_FOUND if one of {@code paths} is absent. */

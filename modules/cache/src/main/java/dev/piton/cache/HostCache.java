@@ -1,0 +1,96 @@
+package dev.piton.cache;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.FeedSource;
+import dev.piton.api.MainRequest;
+import dev.piton.api.Repository;
+import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
+import dev.piton.cache.fetch.BundleCollector;
+import dev.piton.cache.fetch.ColdPathPredictor;
+import dev.piton.cache.objects.CachedObject;
+import dev.piton.cache.objects.ClockMemory;
+import dev.piton.cache.objects.ObjectCache;
+import dev.piton.cache.objects.SharedObjectPool;
+import dev.piton.cache.tip.TipPoller;
+import dev.piton.model.StoredObject;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/**
+ * The cache of one machine. It holds only what its jobs have read, and has no feed, so its reads of
+ * main ask the region for the objects that its jobs need next. Thread-safe.
+ */
+public final class HostCache extends CacheRepository {
+  private final TipPoller poller;
+
+  private HostCache(Repository upstreamRepository, ObjectCache objects, long memoryBytes) {
+    super(upstreamRepository, objects, new ColdPathPredictor(objects), memoryBytes);
+    poller = new TipPoller(upstream, tips);
+  }
+
+  /** Makes no request. Closing the cache does not close {@code upstream}. */
+  public static HostCache open(Repository upstream, CacheOptions options) {
+    return create(upstream, options, CachedObject::verify);
+  }
+
+  /** Opens one of many caches in this process, which share {@code pool}. */
+  public static HostCache open(Repository upstream, CacheOptions options, SharedObjectPool pool) {
+    return create(upstream, options, pool::verifyObject);
+  }
+
+  private static HostCache create(
+      Repository upstream, CacheOptions options, Function<StoredObject, CachedObject> verifier) {
+    ObjectCache objects =
+        new ObjectCache(
+            new ClockMemory(options.memoryBytes()),
+            options.diskDirectory(),
+            options.diskBytes(),
+            verifier);
+    return new HostCache(upstream, objects, options.memoryBytes());
+  }
+
+  @Override
+  public TipBundle readMain(MainRequest request) {
+    Future<Tip> tip = mainReader.startRead(toUpstreamRequest(request));
+    for (MainRequest.Read read : request.reads()) {
+      if (read.kind() != MainRequest.Kind.BUNDLE) {
+        startPrefetch(read);
+      }
+    }
+    return BundleCollector.collectBundle(
+        objects, mainReader.awaitRead(tip), request.listBundleReads());
+  }
+
+  /** The prefetch loads content at the known tip, and the bundle adds what has changed since. */
+  private MainRequest toUpstreamRequest(MainRequest request) {
+    Tip known = findKnownTip();
+    List<MainRequest.Read> reads = new ArrayList<>();
+    for (MainRequest.Read read : request.reads()) {
+      if (read.kind() == MainRequest.Kind.BUNDLE) {
+        reads.add(read);
+      } else if (read.kind() == MainRequest.Kind.CONTENT && known != null) {
+        reads.add(new MainRequest.Read(MainRequest.Kind.BUNDLE, read.paths(), known.changeset()));
+      }
+    }
+    return new MainRequest(reads);
+  }
+
+  @Override
+  public Tip awaitTip(long afterSequence, Duration timeout) {
+    return poller.awaitTip(afterSequence, Deadline.after(timeout));
+  }
+
+  @Override
+  public FeedSource getFeedSource() {
+    return FeedSource.NONE;
+  }
+
+  @Override
+  boolean isReady() {
+    return true;
+  }
+}

@@ -1,0 +1,18 @@
+package dev.piton.cache.objects;
+
+import dev.piton.model.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** A map of objects that is bounded by their heap size. Implementations are thread-safe. */
+public interface ObjectMemory {
+  /** Counts as a use of the object. */
+  @Nullable CachedObject findObject(ObjectId id);
+
+  /** Does not count as a use. */
+  @Nullable CachedObject peekObject(ObjectId id);
+
+  /** Returns whether the object was absent. */
+  boolean addObject(CachedObject cached);
+
+  long getSizeBytes();
+}

@@ -1,0 +1,40 @@
+package dev.piton.cache.objects;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.model.ObjectId;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the most frequently used objects, so that a scan of history does not evict the tip. */
+public final class TinyLfuMemory implements ObjectMemory {
+  private final Cache<ObjectId, CachedObject> objects;
+
+  public TinyLfuMemory(long capacityBytes) {
+    objects =
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes)
+            .<ObjectId, CachedObject>weigher((_, cached) -> cached.estimateHeapBytes())
+            .executor(Runnable::run)
+            .build();
+  }
+
+  @Override
+  public @Nullable CachedObject findObject(ObjectId id) {
+    return objects.getIfPresent(id);
+  }
+
+  @Override
+  public @Nullable CachedObject peekObject(ObjectId id) {
+    return objects.policy().getIfPresentQuietly(id);
+  }
+
+  @Override
+  public boolean addObject(CachedObject cached) {
+    return objects.asMap().putIfAbsent(cached.object().id(), cached) == null;
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return objects.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+}

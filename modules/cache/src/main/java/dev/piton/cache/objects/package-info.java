@@ -1,0 +1,2 @@
+/** Verified objects in memory and on disk. Nothing here goes upstream. */
+package dev.piton.cache.objects;

@@ -1,0 +1,5 @@
+/**
+ * The two kinds of cache, {@link HostCache} and {@link SharedCache}, assembled from the
+ * subpackages.
+ */
+package dev.piton.cache;

@@ -1,0 +1,37 @@
+package dev.piton.cache.upstream;
+
+import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
+import dev.piton.model.StoredObject;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The tier above, with counts of the traffic to it. Thread-safe. */
+public final class Upstream {
+  public final LongAdder requestCount = new LongAdder();
+  public final LongAdder feedRequestCount = new LongAdder();
+  public final LongAdder objectCount = new LongAdder();
+  public final LongAdder objectBytes = new LongAdder();
+  private final Repository repository;
+
+  public Upstream(Repository repository) {
+    this.repository = repository;
+  }
+
+  /** Counts one request, which the caller makes on the result. */
+  public Repository beginRequest() {
+    RequestContext.getCurrent().beginUpstreamWork();
+    requestCount.increment();
+    return repository;
+  }
+
+  /** Counts one request that starts or resumes the feed, which no job causes. */
+  public Repository beginFeedRequest() {
+    feedRequestCount.increment();
+    return repository;
+  }
+
+  public void recordObject(StoredObject object) {
+    objectCount.increment();
+    objectBytes.add(object.encoded().length);
+  }
+}

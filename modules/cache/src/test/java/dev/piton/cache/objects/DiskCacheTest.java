@@ -1,0 +1,93 @@
+package dev.piton.cache.objects;
+
+import static dev.piton.cache.CacheFixtures.MEMORY_BYTES;
+import static dev.piton.cache.CacheFixtures.createFiles;
+import static dev.piton.cache.CacheFixtures.createWalk;
+import static dev.piton.cache.CacheFixtures.fetchIds;
+import static dev.piton.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Want;
+import dev.piton.cache.CacheOptions;
+import dev.piton.cache.CacheRepository;
+import dev.piton.cache.HostCache;
+import dev.piton.model.ObjectKind;
+import dev.piton.model.StoredObject;
+import dev.piton.testing.InMemoryRepository;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskCacheTest {
+  @TempDir Path directory;
+  private final InMemoryRepository origin = new InMemoryRepository();
+  private final Want walk = createWalk(origin.landFiles(createFiles("src", 200)), "src");
+
+  @Test
+  void servesFromDiskAfterARestart() {
+    assertThat(countRequestsOfOneRun()).isEqualTo(1);
+    assertThat(countRequestsOfOneRun()).isZero();
+  }
+
+  @Property(tries = 12, seed = "6")
+  void recoversFromDamageToAnyFile(@ForAll long seed) throws Exception {
+    Random random = new Random(seed);
+    directory = Files.createTempDirectory("disk-cache");
+    countRequestsOfOneRun();
+    List<Path> files = listFiles();
+    Path file = files.get(random.nextInt(files.size()));
+    byte[] bytes = Files.readAllBytes(file);
+    for (int count = 0; count < 20 && bytes.length > 0; count++) {
+      bytes[random.nextInt(bytes.length)] ^= 0x55;
+    }
+    Files.write(file, bytes);
+
+    waitUntil(() -> countRequestsOfOneRun() == 0);
+
+    for (Path remaining : listFiles()) {
+      Files.delete(remaining);
+    }
+    Files.delete(directory);
+  }
+
+  @Test
+  void staysWithinItsCapacityAndKeepsTheNewestObjects() throws Exception {
+    Random random = new Random(7);
+    List<StoredObject> objects = new ArrayList<>();
+    try (DiskGenerations disk = new DiskGenerations(directory, 16 << 20)) {
+      for (int index = 0; index < 1000; index++) {
+        byte[] content = new byte[64 << 10];
+        random.nextBytes(content);
+        objects.add(StoredObject.create(ObjectKind.BLOB, content));
+        disk.writeObject(objects.getLast());
+      }
+      assertThat(disk.readObject(objects.getFirst().id())).isNull();
+      assertThat(disk.readObject(objects.get(850).id()).encoded())
+          .isEqualTo(objects.get(850).encoded());
+    }
+    assertThat(listFiles().stream().mapToLong(file -> file.toFile().length()).sum())
+        .isLessThan(17 << 20);
+  }
+
+  private long countRequestsOfOneRun() {
+    try (CacheRepository host =
+        HostCache.open(origin, new CacheOptions(MEMORY_BYTES, directory, 1 << 30))) {
+      assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(origin, walk));
+      return host.getStatus().upstreamRequests();
+    }
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    }
+  }
+}
