@@ -29,8 +29,11 @@
     <module>modules/workspace</module>
     <module>modules/git</module>
     <module>modules/cluster</module>
-    <module>modules/sim</module>
     <module>modules/cli</module>
+    <module>tools/workload</module>
+    <module>tools/checker</module>
+    <module>tools/harness</module>
+    <module>tools/scenarios</module>
     <module>modules/system-tests</module>
   </modules>
 
@@ -123,12 +126,27 @@
       </dependency>
       <dependency>
         <groupId>dev.piton</groupId>
-        <artifactId>piton-sim</artifactId>
+        <artifactId>piton-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.piton</groupId>
-        <artifactId>piton-cli</artifactId>
+        <artifactId>piton-sim-workload</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-sim-checker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-sim-harness</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.piton</groupId>
+        <artifactId>piton-sim-scenarios</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -6,5 +6,5 @@
 is_built() {
   [ -e "$1/target/build-stamp" ] && [ -x "$1/target/piton/bin/piton" ] &&
     [ -z "$(find "$1/pom.xml" "$1"/modules/*/pom.xml "$1"/modules/*/src/main "$1/launcher" "$1/scripts" \
-      -newer "$1/target/build-stamp" -print -quit)" ]
+      "$1"/tools/*/pom.xml "$1"/tools/*/src/main "$1/tools/native" -newer "$1/target/build-stamp" -print -quit)" ]
 }

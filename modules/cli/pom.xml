@@ -28,10 +28,6 @@
       <artifactId>piton-cluster</artifactId>
     </dependency>
     <dependency>
-      <groupId>dev.piton</groupId>
-      <artifactId>piton-sim</artifactId>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -16,6 +16,10 @@
       <artifactId>piton-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-sim-scenarios</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit-junit6</artifactId>
       <scope>test</scope>

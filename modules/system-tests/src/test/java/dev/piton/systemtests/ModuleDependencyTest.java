@@ -5,10 +5,14 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.piton.systemtests.harness.Distribution;
+import java.io.IOException;
+import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,13 +42,11 @@ class ModuleDependencyTest {
     "git, model api history",
     "server, io model api history client consensus store cache security config",
     "cluster, io model api client security config",
-    "sim, io model api history client cache workspace git cluster security config",
+    "cli, io model api history client consensus store cache security config server workspace git cluster",
+    "sim, io model api history client cache workspace git cluster security config cli.framework",
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
-    String[] allowedPackages =
-        Stream.of((module + " " + allowedModules).strip().split(" ", -1))
-            .map(ModuleDependencyTest::getPackage)
-            .toArray(String[]::new);
+    String[] allowedPackages = getPackages(module + " " + allowedModules);
     noClasses()
         .that()
         .resideInAPackage(getPackage(module))
@@ -57,17 +59,43 @@ class ModuleDependencyTest {
   @ParameterizedTest
   @CsvSource({
     "com.alipay.., consensus.jraft",
-    "picocli.., cli",
+    "picocli.., cli sim.command",
     "org.eclipse.jetty.server.., server"
   })
-  void libraryStaysBehindItsModule(String libraryPackage, String module) {
+  void libraryStaysBehindItsModule(String libraryPackage, String modules) {
     noClasses()
         .that()
-        .resideOutsideOfPackage(getPackage(module))
+        .resideOutsideOfPackages(getPackages(modules))
         .should()
         .dependOnClassesThat()
         .resideInAPackage(libraryPackage)
         .check(CLASSES);
+  }
+
+  /** A defect in the product must not be able to hide itself in the model that checks it. */
+  @Test
+  void checkerAndWorkloadUseNoProductClass() {
+    noClasses()
+        .that(
+            resideInAnyPackage(
+                    getPackages(
+                        "sim.trace sim.generate sim.history sim.order sim.check sim.report sim.html"))
+                .or(resideInAPackage("dev.piton.sim")))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.piton..").and(not(resideInAPackage(getPackage("sim")))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void simulatorIsNotOnTheProductClassPath() throws IOException {
+    try (JarFile jar =
+        new JarFile(Distribution.getCheckout().resolve("target/piton/lib/piton.jar").toFile())) {
+      assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
+          .contains("piton-server")
+          .doesNotContain("piton-sim");
+      assertThat(jar.stream()).noneMatch(entry -> entry.getName().contains("/sim/"));
+    }
   }
 
   @Test
@@ -106,6 +134,12 @@ class ModuleDependencyTest {
         .orShould()
         .callMethod(System.class, "exit", int.class)
         .check(CLASSES);
+  }
+
+  private static String[] getPackages(String modules) {
+    return Stream.of(modules.strip().split(" ", -1))
+        .map(ModuleDependencyTest::getPackage)
+        .toArray(String[]::new);
   }
 
   private static String getPackage(String module) {

@@ -21,8 +21,6 @@ import dev.piton.cli.read.ShowCommand;
 import dev.piton.cli.read.WatchCommand;
 import dev.piton.cli.review.AbandonCommand;
 import dev.piton.cli.review.DraftsCommand;
-import dev.piton.cli.sim.DemoCommand;
-import dev.piton.cli.sim.SimCommand;
 import dev.piton.cli.workspace.AddCommand;
 import dev.piton.cli.workspace.CheckoutCommand;
 import dev.piton.cli.workspace.CommitCommand;
@@ -93,8 +91,8 @@ final class CommandRegistry {
     FACTORIES.put("restore", () -> new RestoreCommand());
 
     // Simulation
-    FACTORIES.put("demo", () -> new DemoCommand());
-    FACTORIES.put("sim", () -> new SimCommand());
+    FACTORIES.put("demo", () -> SimulatorLoader.loadCommands().createDemoCommand());
+    FACTORIES.put("sim", () -> SimulatorLoader.loadCommands().createSimCommand());
 
     // Shell
     FACTORIES.put("completion", () -> new CompletionCommand());

@@ -1,0 +1,48 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.piton</groupId>
+    <artifactId>piton-parent</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>piton-sim-harness</artifactId>
+  <description>Starts clusters, replays traces against them, injects faults and records histories.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-sim-checker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-history</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-cache</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-workspace</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-git</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** Executes a trace's jobs open-loop against a cluster, and records them in a history. */
+package dev.piton.sim.run;

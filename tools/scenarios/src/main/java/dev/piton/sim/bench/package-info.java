@@ -1,0 +1,2 @@
+/** {@code piton sim bench}: benchmarks of Piton and Git on the same repository. */
+package dev.piton.sim.bench;

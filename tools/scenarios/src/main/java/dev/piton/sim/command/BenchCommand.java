@@ -1,0 +1,180 @@
+package dev.piton.sim.command;
+
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.cli.framework.TerminalText;
+import dev.piton.git.JgitEnvironment;
+import dev.piton.security.TlsContexts;
+import dev.piton.sim.bench.Benchmark;
+import dev.piton.sim.bench.BenchmarkOptions;
+import dev.piton.sim.bench.BenchmarkReport;
+import dev.piton.sim.bench.LandSections;
+import dev.piton.sim.bench.Section;
+import dev.piton.sim.bench.StoreClients;
+import dev.piton.sim.generate.RepositoryGenerator;
+import dev.piton.sim.generate.RepositoryShape;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "bench",
+    description =
+        "Measure Piton beside Git and the floors on this machine, and check every answer.")
+final class BenchCommand implements Subcommand {
+  private static final long SEED = 1;
+
+  @Option(
+      names = "--repository",
+      paramLabel = "GIT_DIR",
+      description = "The repository to import (default: a generated one).")
+  @Nullable Path repository;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description =
+          "Of the generated repository; 1 is 30,000 files and 10,000 commits (default: 1).")
+  double scale = 1;
+
+  @Option(
+      names = "--executable",
+      paramLabel = "FILE",
+      description = "The bin/piton under test (default: this one).")
+  @Nullable Path executable;
+
+  @Option(
+      names = "--sections",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "Among import, checkout, container, cold, queries, watch, lands, large, hot, aged and floors (default: all).")
+  @Nullable List<Section> sections;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "Of each rate measurement and each warm-up (default: 8).")
+  int durationSeconds = 8;
+
+  @Option(
+      names = "--land-duration",
+      paramLabel = "SECONDS",
+      description = "Of the rate of Piton's lands (default: --duration).")
+  @Nullable Integer landDurationSeconds;
+
+  @Option(
+      names = "--writers",
+      paramLabel = "N",
+      description = "The concurrent writers (default: 256).")
+  int writerCount = 256;
+
+  @Option(
+      names = "--samples",
+      paramLabel = "N",
+      description = "The timed checkout processes of each method (default: 40).")
+  int sampleCount = 40;
+
+  @Option(
+      names = "--work-directory",
+      paramLabel = "DIR",
+      description = "For the cluster and the Git repositories (default: TMPDIR).")
+  @Nullable Path workDirectory;
+
+  @Option(
+      names = "--job-directory",
+      paramLabel = "DIR",
+      description = "For the files of checkouts (default: the work directory).")
+  @Nullable Path jobDirectory;
+
+  @Option(names = "--keep", description = "Keep the work directory, with the nodes' logs.")
+  boolean isKept;
+
+  @Option(
+      names = "--deployment",
+      description =
+          "Land on the running stores in PITON_URL, with PITON_TOKEN. Their main keeps the"
+              + " changesets. Sections: lands (default), large, hot and aged.")
+  boolean isDeployment;
+
+  @Mixin JsonOption json;
+
+  @Override
+  public void run(Invocation invocation) throws IOException, InterruptedException {
+    JgitEnvironment.install(1);
+    Consumer<String> steps = ReportOptions.createStepPrinter(invocation);
+    BenchmarkReport report =
+        isDeployment ? measureDeployment(invocation, steps) : measureOwnCluster(invocation, steps);
+    if (json.isEnabled()) {
+      invocation.getStdout().printJson(report);
+    } else {
+      report
+          .formatLines()
+          .forEach(line -> invocation.getStdout().printLine(TerminalText.escapeLine(line)));
+    }
+  }
+
+  private BenchmarkReport measureDeployment(Invocation invocation, Consumer<String> steps)
+      throws IOException, InterruptedException {
+    try (StoreClients stores =
+        new StoreClients(
+            invocation.requireVariable("PITON_URL"),
+            invocation.requireVariable("PITON_TOKEN"),
+            invocation
+                .getVariable("PITON_CA_FILE")
+                .map(file ->
+                    TlsContexts.createClientContext(invocation.getWorkingDirectory().resolve(file)))
+                .orElse(null))) {
+      return LandSections.measureDeployment(
+          stores,
+          sections == null ? Set.of(Section.LANDS) : Set.copyOf(sections),
+          writerCount,
+          Duration.ofSeconds(durationSeconds),
+          getLandDuration(),
+          steps);
+    }
+  }
+
+  private Duration getLandDuration() {
+    return Duration.ofSeconds(Objects.requireNonNullElse(landDurationSeconds, durationSeconds));
+  }
+
+  private BenchmarkReport measureOwnCluster(Invocation invocation, Consumer<String> steps)
+      throws IOException, InterruptedException {
+    try (WorkDirectory work = WorkDirectory.create(invocation, workDirectory, isKept);
+        WorkDirectory jobs =
+            WorkDirectory.create(
+                invocation, Objects.requireNonNullElse(jobDirectory, work.path()), false)) {
+      BenchmarkOptions options =
+          new BenchmarkOptions(
+              Objects.requireNonNullElse(executable, invocation.getExecutable()),
+              invocation.getExecutable(),
+              Objects.requireNonNullElse(repository, work.path().resolve("repo.git")),
+              work.path(),
+              jobs.path(),
+              sections == null ? Set.of(Section.values()) : Set.copyOf(sections),
+              Duration.ofSeconds(durationSeconds),
+              getLandDuration(),
+              writerCount,
+              sampleCount);
+      if (isKept) {
+        steps.accept("Keeping " + work.path());
+      }
+      if (repository == null) {
+        steps.accept("Generating a repository");
+        RepositoryGenerator.generate(
+            options.repository(), RepositoryShape.ofScale(SEED, scale, false));
+      }
+      return Benchmark.runBenchmark(options, steps);
+    }
+  }
+}

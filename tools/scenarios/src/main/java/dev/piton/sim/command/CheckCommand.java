@@ -1,0 +1,95 @@
+package dev.piton.sim.command;
+
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.git.JgitEnvironment;
+import dev.piton.sim.OptionRanges;
+import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.report.Report;
+import dev.piton.sim.report.ReportBuilder;
+import dev.piton.sim.report.ReportText;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "check",
+    description =
+        "Check recorded histories against every promise, and report on the last run among them.",
+    footer = "%nGive the histories of all machines, and of all runs since the import.")
+final class CheckCommand implements Subcommand {
+  private static final String HISTORY_SUFFIX = ".jsonl.gz";
+
+  @Parameters(
+      paramLabel = "HISTORY",
+      arity = "1..*",
+      description = "A history, or a directory that is searched for *" + HISTORY_SUFFIX + ".")
+  List<Path> locations;
+
+  @Option(
+      names = "--repository",
+      paramLabel = "GIT_DIR",
+      required = true,
+      description = "The repository that was imported.")
+  Path repository;
+
+  @Option(
+      names = "--clock-error",
+      paramLabel = "MS",
+      description =
+          "The largest difference between two machines' clocks, if it is known (default: any).")
+  @Nullable Integer clockErrorMillis;
+
+  @Option(
+      names = "--clock-drift",
+      paramLabel = "PPM",
+      description =
+          "The largest difference between the rates of two clocks (default: "
+              + ClockBounds.DEFAULT_DRIFT_PPM
+              + ").")
+  int clockDriftPpm = ClockBounds.DEFAULT_DRIFT_PPM;
+
+  @Mixin ReportOptions output;
+
+  @Override
+  public void run(Invocation invocation) throws IOException {
+    JgitEnvironment.install(1);
+    if (clockErrorMillis != null && clockErrorMillis < 0) {
+      throw new CommandException(
+          ExitCode.USAGE, "--clock-error=" + clockErrorMillis + " is negative");
+    }
+    OptionRanges.checkRange("--clock-drift", clockDriftPpm, 0, ClockBounds.MAX_DRIFT_PPM);
+    Duration clockError = clockErrorMillis == null ? null : Duration.ofMillis(clockErrorMillis);
+    Set<Path> histories = new TreeSet<>();
+    for (Path location : locations) {
+      Path root = location.toRealPath();
+      try (Stream<Path> paths = Files.walk(root)) {
+        paths
+            .filter(Files::isRegularFile)
+            .filter(path -> path.equals(root) || path.toString().endsWith(HISTORY_SUFFIX))
+            .forEach(histories::add);
+      }
+    }
+    if (histories.isEmpty()) {
+      throw new CommandException(
+          ExitCode.ERROR, "there is no *" + HISTORY_SUFFIX + " in " + locations);
+    }
+    output.prepareOutput();
+    Report report =
+        ReportBuilder.buildReport(
+            repository, List.copyOf(histories), new ClockBounds(clockError, clockDriftPpm));
+    output.publishReport(invocation, report, ReportText.formatSummary(report));
+  }
+}

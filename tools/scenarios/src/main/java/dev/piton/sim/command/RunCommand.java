@@ -1,0 +1,137 @@
+package dev.piton.sim.command;
+
+import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.Subcommand;
+import dev.piton.git.JgitEnvironment;
+import dev.piton.sim.local.LocalSimulation;
+import dev.piton.sim.local.SimulationOptions;
+import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.report.Report;
+import dev.piton.sim.report.ReportBuilder;
+import dev.piton.sim.report.ReportText;
+import dev.piton.sim.run.JobMode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "run",
+    description =
+        "Start a cluster on this machine, import a repository, replay a trace and check every answer.",
+    footer = "%nThe exit code is 0 only if no promise was broken and enough jobs got an answer.")
+final class RunCommand implements Subcommand {
+  private static final boolean IS_LARGE_MACHINE = Runtime.getRuntime().availableProcessors() >= 8;
+
+  @Option(
+      names = "--repository",
+      paramLabel = "GIT_DIR",
+      required = true,
+      description = "Its main is imported, or else its HEAD.")
+  Path repository;
+
+  @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      required = true,
+      description = "The jobs and faults to replay.")
+  Path trace;
+
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description = "Keep the history here, for `piton sim check`.")
+  @Nullable Path history;
+
+  @Option(
+      names = "--jobs",
+      paramLabel = "MODE",
+      description =
+          "sdk: hosts and jobs share one process (default). process: each is a process, and checkouts write files. container: as process, and each read has new mount and PID namespaces.")
+  JobMode jobMode = JobMode.SDK;
+
+  @Option(names = "--round-trip", paramLabel = "MS", description = "Between regions (default: 80).")
+  int roundTripMillis = 80;
+
+  @Option(names = "--stores", paramLabel = "N", description = "Default: 5, or 3 below 8 cores.")
+  int storeCount = IS_LARGE_MACHINE ? 5 : 3;
+
+  @Option(names = "--centrals", paramLabel = "N", description = "Default: 2, or 1 below 8 cores.")
+  int centralCount = IS_LARGE_MACHINE ? 2 : 1;
+
+  @Option(
+      names = "--region-caches",
+      paramLabel = "N",
+      description = "Per region. Default: 2, or 1 below 8 cores.")
+  int cachesPerRegion = IS_LARGE_MACHINE ? 2 : 1;
+
+  @Option(
+      names = "--host-cache",
+      paramLabel = "MIB",
+      description = "Per packed host (default: about a tenth of the compressed tip).")
+  @Nullable Integer hostCacheMebibytes;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "Untimed load before the trace (default: 20).")
+  int warmUpSeconds = 20;
+
+  @Option(
+      names = "--max-rate-p99",
+      paramLabel = "MS",
+      description =
+          "Search for the highest rate of the trace's reads at which tip checkouts have this p99, and report on that trial.")
+  @Nullable Integer maxRateP99Millis;
+
+  @Option(
+      names = "--work-directory",
+      paramLabel = "DIR",
+      description = "Where the cluster's directory is created (default: TMPDIR).")
+  @Nullable Path workParent;
+
+  @Option(names = "--keep", description = "Keep the cluster's directory, with its logs and data.")
+  boolean isKept;
+
+  @Mixin ReportOptions output;
+
+  @Override
+  public void run(Invocation invocation) throws IOException, InterruptedException {
+    JgitEnvironment.install(1);
+    output.prepareOutput();
+    Consumer<String> steps = ReportOptions.createStepPrinter(invocation);
+    try (WorkDirectory work = WorkDirectory.create(invocation, workParent, isKept)) {
+      if (isKept) {
+        steps.accept("Keeping " + work.path());
+      }
+      Path historyFile =
+          Objects.requireNonNullElse(history, work.path().resolve("history.jsonl.gz"));
+      LocalSimulation.runSimulation(
+          new SimulationOptions(
+              invocation.getExecutable(),
+              repository,
+              trace,
+              historyFile,
+              work.path(),
+              storeCount,
+              centralCount,
+              cachesPerRegion,
+              Duration.ofMillis(roundTripMillis),
+              Duration.ofSeconds(warmUpSeconds),
+              jobMode,
+              hostCacheMebibytes == null ? null : (long) hostCacheMebibytes << 20,
+              maxRateP99Millis == null ? null : Duration.ofMillis(maxRateP99Millis)),
+          steps);
+      steps.accept("Checking the history");
+      Report report =
+          ReportBuilder.buildReport(repository, List.of(historyFile), ClockBounds.SINGLE_CLOCK);
+      output.publishReport(invocation, report, ReportText.formatSummary(report));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** What every part of the simulator shares: JSON conventions, input validation and Git access. */
+package dev.piton.sim;
