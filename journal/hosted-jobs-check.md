@@ -36,14 +36,10 @@ jobs at once refused each other's memory, so none got enough to do harm. Reading
 | A reader that stalls for over 30 s while main moves | `cat`, `blame`, `ls`, `grep`, `diff` | Exact output |
 | A depth of 2,045, 100,000 files, a file of 300 MiB, local names that are not UTF-8, 60 checkouts of one directory, workspaces of 0.1.0, drafts, a terminal | Once each | As documented |
 
-## What remains
+## Found by reading
 
-These follow from the code and were not reproduced.
-
-- If the job or the host is killed just after `DIR` itself is exchanged, the old root stays in `.piton-staging-UID`, and a later
-  checkout removes it unverified. A file that was written into `DIR` during the killed checkout is then lost.
-- Files are staged under `.piton`, so a new one inherits its group and default ACL from there, not from its own directory. An
-  exchange does not notice a subdirectory that differs only in its ACL.
+Two more faults followed from the code: a kill just after `DIR` itself is exchanged lost a file that was written meanwhile, and new
+files inherited their access from `.piton`. Both were reproduced later; [the reuse journal](workspace-reuse.md) has the fixes.
 
 ## Two changed tests
 

@@ -36,6 +36,28 @@ The in-place protocol remains for the cases that cannot exchange, and now also t
 - **A link changes a file's status change time,** and so does the removal of the old link. Fingerprints are taken again afterwards
   for files whose inode, size, mode and modification time are the same; otherwise the next checkout would hash them all.
 
+## The former root after a kill
+
+An exchange cannot put the old root inside the new one, since one rename cannot swap a directory with its own descendant. For one
+more rename it therefore has the staged directory's name, and the cleanup of stale staging directories took it for one. A failed
+second rename, as on a full disk, removed it too. `InterruptedExchangeTest` lost the file in both cases.
+
+| Option | Outcome |
+|---|---|
+| The cleanup moves it into its workspace | A hosted job may reach only its own `DIR`, not a sibling |
+| A marker file in each staged tree | A half-removed tree has lost its marker, and would stay for good |
+| The workspace looks for a name with its own inode | ext4 reuses the number at once, so a later workspace would adopt it |
+| **The name has the staged inode, and the new workspace records the name** | Chosen. One more rename and one small file; a checkout into an absent `DIR` has neither |
+
+The cleanup still removes a former root's expected files, so a deleted workspace leaves at most what a user wrote.
+
+## Inherited access
+
+A file gets its group and ACL where it is created, which was below `.piton`. `O_TMPFILE` in the final directory needs `/proc` to
+be linked, which a container may lack. A staged directory is instead created in the directory that it stands for, and moved; its
+files then inherit the same. That happens only where the two differ, so the usual cost is one pipelined read of each affected
+directory's attributes. The exchange uses the same read, where it used to compare only owner, group and mode with `.piton`.
+
 ## Fingerprints at checkout
 
 [The index](workspace-state.md) had none, to save a `stat` for each file. Then the first reuse hashes the whole workspace. Nobody

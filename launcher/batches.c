@@ -108,22 +108,23 @@ static int perform_batched(const struct operation *operation, struct buffer *rep
   size_t parent_length = separator == NULL ? 0 : (size_t)(separator - path);
   bool creates = header.code == WRITE_FILE || header.code == CREATE_SYMLINK || header.code == CREATE_DIRECTORY ||
                  header.code == LINK_FILE;
-  bool is_listing = header.code == LIST_STATUSES;
+  bool reads_directory = header.code == LIST_STATUSES || header.code == READ_STATUS || header.code == READ_ATTRIBUTES;
   if (has_deferred_failure()) return -ECANCELED;
-  if (!(creates || is_listing || header.code == READ_FILE || header.code == READ_SYMLINK || header.code == REMOVE_FILE) ||
-      !(is_legal_name(name) || (is_listing && path[0] == '\0'))) {
+  if (!(creates || reads_directory || header.code == READ_FILE || header.code == READ_SYMLINK ||
+        header.code == REMOVE_FILE) ||
+      !(is_legal_name(name) || (reads_directory && path[0] == '\0'))) {
     return -EPERM;
   }
   int source = header.code != LINK_FILE ? 0 : move_cursor(&cursors[1], header.other_handle, path, parent_length, false);
   if (source < 0) return source;
   int directory = move_cursor(&cursors[0], header.handle, path, parent_length, creates);
   if (directory < 0) return directory;
-  if (!is_listing) return run_file_operation(directory, name, source, operation, reply);
+  if (!reads_directory) return run_file_operation(directory, name, source, operation, reply);
 
-  int listed = openat(directory, path[0] == '\0' ? "." : name, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
-  if (listed < 0) return -errno;
-  int result = run_file_operation(listed, "", -1, operation, reply);
-  close(listed);
+  int child = openat(directory, path[0] == '\0' ? "." : name, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  if (child < 0) return -errno;
+  int result = run_file_operation(child, "", -1, operation, reply);
+  close(child);
   return result;
 }
 

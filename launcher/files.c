@@ -197,7 +197,6 @@ int run_file_operation(int directory, const char *name, int other, const struct 
   switch (operation->header.code) {
     case WRITE: return write_bytes(directory, operation->data, operation->header.data_size);
     case READ: return read_bytes(directory, value, reply);
-    case SYNC: return check_result(fsync(directory));
     case SET_MODE: return set_directory_mode(directory, (mode_t)value);
     case LOCK: return check_result(flock(directory, LOCK_EX | LOCK_NB));
     case MARK_TOP_DIRECTORY: return mark_top_directory(directory);

@@ -9,7 +9,7 @@
 #include "launcher.h"
 
 /* The version changes with anything in this file, so that another host answers 404. */
-#define COMMAND_PATH "/v1/rpc/command-1-"
+#define COMMAND_PATH "/v1/rpc/command-2-"
 
 /* In the order of JobOperation.java. */
 enum operation_code {
@@ -26,7 +26,6 @@ enum operation_code {
   BEGIN_COMMIT,
   WRITE,
   READ,
-  SYNC,
   SET_MODE,
   LOCK,
   MARK_TOP_DIRECTORY,

@@ -20,6 +20,7 @@ import dev.piton.workspace.state.ForcedPaths;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PendingRebase;
+import dev.piton.workspace.state.RootExchange;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.Discarder;
@@ -65,27 +66,26 @@ public final class Workspace implements AutoCloseable {
    */
   public static Workspace open(Path directory, Supplier<Repository> repository, SystemCalls calls) {
     Path root = findRoot(directory);
-    LockedWorkspace locked = null;
-    if (root != null) {
-      try (Directory parent = Directory.findPath(calls, requireNonNull(root.getParent()))) {
-        locked =
-            parent == null
-                ? null
-                : LockedWorkspace.lockChild(parent, String.valueOf(root.getFileName()));
+    try (Directory parent =
+        root == null ? null : Directory.findPath(calls, requireNonNull(root.getParent()))) {
+      LockedWorkspace locked =
+          root == null || parent == null
+              ? null
+              : LockedWorkspace.lockChild(parent, String.valueOf(root.getFileName()));
+      if (locked == null) {
+        throw new WorkspaceException(
+            directory + " is not in a workspace; piton checkout creates one");
       }
-    }
-    if (locked == null) {
-      throw new WorkspaceException(
-          directory + " is not in a workspace; piton checkout creates one");
-    }
-    try {
-      locked.setWorkingDirectory(requireNonNull(root), directory);
-      Workspace workspace = new Workspace(locked, repository);
-      workspace.verifyAfterReboot();
-      return workspace;
-    } catch (RuntimeException | Error e) {
-      locked.close();
-      throw e;
+      try {
+        locked.setWorkingDirectory(requireNonNull(root), directory);
+        RootExchange.finishInterrupted(locked, requireNonNull(parent));
+        Workspace workspace = new Workspace(locked, repository);
+        workspace.verifyAfterReboot();
+        return workspace;
+      } catch (RuntimeException | Error e) {
+        locked.close();
+        throw e;
+      }
     }
   }
 

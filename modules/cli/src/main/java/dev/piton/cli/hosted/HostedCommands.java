@@ -36,7 +36,7 @@ public final class HostedCommands implements HostRoutes {
           "grep", RequestClass.QUERY,
           "diff", RequestClass.QUERY);
 
-  private static final String PATH_PREFIX = "/v1/rpc/command-1-";
+  private static final String PATH_PREFIX = "/v1/rpc/command-2-";
 
   private final ToIntBiFunction<List<String>, Invocation> runner;
 

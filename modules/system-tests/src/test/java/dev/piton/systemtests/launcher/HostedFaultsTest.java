@@ -115,7 +115,7 @@ class HostedFaultsTest {
     String script =
         """
         curl -s -o response -H "Authorization: Bearer $PITON_TOKEN" -H Expect: --data-binary @body \\
-          --unix-socket "${PITON_URL#unix://}" http://localhost/v1/rpc/command-1-checkout || true
+          --unix-socket "${PITON_URL#unix://}" http://localhost/v1/rpc/command-2-checkout || true
         "$0" cat small/a/file
         """;
     createScript(script).runSuccessfully();
@@ -150,6 +150,21 @@ class HostedFaultsTest {
         for index in $(seq 20); do "$0" checkout other small; done
         flock -u 9
         for job in "${jobs[@]}"; do wait "$job"; done
+        """;
+    createScript(script).runSuccessfully();
+  }
+
+  @Test
+  void directoriesKeepAndPassOnTheirAccessControlLists() {
+    String script =
+        """
+        "$0" checkout out small --rev $OLD
+        setfacl -m d:u:4242:rw out/small/a; setfacl -m u:4242:rx out/small/b
+        "$0" checkout out small --rev $NEW
+        test "$(cat out/small/*/file)" = newnew
+        getfacl -cn out/small/a/file | grep -q user:4242:rw-
+        getfacl -cn out/small/b | grep -q user:4242:r-x
+        test "$(getfacl -cn out/small/b/file | grep -c 4242)" = 0
         """;
     createScript(script).runSuccessfully();
   }
@@ -192,33 +207,33 @@ class HostedFaultsTest {
         "needs the rights to mount and to change the user");
     String script =
         """
-        mkdir -p root/work; cp "$0" root/piton; touch root/socket
+        mkdir -p root/volume; cp "$0" root/piton; touch root/socket
         mount --bind root root; mount -o remount,bind,ro root
         mount --bind "${PITON_URL#unix://}" root/socket
-        mount -t tmpfs -o uid=1234,nr_inodes=1000 tmpfs root/work
+        mount -t tmpfs -o uid=1234,nr_inodes=1000 tmpfs root/volume
         check_out() {
-          PITON_URL=unix:///socket chroot --userspec=1234:1234 root /piton checkout /work/out small --clean --rev "$1"
+          PITON_URL=unix:///socket chroot --userspec=1234:1234 root /piton checkout /volume/out small --clean --rev "$1"
         }
         for kind in absent empty reused; do
           for free_count in $(seq 0 99); do
-            rm -rf root/work/out
-            if [ $kind = empty ]; then install -d -o 1234 -g 1234 root/work/out; fi
+            rm -rf root/volume/out
+            if [ $kind = empty ]; then install -d -o 1234 -g 1234 root/volume/out; fi
             if [ $kind = reused ]; then check_out $OLD; fi
-            before=$(cat root/work/out/small/*/file 2>/dev/null || true)
-            mount -o remount,nr_inodes=$(($(stat -f -c '%c - %d' root/work) + free_count)) root/work
+            before=$(cat root/volume/out/small/*/file 2>/dev/null || true)
+            mount -o remount,nr_inodes=$(($(stat -f -c '%c - %d' root/volume) + free_count)) root/volume
             status=0; check_out $NEW 2>error || status=$?
-            mount -o remount,nr_inodes=1000 root/work
-            after=$(cat root/work/out/small/*/file 2>/dev/null || true)
-            test ! -e root/work/.piton-staging-1234
+            mount -o remount,nr_inodes=1000 root/volume
+            after=$(cat root/volume/out/small/*/file 2>/dev/null || true)
+            test ! -e root/volume/.piton-staging-1234
             if [ $status = 0 ]; then break; fi
             grep 'no space' error
             test "$after" = "$before"
           done
           test "$after" = newnew
         done
-        mkdir -p root/work/out/cache/child; chown -R 1234 root/work/out/cache; chmod 555 root/work/out/cache
+        mkdir -p root/volume/out/cache/child; chown -R 1234 root/volume/out/cache; chmod 555 root/volume/out/cache
         check_out $NEW
-        test ! -e root/work/out/cache
+        test ! -e root/volume/out/cache
         """;
     createScript("unshare --mount bash -exc \"$SCRIPT\" \"$0\"")
         .withVariable("SCRIPT", script)

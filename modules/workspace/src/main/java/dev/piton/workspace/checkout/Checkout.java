@@ -15,6 +15,7 @@ import dev.piton.workspace.state.DisplacedTree;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.RootExchange;
 import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
@@ -135,6 +136,9 @@ public final class Checkout {
 
   private Base replaceExisting(Directory parent, String name, LockedWorkspace workspace) {
     boolean isWorkspace = workspace.isWorkspace();
+    if (isWorkspace) {
+      RootExchange.finishInterrupted(workspace, parent);
+    }
     boolean discardsAll = canDiscardAll() && isWorkspace;
     WorkspaceState state;
     List<IndexEntry> entries;
@@ -183,7 +187,10 @@ public final class Checkout {
             parent,
             name,
             workspace,
-            stageChecked,
+            staging -> {
+              stageChecked.accept(staging);
+              return true;
+            },
             published -> DisplacedTree.removeUntracked(published, discardsAll));
     if (!isExchanged) {
       try (Transaction transaction = new Transaction(workspace)) {

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,11 +117,19 @@ final class ReusePlan {
     return statuses;
   }
 
-  List<FileStatus> listDirectoriesWithin(RepositoryPath subtree) {
-    return listing.getDirectories().entrySet().stream()
-        .filter(directory -> directory.getKey().isWithin(subtree))
-        .map(Map.Entry::getValue)
-        .toList();
+  /**
+   * Returns the tracked directories and submodules at or below {@code subtree}, but not the root.
+   */
+  NavigableMap<RepositoryPath, FileStatus> collectDirectories(RepositoryPath subtree) {
+    NavigableMap<RepositoryPath, FileStatus> directories = new TreeMap<>(listing.getDirectories());
+    for (TreeListing.Tracked file : listing.getTrackedFiles()) {
+      FileStatus status = file.getStatus();
+      if (status != null && status.isDirectory()) {
+        directories.put(file.getEntry().path(), status);
+      }
+    }
+    directories.keySet().removeIf(path -> !path.isWithin(subtree));
+    return directories;
   }
 
   List<IndexEntry> listKeptWithin(RepositoryPath subtree) {

@@ -1,5 +1,6 @@
 package dev.piton.workspace.checkout;
 
+import dev.piton.model.PitonException;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
@@ -7,11 +8,13 @@ import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.state.DisplacedTree;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.RootExchange;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +35,10 @@ final class StagingArea implements AutoCloseable {
   private final Directory parent;
   private final String containerName;
   private final Directory container;
-  private final String name;
   private final Directory directory;
+  private String name;
+
+  /** Whether {@code name} may no longer be the staged directory. */
   private boolean isPublished;
 
   private StagingArea(
@@ -124,10 +129,16 @@ final class StagingArea implements AutoCloseable {
     Collections.shuffle(names, ThreadLocalRandom.current());
     for (String name : names.subList(0, Math.min(names.size(), MAX_INSPECTED_COUNT))) {
       try (Directory candidate = container.findDirectory(name)) {
-        if (candidate != null && container.tryLockChild(name, candidate)) {
-          container.removeTree(name);
+        if (candidate == null || !container.tryLockChild(name, candidate)) {
+          continue;
         }
-      } catch (SystemCallException _) {
+        if (!RootExchange.isFormerRoot(name, candidate)) {
+          container.removeTree(name);
+        } else if (DisplacedTree.tryEmptyRoot(candidate)) {
+          candidate.removeTree(Layout.METADATA);
+          container.discardEmptyDirectory(name);
+        }
+      } catch (SystemCallException | PitonException _) {
         // What another job left behind must not fail this one.
       }
     }
@@ -145,14 +156,15 @@ final class StagingArea implements AutoCloseable {
 
   /**
    * Atomically replaces the root of {@code workspace}, which is {@code targetName}, by a directory
-   * that {@code stageFiles} fills. {@code finishExchange} then gets the new workspace, which holds
-   * the old root as a {@link DisplacedTree}. Returns false if the root must keep its inode.
+   * that {@code stageFiles} fills unless it returns false. {@code finishExchange} then gets the new
+   * workspace, which holds the old root as a {@link DisplacedTree}. Returns false if the root must
+   * keep its inode.
    */
   static boolean tryReplace(
       Directory parent,
       String targetName,
       LockedWorkspace workspace,
-      Consumer<Directory> stageFiles,
+      Predicate<Directory> stageFiles,
       Consumer<LockedWorkspace> finishExchange) {
     FileStatus status = workspace.getRoot().getStatus();
     if (workspace.holdsWorkingDirectory("") || status.isMountRoot()) {
@@ -161,16 +173,14 @@ final class StagingArea implements AutoCloseable {
     boolean isExchanged = false;
     try (StagingArea area = create(parent)) {
       area.directory.setPermissions(status.getPermissions());
-      if (!area.directory.hasSameAccess(workspace.getRoot())) {
+      if (!area.directory.readAccess().equals(workspace.getRoot().readAccess())
+          || !stageFiles.test(area.directory)) {
         return false;
       }
-      stageFiles.accept(area.directory);
-      parent.beginCommit();
-      area.container.renameChild(area.name, parent, targetName, Directory.RenameMode.EXCHANGE);
+      area.exchangeWith(targetName);
       isExchanged = true;
-      if (!area.container.removeEmptyDirectory(area.name)) {
-        try (LockedWorkspace published = workspace.createSuccessor(area.directory)) {
-          DisplacedTree.adoptRoot(published, area.container, area.name);
+      try (LockedWorkspace published = workspace.createSuccessor(area.directory)) {
+        if (RootExchange.adoptRoot(published, area.container, area.name)) {
           finishExchange.accept(published);
         }
       }
@@ -179,6 +189,21 @@ final class StagingArea implements AutoCloseable {
       if (!isExchanged && e.isUnsupported()) {
         return false;
       }
+      throw e;
+    }
+  }
+
+  private void exchangeWith(String targetName) {
+    String exchangeName = RootExchange.recordIntent(containerName, name, directory);
+    parent.beginCommit();
+    container.renameChild(name, container, exchangeName, Directory.RenameMode.REPLACE);
+    name = exchangeName;
+    // A job may perform the exchange and fail to report it.
+    isPublished = true;
+    try {
+      container.renameChild(name, parent, targetName, Directory.RenameMode.EXCHANGE);
+    } catch (SystemCallException e) {
+      isPublished = false;
       throw e;
     }
   }

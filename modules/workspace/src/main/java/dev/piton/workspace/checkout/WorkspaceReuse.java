@@ -10,6 +10,8 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryAccess;
+import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
@@ -136,6 +138,7 @@ final class WorkspaceReuse {
     RepositoryPath subtree = plan.findChangedSubtree();
     if (subtree == null || !tryExchange(parent, name, subtree)) {
       try (Transaction transaction = new Transaction(workspace)) {
+        transaction.prepareParents(plan.incoming.stream().map(TreeDiff.Difference::path));
         stageFiles(transaction.getStaging(), List.of());
         transaction.commit(false, writer -> plan.outgoing.forEach(writer::appendEntry));
       }
@@ -144,21 +147,22 @@ final class WorkspaceReuse {
   }
 
   private boolean canExchange(RepositoryPath subtree, Map<RepositoryPath, FileStatus> statuses) {
-    List<FileStatus> directories = plan.listDirectoriesWithin(subtree);
     return !workspace.holdsWorkingDirectory(subtree.toString())
         && !untracked.hasKeptFileWithin(subtree)
-        && Stream.concat(directories.stream(), statuses.values().stream())
-            .noneMatch(FileStatus::isMountRoot)
-        && hasDefaultAccess(directories);
+        && Stream.concat(
+                plan.collectDirectories(subtree).values().stream(), statuses.values().stream())
+            .noneMatch(FileStatus::isMountRoot);
   }
 
-  /** An exchange recreates {@code directories}, with the access that the metadata directory got. */
-  private boolean hasDefaultAccess(List<FileStatus> directories) {
-    if (directories.isEmpty()) {
-      return true;
+  /** An exchange recreates each directory with the access that {@code newDirectory} just got. */
+  private boolean canRecreateDirectories(RepositoryPath subtree, Directory newDirectory) {
+    try (var _ = MemoryCharge.openScope()) {
+      return DirectoryAccess.readAll(
+              workspace.getRoot(), plan.collectDirectories(subtree).navigableKeySet())
+          .values()
+          .stream()
+          .allMatch(newDirectory.readAccess()::equals);
     }
-    FileStatus expected = workspace.getMetadata().getStatus();
-    return directories.stream().allMatch(expected::hasSameOwnersAndMode);
   }
 
   private boolean tryExchange(Directory parent, String name, RepositoryPath subtree) {
@@ -176,13 +180,23 @@ final class WorkspaceReuse {
           name,
           workspace,
           staging -> {
+            try (Directory metadata = staging.ensureDirectory(Layout.METADATA)) {
+              if (!canRecreateDirectories(subtree, metadata)) {
+                return false;
+              }
+            }
             stageFiles(staging, linked);
             DisplacedTree.recordEntries(workspace, displaced);
+            return true;
           },
           published -> finishExchange(published, linked, statuses));
     }
     try (Transaction transaction = new Transaction(workspace)) {
-      try {
+      transaction.prepareParents(Stream.of(subtree));
+      try (DirectoryCursor cursor = new DirectoryCursor(transaction.getStaging())) {
+        if (!canRecreateDirectories(subtree, cursor.ensureParent(subtree))) {
+          return false;
+        }
         stageFiles(transaction.getStaging(), linked);
       } catch (SystemCallException e) {
         if (e.isUnsupported()) {

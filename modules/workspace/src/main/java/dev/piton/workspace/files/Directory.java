@@ -2,8 +2,6 @@ package dev.piton.workspace.files;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,9 +30,6 @@ public abstract sealed class Directory implements AutoCloseable
       this.flags = flags;
     }
   }
-
-  /** A hash index, extents and inline data, which depend only on a directory's size. */
-  private static final int FS_LAYOUT_FLAGS = 0x1000 | 0x80000 | 0x10000000;
 
   private final @Nullable Directory parent;
   private final String ownName;
@@ -77,9 +72,6 @@ public abstract sealed class Directory implements AutoCloseable
     }
     return file;
   }
-
-  /** {@code target} must not contain NUL. */
-  public abstract void createSymlink(String name, byte[] target);
 
   public abstract byte[] readSymlink(String name);
 
@@ -147,18 +139,8 @@ public abstract sealed class Directory implements AutoCloseable
    */
   public abstract void markTopDirectory();
 
-  /**
-   * Returns whether {@code other} has the same owners, permissions, extended attributes, flags and
-   * project. Those decide who may use a directory, and what its new files inherit.
-   */
-  public final boolean hasSameAccess(Directory other) {
-    return getStatus().hasSameOwnersAndMode(other.getStatus())
-        && readAccessAttributes().equals(other.readAccessAttributes());
-  }
-
-  private ByteBuffer readAccessAttributes() {
-    ByteBuffer attributes = ByteBuffer.wrap(readAttributes()).order(ByteOrder.LITTLE_ENDIAN);
-    return attributes.putInt(0, attributes.getInt(0) & ~FS_LAYOUT_FLAGS);
+  public final DirectoryAccess readAccess() {
+    return DirectoryAccess.of(getStatus(), readAttributes());
   }
 
   /**
@@ -172,7 +154,10 @@ public abstract sealed class Directory implements AutoCloseable
 
   public abstract FilePipeline openPipeline();
 
-  public abstract void sync();
+  /** Local directories only: a hosted command stores nothing that the server lacks. */
+  public void sync() {
+    throw new UnsupportedOperationException("a job's directory cannot be synced");
+  }
 
   public abstract int getEffectiveUserId();
 

@@ -31,6 +31,16 @@ public interface FilePipeline extends AutoCloseable {
       return new Piece(path, FileMode.SUBMODULE, 0, 0, 0, _ -> {});
     }
 
+    public static Piece ofSymlink(RepositoryPath path, byte[] target) {
+      return new Piece(
+          path,
+          FileMode.SYMLINK,
+          target.length,
+          0,
+          target.length,
+          bytes -> System.arraycopy(target, 0, bytes, 0, target.length));
+    }
+
     public boolean isWhole() {
       return sizeBytes == fileSizeBytes;
     }
@@ -47,6 +57,9 @@ public interface FilePipeline extends AutoCloseable {
 
   /** Reports the children by name, or none if {@code path} is not a directory. */
   void listDirectory(RepositoryPath path, Consumer<Map<String, FileStatus>> listener);
+
+  /** Reports nothing if {@code path} is not a directory. */
+  void readAccess(RepositoryPath path, Consumer<DirectoryAccess> listener);
 
   /**
    * Reports the digest of the regular file or symlink that had {@code status}, if it is readable.

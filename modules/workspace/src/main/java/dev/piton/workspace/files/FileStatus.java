@@ -85,10 +85,6 @@ public record FileStatus(
         && modifiedNanos == earlier.modifiedNanos;
   }
 
-  public boolean hasSameOwnersAndMode(FileStatus other) {
-    return ownerId == other.ownerId && groupId == other.groupId && mode == other.mode;
-  }
-
   public boolean isSameInode(@Nullable FileStatus other) {
     return other != null && device == other.device && inode == other.inode;
   }

@@ -17,7 +17,6 @@ enum JobOperation {
   BEGIN_COMMIT("commit"),
   WRITE("write"),
   READ("read"),
-  SYNC("sync"),
   SET_MODE("change the mode of"),
   LOCK("lock"),
   MARK_TOP_DIRECTORY("mark"),

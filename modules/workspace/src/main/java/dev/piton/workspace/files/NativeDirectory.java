@@ -102,8 +102,8 @@ final class NativeDirectory extends Directory {
     return isNoFile(result) ? null : new NativeFile(this, name, checkResult("open", name, result));
   }
 
-  @Override
-  public void createSymlink(String name, byte[] target) {
+  /** {@code target} must not contain NUL. */
+  void createSymlink(String name, byte[] target) {
     try (Arena arena = Arena.ofConfined()) {
       long address =
           arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(target, target.length + 1)).address();

@@ -59,7 +59,7 @@ final class NativePipeline implements FilePipeline {
           byte[] content = new byte[piece.sizeBytes()];
           piece.content().accept(content);
           if (piece.mode() == FileMode.SYMLINK) {
-            parent.createSymlink(name, content);
+            ((NativeDirectory) parent).createSymlink(name, content);
           } else {
             // The chunks of one file may be written in any order.
             try (NativeFile file =
@@ -107,6 +107,18 @@ final class NativePipeline implements FilePipeline {
             }
           }
           return () -> listener.accept(children);
+        });
+  }
+
+  @Override
+  public void readAccess(RepositoryPath path, Consumer<DirectoryAccess> listener) {
+    submitAction(
+        path,
+        0,
+        cursor -> {
+          Directory directory = cursor.findDirectory(path);
+          DirectoryAccess access = directory == null ? null : directory.readAccess();
+          return access == null ? () -> {} : () -> listener.accept(access);
         });
   }
 

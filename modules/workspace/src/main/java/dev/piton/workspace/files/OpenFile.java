@@ -33,7 +33,10 @@ public abstract sealed class OpenFile extends InputStream permits NativeFile, Re
     return bytes;
   }
 
-  public abstract void sync();
+  /** Local files only, as {@link Directory#sync}. */
+  public void sync() {
+    throw new UnsupportedOperationException("a job's file cannot be synced");
+  }
 
   /** Reports a failure, because network file systems defer write errors until here. */
   @Override

@@ -116,11 +116,6 @@ final class RemoteDirectory extends Directory {
   }
 
   @Override
-  public void createSymlink(String name, byte[] target) {
-    channel.sendDeferred(new Request(JobOperation.CREATE_SYMLINK, handle, name, 0, 0, target));
-  }
-
-  @Override
   public byte[] readSymlink(String name) {
     return callChecked(JobOperation.READ_SYMLINK, name).bytes();
   }
@@ -209,11 +204,6 @@ final class RemoteDirectory extends Directory {
   @Override
   public FilePipeline openPipeline() {
     return new RemotePipeline(channel, this);
-  }
-
-  @Override
-  public void sync() {
-    channel.sendDeferred(new Request(JobOperation.SYNC, handle, ""));
   }
 
   @Override

@@ -63,11 +63,6 @@ final class RemoteFile extends OpenFile {
   }
 
   @Override
-  public void sync() {
-    channel.sendDeferred(new Request(JobOperation.SYNC, handle, ""));
-  }
-
-  @Override
   public void close() {
     if (!isClosed) {
       isClosed = true;

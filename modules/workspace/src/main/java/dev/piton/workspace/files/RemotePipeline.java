@@ -6,6 +6,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.JobChannel.Reply;
 import dev.piton.workspace.files.JobChannel.Request;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,20 @@ final class RemotePipeline implements FilePipeline {
           }
           listener.accept(children);
         });
+  }
+
+  @Override
+  public void readAccess(RepositoryPath path, Consumer<DirectoryAccess> listener) {
+    List<FileStatus> statuses = new ArrayList<>(1);
+    submitRequest(
+        new Request(JobOperation.READ_STATUS, rootHandle, path.toString()),
+        Directory::isNoDirectory,
+        reply -> statuses.add(FileStatus.readFrom(reply.wrapBytes())));
+    submitRequest(
+        new Request(JobOperation.READ_ATTRIBUTES, rootHandle, path.toString()),
+        Directory::isNoDirectory,
+        reply ->
+            statuses.forEach(status -> listener.accept(DirectoryAccess.of(status, reply.bytes()))));
   }
 
   @Override

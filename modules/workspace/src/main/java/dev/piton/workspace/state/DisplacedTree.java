@@ -28,11 +28,6 @@ public final class DisplacedTree {
     }
   }
 
-  /** Moves the former root {@code name} of {@code workspace} into its metadata directory. */
-  public static void adoptRoot(LockedWorkspace workspace, Directory parent, String name) {
-    parent.renameChild(name, workspace.getMetadata(), NAME, Directory.RenameMode.REPLACE);
-  }
-
   /**
    * Removes a former root that had no index: everything with {@code discardsAll}, or else nothing.
    */
@@ -52,17 +47,7 @@ public final class DisplacedTree {
       if (displaced == null) {
         return;
       }
-      TreeListing listing =
-          TreeListing.scanFiles(
-              displaced, workspace.getExecutableBit(), readEntries(displaced), verifiedStatuses);
-      try (FilePipeline pipeline = displaced.openPipeline()) {
-        for (TreeListing.Tracked file : listing.getTrackedFiles()) {
-          if (file.isUnchanged()) {
-            pipeline.removeFile(file.getEntry().path());
-          }
-        }
-        pipeline.flush();
-      }
+      removeExpectedFiles(displaced, workspace.getExecutableBit(), verifiedStatuses);
       // A process whose working directory is here may add files until the directory is gone.
       while (!workspace.getMetadata().removeEmptyDirectory(NAME)) {
         List<String> names = displaced.listNames();
@@ -76,6 +61,37 @@ public final class DisplacedTree {
         }
         displaced.removeTree(Layout.METADATA);
       }
+    }
+  }
+
+  /**
+   * Removes the expected files of {@code formerRoot}, whose workspace may be gone. Returns false if
+   * others remain for that workspace to save.
+   */
+  public static boolean tryEmptyRoot(Directory formerRoot) {
+    try (var _ = MemoryCharge.openScope();
+        Directory metadata = formerRoot.findDirectory(Layout.METADATA)) {
+      if (metadata != null) {
+        removeExpectedFiles(formerRoot, new ExecutableBit(() -> metadata), Map.of());
+      }
+      return formerRoot.listNames().stream()
+          .allMatch(name -> name.equals(Layout.METADATA) || formerRoot.removeEmptyTree(name));
+    }
+  }
+
+  private static void removeExpectedFiles(
+      Directory displaced,
+      ExecutableBit executableBit,
+      Map<RepositoryPath, FileStatus> verifiedStatuses) {
+    TreeListing listing =
+        TreeListing.scanFiles(displaced, executableBit, readEntries(displaced), verifiedStatuses);
+    try (FilePipeline pipeline = displaced.openPipeline()) {
+      for (TreeListing.Tracked file : listing.getTrackedFiles()) {
+        if (file.isUnchanged()) {
+          pipeline.removeFile(file.getEntry().path());
+        }
+      }
+      pipeline.flush();
     }
   }
 

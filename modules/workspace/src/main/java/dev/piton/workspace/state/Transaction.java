@@ -46,12 +46,24 @@ public final class Transaction implements AutoCloseable {
     this.workspace = workspace;
     workspace.getMetadata().removeTree(STAGING);
     workspace.getRoot().setCleanup(Layout.METADATA, STAGING);
-    staging = workspace.getMetadata().ensureDirectory(STAGING);
+    try {
+      Directory root = workspace.getRoot();
+      InheritedAccess.createDirectory(root, root.readAccess(), workspace.getMetadata(), STAGING);
+      staging = workspace.getMetadata().openDirectory(STAGING);
+    } catch (RuntimeException e) {
+      workspace.getMetadata().discardEmptyDirectory(STAGING);
+      throw e;
+    }
   }
 
   /** Receives the incoming files, and a metadata directory with the next state and index. */
   public Directory getStaging() {
     return staging;
+  }
+
+  /** Precedes the staging of {@code paths}, so that they get {@link InheritedAccess}. */
+  public void prepareParents(Stream<RepositoryPath> paths) {
+    InheritedAccess.createParents(workspace.getRoot(), staging, paths);
   }
 
   /**

@@ -42,6 +42,7 @@ public final class Discarder {
     List<RepositoryPath> restoredPaths =
         changes.stream().filter(change -> change.base() != null).map(LocalChange::path).toList();
     try (Transaction transaction = new Transaction(workspace)) {
+      transaction.prepareParents(restoredPaths.stream());
       try (StagingSink sink = new StagingSink(transaction.getStaging());
           IndexReader index = workspace.openIndex(state, repository)) {
         sink.deriveIndex(index, List.of());

@@ -21,6 +21,7 @@ import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;
@@ -168,7 +169,8 @@ final class LocalMerge implements MergeContent, AutoCloseable {
 
   /** A staged file will be the only copy of a local change, so it is made durable. */
   void stageFiles(Map<RepositoryPath, TreeValue.File> values) {
-    try (DirectoryCursor cursor = new DirectoryCursor(staging)) {
+    try (DirectoryCursor cursor = new DirectoryCursor(staging);
+        FilePipeline pipeline = staging.openPipeline()) {
       values.forEach((path, value) -> {
         Directory parent = cursor.ensureParent(path);
         byte[] target =
@@ -176,7 +178,8 @@ final class LocalMerge implements MergeContent, AutoCloseable {
                 ? openReader(Stream.of()).apply(value.blob())
                 : null;
         if (target != null && SymlinkTargets.isValidTarget(target)) {
-          parent.createSymlink(path.getName(), target);
+          pipeline.writePiece(FilePipeline.Piece.ofSymlink(path, target), _ -> {});
+          pipeline.flush();
         } else {
           try (OpenFile file =
               parent.createFile(path.getName(), value.mode() == FileMode.EXECUTABLE)) {

@@ -86,6 +86,8 @@ public final class Updater {
       }
       Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
       unresolvedPaths.addAll(plan.conflictPaths);
+      transaction.prepareParents(
+          Stream.concat(plan.incoming.keySet().stream(), plan.merged.keySet().stream()));
       merge.stageFiles(plan.merged);
       try (StagingSink sink = new StagingSink(transaction.getStaging());
           IndexReader index = workspace.openIndex(state, () -> repository)) {

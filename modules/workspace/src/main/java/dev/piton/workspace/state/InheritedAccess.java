@@ -1,0 +1,84 @@
+package dev.piton.workspace.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryAccess;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.files.SystemCallException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Makes a staged file inherit what it would in its final directory: the group, the default access
+ * control list, the flags and the project. Copying those would have to know every attribute and
+ * have the right to set it. Instead, a staged directory is created in the directory that it stands
+ * for, and then moved. That is needed only where the two would differ.
+ */
+final class InheritedAccess {
+  /** Scans skip this name, and a checkout removes the empty directory that a kill leaves. */
+  private static final String TEMPORARY_NAME = Layout.STAGING_PREFIX + "access";
+
+  private InheritedAccess() {}
+
+  /** Creates {@code name} in {@code stagedParent}, which stands for {@code original}. */
+  static void createDirectory(
+      Directory original, DirectoryAccess originalAccess, Directory stagedParent, String name) {
+    try (Directory staged = stagedParent.ensureDirectory(name)) {
+      if (staged.readAccess().hasSameInheritance(originalAccess)) {
+        return;
+      }
+    }
+    try {
+      original.discardEmptyDirectory(TEMPORARY_NAME);
+      if (original.createDirectory(TEMPORARY_NAME, 0777)) {
+        original.renameChild(TEMPORARY_NAME, stagedParent, name, Directory.RenameMode.REPLACE);
+      }
+    } catch (SystemCallException e) {
+      original.discardEmptyDirectory(TEMPORARY_NAME);
+      // A directory that refuses this can get no file either, though its subdirectories may.
+      if (!e.isUnsupported()) {
+        throw e;
+      }
+    }
+  }
+
+  /** Prepares the directories above {@code paths} in {@code staging}, which has none yet. */
+  static void createParents(Directory root, Directory staging, Stream<RepositoryPath> paths) {
+    try (var _ = MemoryCharge.openScope();
+        DirectoryCursor originalCursor = new DirectoryCursor(root);
+        DirectoryCursor stagedCursor = new DirectoryCursor(staging)) {
+      SortedSet<RepositoryPath> parents = new TreeSet<>();
+      paths.forEach(path -> {
+        RepositoryPath parent = path.getParent();
+        while (!parent.isRoot() && parents.add(parent)) {
+          parent = parent.getParent();
+        }
+      });
+      if (parents.isEmpty()) {
+        return;
+      }
+      // A new directory passes on what it inherited, so most need not exist yet.
+      Map<RepositoryPath, DirectoryAccess> stagedAccesses = new HashMap<>();
+      stagedAccesses.put(RepositoryPath.ROOT, staging.readAccess());
+      DirectoryAccess.readAll(root, parents)
+          .forEach((path, access) -> {
+            DirectoryAccess staged = stagedAccesses.get(path.getParent());
+            Directory original =
+                staged != null && staged.hasSameInheritance(access)
+                    ? null
+                    : originalCursor.findDirectory(path);
+            if (original != null) {
+              createDirectory(original, access, stagedCursor.ensureParent(path), path.getName());
+              staged = requireNonNull(stagedCursor.findDirectory(path)).readAccess();
+            }
+            stagedAccesses.put(path, staged);
+          });
+    }
+  }
+}
