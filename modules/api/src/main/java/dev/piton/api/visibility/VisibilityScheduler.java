@@ -17,6 +17,9 @@ public final class VisibilityScheduler {
   /** A read of main at the leader. It must begin before its read index is requested. */
   public record Read(long scheduleId, long startNanos) {}
 
+  /** The encoding of an id holds 62 bits and a sign. */
+  private static final long ID_MASK = (1L << 62) - 1;
+
   private final LongSupplier clock;
   private final LongSupplier idGenerator;
   private VisibilityPolicy configuredPolicy = VisibilityPolicy.OFF;
@@ -27,12 +30,15 @@ public final class VisibilityScheduler {
   /** The time at which every earlier schedule has expired, if the applied policy is on. */
   private long expiryNanos;
 
-  /** Whether a proposal of this leadership can still change the applied policy. */
+  /**
+   * Whether a proposal of this store can still change the applied policy. A failed handover starts
+   * a leadership in the same term, so only an applied policy resets this.
+   */
   private boolean isProposing;
 
   private @Nullable LeaderSchedule schedule;
 
-  /** {@code idGenerator} returns ids that no other schedule of the cluster has had. */
+  /** The low 62 bits of each {@code idGenerator} result must be unique in the cluster. */
   public VisibilityScheduler(
       LongSupplier clock, LongSupplier idGenerator, PolicyRecord applied, Tip appliedTip) {
     this.clock = clock;
@@ -56,7 +62,6 @@ public final class VisibilityScheduler {
   /** Every entry of earlier leaders must have been applied. */
   public synchronized void onLeaderStart() {
     isLeader = true;
-    isProposing = false;
     endSchedule();
   }
 
@@ -83,7 +88,11 @@ public final class VisibilityScheduler {
     }
   }
 
-  /** Returns the entry to propose now, if any. It is returned again until a policy is applied. */
+  /**
+   * Returns the entry to propose now, if any. It is returned again until a policy is applied. It
+   * may be appended only in a term that the caller read before this call, since a later term's
+   * schedules may not have expired.
+   */
   public synchronized @Nullable PolicyRecord findProposal() {
     if (!isLeader || isPolicySettled() || !haveSchedulesExpired()) {
       return null;
@@ -129,7 +138,7 @@ public final class VisibilityScheduler {
         && haveSchedulesExpired()) {
       schedule =
           new LeaderSchedule(
-              idGenerator.getAsLong(), applied.policy(), appliedTip, clock.getAsLong());
+              idGenerator.getAsLong() & ID_MASK, applied.policy(), appliedTip, clock.getAsLong());
     }
     return schedule;
   }
