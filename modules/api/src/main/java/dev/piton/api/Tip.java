@@ -14,6 +14,10 @@ public record Tip(ChangesetId changeset, long sequence, TreeId root) {
     return new Tip(id, changeset.getLandedSequence(), changeset.root());
   }
 
+  public static Tip selectNewer(Tip first, Tip second) {
+    return second.sequence > first.sequence ? second : first;
+  }
+
   public void writeTo(Encoder encoder) {
     encoder.writeDigest(changeset.digest()).writeVarint(sequence).writeDigest(root.digest());
   }

@@ -20,10 +20,12 @@ import dev.piton.cache.fetch.ObjectLoader;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.tip.MainReader;
+import dev.piton.cache.tip.ScheduleFollower;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.cache.upstream.AnswerCache;
 import dev.piton.cache.upstream.CacheDrafts;
 import dev.piton.cache.upstream.Upstream;
+import dev.piton.io.RawClock;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -60,6 +62,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   final TipTracker tips = new TipTracker();
   final ObjectCache objects;
   final Fetcher fetcher;
+  final ScheduleFollower follower;
   final MainReader mainReader;
   private final ObjectLoader loader;
   private final DraftService drafts;
@@ -74,12 +77,16 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
       Repository upstreamRepository,
       ObjectCache objects,
       FetchPolicy fetchPolicy,
-      long memoryBytes) {
+      long memoryBytes,
+      int region) {
     this.objects = objects;
     upstream = new Upstream(upstreamRepository);
     loader = new ObjectLoader(upstream, objects);
     fetcher = new Fetcher(fetchPolicy, memoryBytes, objects, loader, tips);
-    mainReader = new MainReader(upstream, tips, objects);
+    follower =
+        new ScheduleFollower(
+            upstream, tips, region, this instanceof HostCache, RawClock::readNanos);
+    mainReader = new MainReader(upstream, follower, tips, objects);
     drafts = new CacheDrafts(upstream);
     changesetsBySequence = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
     changesetsByGitCommit = new AnswerCache<>(memoryBytes / 1024, (_, _) -> SMALL_ANSWER_BYTES);
@@ -251,7 +258,8 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
         objects.diskHitCount.sum(),
         loader.missCount.sum(),
         objects.getMemoryBytes(),
-        tips.getFeedLag());
+        tips.getFeedLag(),
+        follower.getTracker().getContradictionCount());
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ClockMemory;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.SharedObjectPool;
+import dev.piton.cache.tip.SchedulePoller;
 import dev.piton.cache.tip.TipPoller;
 import dev.piton.model.StoredObject;
 import java.time.Duration;
@@ -26,10 +27,18 @@ import java.util.function.Function;
  */
 public final class HostCache extends CacheRepository {
   private final TipPoller poller;
+  private final Thread pollThread;
 
-  private HostCache(Repository upstreamRepository, ObjectCache objects, long memoryBytes) {
-    super(upstreamRepository, objects, new ColdPathPredictor(objects), memoryBytes);
+  private HostCache(Repository upstreamRepository, ObjectCache objects, CacheOptions options) {
+    super(
+        upstreamRepository,
+        objects,
+        new ColdPathPredictor(objects),
+        options.memoryBytes(),
+        options.region());
     poller = new TipPoller(upstream, tips);
+    pollThread =
+        Thread.ofVirtual().name("schedule-poller").start(SchedulePoller.ofHost(follower, tips));
   }
 
   /** Makes no request. Closing the cache does not close {@code upstream}. */
@@ -50,19 +59,19 @@ public final class HostCache extends CacheRepository {
             options.diskDirectory(),
             options.diskBytes(),
             verifier);
-    return new HostCache(upstream, objects, options.memoryBytes());
+    return new HostCache(upstream, objects, options);
   }
 
   @Override
   public TipBundle readMain(MainRequest request) {
-    Future<Tip> tip = mainReader.startRead(toUpstreamRequest(request));
+    Future<TipBundle> response = mainReader.startRead(toUpstreamRequest(request));
     for (MainRequest.Read read : request.reads()) {
       if (read.kind() != MainRequest.Kind.BUNDLE) {
         startPrefetch(read);
       }
     }
     return BundleCollector.collectBundle(
-        objects, mainReader.awaitRead(tip), request.listBundleReads());
+        objects, mainReader.awaitRead(response).tip(), request.listBundleReads());
   }
 
   /** The prefetch loads content at the known tip, and the bundle adds what has changed since. */
@@ -92,5 +101,11 @@ public final class HostCache extends CacheRepository {
   @Override
   boolean isReady() {
     return true;
+  }
+
+  @Override
+  public void close() {
+    pollThread.interrupt();
+    super.close();
   }
 }

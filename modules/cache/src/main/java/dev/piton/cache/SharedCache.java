@@ -13,6 +13,7 @@ import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
+import dev.piton.api.visibility.ScheduleTracker;
 import dev.piton.cache.blame.BlameTracker;
 import dev.piton.cache.feed.FeedApplier;
 import dev.piton.cache.feed.FeedRelay;
@@ -24,6 +25,8 @@ import dev.piton.cache.fetch.SubtreeCache;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.TinyLfuMemory;
+import dev.piton.cache.tip.LocalReader;
+import dev.piton.cache.tip.SchedulePoller;
 import dev.piton.cache.tip.TipPoller;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
@@ -31,7 +34,6 @@ import dev.piton.model.RepositoryPath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 
 /**
  * A region or central cache. It follows the feed, so it holds the tip as far as that fits, and
@@ -42,6 +44,7 @@ public final class SharedCache extends CacheRepository {
   private static final Duration MAX_WARMING_TIME = Duration.ofSeconds(30);
 
   private final FeedSource servedFeed;
+  private final LocalReader localReader;
   private final TipPoller poller;
   private final RecentHistory history;
   private final BlameTracker blames;
@@ -58,7 +61,9 @@ public final class SharedCache extends CacheRepository {
         upstreamRepository,
         objects,
         new SubtreeCache(objects, options.memoryBytes() / 8),
-        options.memoryBytes());
+        options.memoryBytes(),
+        options.region());
+    localReader = new LocalReader(follower, mainReader, tips);
     this.servedFeed = servedFeed;
     poller = new TipPoller(upstream, tips);
     history = new RecentHistory(options.memoryBytes() / 16);
@@ -83,7 +88,7 @@ public final class SharedCache extends CacheRepository {
   public static SharedCache openCentral(
       Repository upstream, FeedSource feed, CacheOptions options) {
     FeedRelay relay = new FeedRelay(options.memoryBytes() / 16);
-    SharedCache cache = create(upstream, options, relay);
+    SharedCache cache = create(upstream, options.withRegion(ScheduleTracker.NO_REGION), relay);
     cache.startThreads(feed, 1, relay::publishEvent);
     return cache;
   }
@@ -105,6 +110,7 @@ public final class SharedCache extends CacheRepository {
       startThread("feed-" + index, new FeedSubscription(index, upstream, feed, tips, applier));
     }
     startThread("tip-warmer", warmer);
+    startThread("schedule-poller", SchedulePoller.ofSharedCache(follower, tips, mainReader));
   }
 
   /** A platform thread, which a flood of requests on the virtual threads' carriers cannot delay. */
@@ -115,18 +121,26 @@ public final class SharedCache extends CacheRepository {
   /** Asks upstream for the tip alone, since the feed delivers the new objects. */
   @Override
   public TipBundle readMain(MainRequest request) {
-    Future<Tip> pendingTip = mainReader.startRead(MainRequest.TIP_ONLY);
-    for (MainRequest.Read read : request.reads()) {
-      if (read.base() == null) {
-        startPrefetch(read);
-      }
-    }
-    Tip tip = mainReader.awaitRead(pendingTip);
+    TipBundle response =
+        localReader.readMain(
+            request,
+            () ->
+                request.reads().stream()
+                    .filter(read -> read.base() == null)
+                    .forEach(this::startPrefetch));
+    Tip tip = response.tip();
     List<MainRequest.Read> bundleReads = request.listBundleReads();
     if (!bundleReads.isEmpty()) {
       tips.awaitFeed(tip.sequence());
     }
-    return BundleCollector.collectBundle(objects, tip, bundleReads);
+    return new TipBundle(
+        tip,
+        BundleCollector.collectBundle(objects, tip, bundleReads).objects(),
+        response.schedule());
+  }
+
+  public LocalReader.Counts getMainReadCounts() {
+    return localReader.getCounts();
   }
 
   @Override
@@ -140,7 +154,7 @@ public final class SharedCache extends CacheRepository {
   @Override
   public ChangesetId resolveSequence(long sequence) {
     List<HistoryEntry> recent =
-        sequence < 1
+        sequence < 1 || !isVisible(sequence)
             ? null
             : history.findHistory(HistoryQuery.ofLastChange(RepositoryPath.ROOT, sequence));
     return recent != null ? recent.getFirst().changeset() : super.resolveSequence(sequence);
@@ -149,8 +163,15 @@ public final class SharedCache extends CacheRepository {
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
     tips.awaitFeed(query.throughSequence());
-    List<HistoryEntry> recent = tips.hasFeed() ? history.findHistory(query) : null;
+    List<HistoryEntry> recent =
+        tips.hasFeed() && isVisible(query.throughSequence()) ? history.findHistory(query) : null;
     return recent != null ? recent : super.readHistory(query);
+  }
+
+  /** Under local reads, the recent history runs ahead of what may be shown. */
+  private boolean isVisible(long sequence) {
+    follower.publishVisibleTip();
+    return sequence <= tips.getNewestTip().sequence();
   }
 
   @Override

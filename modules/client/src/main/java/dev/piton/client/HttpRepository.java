@@ -65,10 +65,14 @@ public class HttpRepository implements Repository, FeedSource {
 
   @Override
   public TipBundle readMain(MainRequest request) {
-    TipBundle bundle =
-        request.equals(MainRequest.TIP_ONLY)
-            ? TipBundle.of(callRpc(Rpc.READ_MAIN, null, true))
-            : callRpc(Rpc.READ_MAIN_BUNDLE, null, request);
+    TipBundle bundle;
+    if (request.isPoll()) {
+      bundle = callRpc(Rpc.POLL_MAIN, null, true);
+    } else if (request.equals(MainRequest.TIP_ONLY)) {
+      bundle = callRpc(Rpc.READ_MAIN, null, true);
+    } else {
+      bundle = callRpc(Rpc.READ_MAIN_BUNDLE, null, request);
+    }
     knownTip = new KnownTip(bundle.tip(), Deadline.after(KNOWN_TIP_LIFETIME));
     return bundle;
   }

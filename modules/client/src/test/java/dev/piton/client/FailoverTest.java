@@ -9,6 +9,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.FetchProtocol;
@@ -54,7 +55,8 @@ class FailoverTest {
       (_, _) -> {
         throw new IOException("dropped connection");
       };
-  private static final MockNode.Handler GENESIS_TIP = answerWith(Rpc.READ_MAIN, Tip.GENESIS);
+  private static final MockNode.Handler GENESIS_TIP =
+      answerWith(Rpc.READ_MAIN, TipBundle.of(Tip.GENESIS));
 
   private final HttpTransport transport = new HttpTransport(null);
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(transport));

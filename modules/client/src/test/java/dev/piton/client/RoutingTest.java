@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Rpc;
 import dev.piton.client.routing.EndpointHealth;
@@ -35,7 +36,8 @@ import org.junit.jupiter.api.Timeout;
 class RoutingTest {
   private static final MockNode.Handler GENESIS_TIP =
       (_, exchange) ->
-          MockNode.sendAnswer(exchange, 200, Rpc.READ_MAIN.answerCodec().encode(Tip.GENESIS));
+          MockNode.sendAnswer(
+              exchange, 200, Rpc.READ_MAIN.answerCodec().encode(TipBundle.of(Tip.GENESIS)));
 
   private static final MockNode.Handler OPEN_STREAM =
       (_, exchange) -> {

@@ -45,7 +45,11 @@ final class CacheBackend implements Backend {
       HttpTransport transport,
       BooleanSupplier isWarmingUp) {
     CacheOptions options =
-        new CacheOptions(config.getCacheMemoryBytes(), stateDirectory, config.getCacheDiskBytes());
+        new CacheOptions(
+            config.getCacheMemoryBytes(),
+            stateDirectory,
+            config.getCacheDiskBytes(),
+            config.region());
     PitonClient upstream = new PitonClient(createUpstreamOptions(config), transport);
     CacheRepository cache =
         switch (config.role()) {
@@ -147,6 +151,25 @@ final class CacheBackend implements Backend {
         "feed.lag",
         "Changesets between the newest known tip and the feed",
         () -> cache.getStatus().feedLag());
+    meters.addCounter(
+        "clock.contradictions",
+        "Responses that showed a stopped clock or a round trip below the declared minimum",
+        () -> (double) cache.getStatus().clockContradictions());
+    if (cache instanceof SharedCache shared) {
+      String readsDescription = "Reads of main, by whether they waited for an upstream response";
+      meters.addCounter(
+          "main.reads",
+          readsDescription,
+          () -> (double) shared.getMainReadCounts().localCount(),
+          "source",
+          "local");
+      meters.addCounter(
+          "main.reads",
+          readsDescription,
+          () -> (double) shared.getMainReadCounts().upstreamCount(),
+          "source",
+          "upstream");
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.piton.server;
 
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
+import dev.piton.api.visibility.VisibilityPolicy;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;
@@ -64,6 +65,7 @@ final class StoreBackend implements Backend {
             getDatabaseDirectory(stateDirectory),
             config.name(),
             config.getDiskReserveBytes(),
+            VisibilityPolicy.of(config.getRaft().minRoundTrips()),
             fatalErrorHandler);
     ReplicatedLogOptions logOptions = createLogOptions(config, stateDirectory);
     FileOperations.createDirectory(stateDirectory);
@@ -149,6 +151,10 @@ final class StoreBackend implements Backend {
         "blame.sequence",
         "The sequence through which blame is derived",
         () -> status.readStoreStatus().blameSequence());
+    meters.addGauge(
+        "local.read.regions",
+        "Regions that read main locally under the replicated policy",
+        () -> status.readStoreStatus().localRegionCount());
     addCounter(meters, "land.batches", "Batches that moved main", StoreStatus::batchCount);
     addCounter(
         meters,
@@ -219,6 +225,7 @@ final class StoreBackend implements Backend {
   public void updatePeers(NodeConfig newConfig) {
     store.getLog().updateAddresses(listConfiguredVoters(newConfig));
     peers.updatePeers(newConfig);
+    store.setVisibilityPolicy(VisibilityPolicy.of(newConfig.getRaft().minRoundTrips()));
   }
 
   @Override

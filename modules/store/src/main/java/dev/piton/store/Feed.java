@@ -9,6 +9,7 @@ import dev.piton.model.StoredObject;
 import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
 import java.util.List;
@@ -28,10 +29,17 @@ final class Feed {
 
   private final AppliedTips tips;
   private final Quorum quorum;
+  private final VisibleMain visibleMain;
   private final StoreCounters counters;
   private final AsyncLoadingCache<Range, FeedEvent> events;
 
-  Feed(Storage storage, AppliedTips tips, Quorum quorum, StoreCounters counters) {
+  Feed(
+      Storage storage,
+      AppliedTips tips,
+      Quorum quorum,
+      VisibleMain visibleMain,
+      StoreCounters counters) {
+    this.visibleMain = visibleMain;
     this.tips = tips;
     this.quorum = quorum;
     this.counters = counters;
@@ -58,7 +66,8 @@ final class Feed {
       }
       Range range = selectRange(sequence, tipSequence);
       FeedEvent event = getEvent(range);
-      sink.accept(event);
+      sink.accept(
+          range.throughSequence() > visibleMain.getTip().sequence() ? event.toPending() : event);
       counters.feedObjects.add(event.changesets().size() + (long) event.objects().size());
       sequence = range.throughSequence();
     }

@@ -1,7 +1,5 @@
 package dev.piton.store;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.Blame;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
@@ -14,7 +12,6 @@ import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
-import dev.piton.api.MainUnavailableException;
 import dev.piton.api.Repository;
 import dev.piton.api.SmallSubtrees;
 import dev.piton.api.Tip;
@@ -37,6 +34,7 @@ import dev.piton.model.TreeId;
 import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
 import java.io.InputStream;
@@ -52,14 +50,21 @@ final class ReadOnlyReplica implements Repository, FeedSource {
   private final Storage storage;
   private final AppliedTips tips;
   private final Quorum quorum;
+  private final VisibleMain visibleMain;
   private final Feed feed;
   private final BlameService blameService;
 
-  ReadOnlyReplica(Storage storage, AppliedTips tips, Quorum quorum, StoreCounters counters) {
+  ReadOnlyReplica(
+      Storage storage,
+      AppliedTips tips,
+      Quorum quorum,
+      VisibleMain visibleMain,
+      StoreCounters counters) {
+    this.visibleMain = visibleMain;
     this.storage = storage;
     this.tips = tips;
     this.quorum = quorum;
-    this.feed = new Feed(storage, tips, quorum, counters);
+    this.feed = new Feed(storage, tips, quorum, visibleMain, counters);
     this.blameService = new BlameService(this, storage.getBlames());
   }
 
@@ -69,28 +74,22 @@ final class ReadOnlyReplica implements Repository, FeedSource {
 
   @Override
   public TipBundle readMain(MainRequest request) {
-    try {
-      quorum.awaitReadIndex();
-    } catch (PitonException e) {
-      throw new MainUnavailableException(
-          requireNonNull(e.getMessage()), tips.getTip().changeset(), e);
-    }
-    return TipBundle.of(tips.getTip());
+    return visibleMain.readMain(request.horizon());
   }
 
   @Override
   public Tip readRecentTip() {
-    return tips.getTip();
+    return visibleMain.readRecentTip();
   }
 
   @Override
   public Tip awaitTip(long afterSequence, Duration timeout) {
-    return tips.awaitTip(afterSequence, Deadline.after(timeout));
+    return visibleMain.awaitTip(afterSequence, Deadline.after(timeout));
   }
 
   @Override
   public ChangesetId resolveSequence(long sequence) {
-    requireSequence(sequence);
+    requireVisibleSequence(sequence);
     return storage.getMain().readChangesetId(sequence);
   }
 
@@ -100,15 +99,23 @@ final class ReadOnlyReplica implements Repository, FeedSource {
         quorum.readConfirmingAbsence(() -> storage.getGitCommits().readSequence(commit)));
   }
 
+  void requireVisibleSequence(long sequence) {
+    requireSequence(sequence);
+    visibleMain.awaitVisible(sequence);
+  }
+
   /** Returns once {@code sequence} has been applied; NOT_FOUND if main has not reached it. */
-  void requireSequence(long sequence) {
+  private void requireSequence(long sequence) {
     if (sequence > tips.getTip().sequence()) {
       quorum.awaitReadIndex();
     }
     long tipSequence = tips.getTip().sequence();
     if (sequence < 0 || sequence > tipSequence) {
       throw PitonException.notFound(
-          "sequence=" + sequence + " is not on main, whose tip is at sequence=" + tipSequence);
+          "sequence="
+              + sequence
+              + " is not on main, whose tip is at sequence="
+              + visibleMain.getTip().sequence());
     }
   }
 

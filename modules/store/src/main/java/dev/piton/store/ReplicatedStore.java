@@ -15,6 +15,7 @@ import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
+import dev.piton.api.visibility.VisibilityPolicy;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
@@ -34,6 +35,7 @@ import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
+import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -58,6 +60,7 @@ final class ReplicatedStore implements Store {
   private final StoreCounters counters;
   private final Quorum quorum;
   private final LeaderRouter router;
+  private final VisibleMain visibleMain;
   private final Admission admission;
   private final Uploader uploader;
   private final StoreDrafts drafts;
@@ -77,18 +80,20 @@ final class ReplicatedStore implements Store {
     this.storage = storage;
     counters = new StoreCounters();
     machine = new StoreStateMachine(storage, counters, options.fatalErrorHandler());
+    machine.setConfiguredPolicy(options.visibilityPolicy());
     log = logFactory.openLog(machine);
     quorum = new Quorum(options.nodeId(), log, machine);
     router = new LeaderRouter(options.nodeId(), quorum, peers);
+    visibleMain = new VisibleMain(storage, machine, quorum, router);
     admission = new Admission(counters);
     uploader =
         new Uploader(
             quorum,
             new DiskReserve(options.dataDirectory(), options.diskReserveBytes(), counters),
             counters);
-    drafts = new StoreDrafts(storage, quorum, router, uploader, admission);
-    lander = new Lander(storage, quorum, router, uploader, admission, counters);
-    replica = new ReadOnlyReplica(storage, machine.getTips(), quorum, counters);
+    drafts = new StoreDrafts(storage, quorum, router, visibleMain, uploader, admission);
+    lander = new Lander(storage, quorum, router, visibleMain, uploader, admission, counters);
+    replica = new ReadOnlyReplica(storage, machine.getTips(), quorum, visibleMain, counters);
     historyLimiter = new QueryLimiter("history", Math.max(2, CORE_COUNT / 2), counters);
     blameLimiter = new QueryLimiter("blame", Math.clamp(CORE_COUNT / 2, 2, 8), counters);
     blameFollower = new BlameFollower(storage, machine.getTips(), replica.getBlameService());
@@ -114,7 +119,11 @@ final class ReplicatedStore implements Store {
     try {
       return openWithStorage(
           new StoreOptions(
-              options.dataDirectory(), options.nodeId(), options.diskReserveBytes(), handler),
+              options.dataDirectory(),
+              options.nodeId(),
+              options.diskReserveBytes(),
+              options.visibilityPolicy(),
+              handler),
           logFactory,
           peers);
     } catch (IOException | RuntimeException e) {
@@ -185,7 +194,7 @@ final class ReplicatedStore implements Store {
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
-    replica.requireSequence(query.throughSequence());
+    replica.requireVisibleSequence(query.throughSequence());
     return historyLimiter.runQuery(() -> replica.readHistory(query));
   }
 
@@ -239,7 +248,14 @@ final class ReplicatedStore implements Store {
 
   @Override
   public Tip saveCheckpoint(Path directory) throws IOException {
-    return machine.saveCheckpoint(directory);
+    Tip tip = machine.saveCheckpoint(directory);
+    visibleMain.awaitVisible(tip.sequence());
+    return tip;
+  }
+
+  @Override
+  public void setVisibilityPolicy(VisibilityPolicy policy) {
+    machine.setConfiguredPolicy(policy);
   }
 
   @Override
@@ -248,11 +264,12 @@ final class ReplicatedStore implements Store {
     boolean isReady =
         quorum.isLeader()
             || (status.role() == LogStatus.Role.FOLLOWER && status.leaderId() != null);
+    long visibleSequence = visibleMain.getTip().sequence();
     return new StoreStatus(
         isReady,
         quorum.isLeader(),
-        quorum.getTip().sequence(),
-        blameFollower.getDerivedSequence(),
+        visibleSequence,
+        Math.min(blameFollower.getDerivedSequence(), visibleSequence),
         admission.getWriteCount(),
         counters.batches.sum(),
         counters.compareAndSwaps.sum(),
@@ -260,7 +277,8 @@ final class ReplicatedStore implements Store {
         counters.conflicts.sum(),
         counters.shedRequests.sum(),
         counters.fetchedObjects.sum(),
-        counters.feedObjects.sum());
+        counters.feedObjects.sum(),
+        visibleMain.getAppliedPolicy().minRoundTripNanos().size());
   }
 
   @Override
@@ -275,6 +293,7 @@ final class ReplicatedStore implements Store {
 
   @Override
   public void close() {
+    visibleMain.close();
     uploadCollector.close();
     blameFollower.close();
     lander.close();

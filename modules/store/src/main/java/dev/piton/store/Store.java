@@ -3,6 +3,7 @@ package dev.piton.store;
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
+import dev.piton.api.visibility.VisibilityPolicy;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
@@ -60,6 +61,9 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
    * returns its tip. Call {@link #readMain} first to include every acknowledged write.
    */
   Tip saveCheckpoint(Path directory) throws IOException;
+
+  /** Replaces {@link StoreOptions#visibilityPolicy}. */
+  void setVisibilityPolicy(VisibilityPolicy policy);
 
   StoreStatus getStatus();
 

@@ -16,6 +16,7 @@ import dev.piton.store.land.DraftWriter;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.DraftSearch;
 import dev.piton.store.storage.Storage;
 import java.util.concurrent.Future;
@@ -29,14 +30,21 @@ final class StoreDrafts implements DraftService {
   private final Storage storage;
   private final Quorum quorum;
   private final LeaderRouter router;
+  private final VisibleMain visibleMain;
   private final DraftWriter writer;
   private final DraftUpdater updater;
 
   StoreDrafts(
-      Storage storage, Quorum quorum, LeaderRouter router, Uploader uploader, Admission admission) {
+      Storage storage,
+      Quorum quorum,
+      LeaderRouter router,
+      VisibleMain visibleMain,
+      Uploader uploader,
+      Admission admission) {
     this.storage = storage;
     this.quorum = quorum;
     this.router = router;
+    this.visibleMain = visibleMain;
     writer = new DraftWriter(storage, quorum, uploader, admission);
     updater = new DraftUpdater(storage, quorum, admission);
   }
@@ -44,7 +52,9 @@ final class StoreDrafts implements DraftService {
   @Override
   public DraftPage listDrafts(DraftQuery query) {
     quorum.awaitReadIndex();
-    return new DraftSearch(storage).listDrafts(query);
+    DraftPage page = new DraftSearch(storage).listDrafts(query);
+    visibleMain.awaitStoredStateVisible();
+    return page;
   }
 
   @Override
@@ -55,9 +65,11 @@ final class StoreDrafts implements DraftService {
     Future<Void> nextWrite = storage.getDrafts().getNextWrite();
     DraftEvents events = new DraftSearch(storage).readEvents(query);
     boolean isIdle = events.throughId() == query.afterId() && !events.hasMore();
-    return isIdle && query.mode() == DraftEvents.Mode.WAIT && deadline.awaitCompletion(nextWrite)
-        ? new DraftSearch(storage).readEvents(query)
-        : events;
+    if (isIdle && query.mode() == DraftEvents.Mode.WAIT && deadline.awaitCompletion(nextWrite)) {
+      events = new DraftSearch(storage).readEvents(query);
+    }
+    visibleMain.awaitStoredStateVisible();
+    return events;
   }
 
   ChangesetId createDraft(Caller caller, Change change) {
@@ -86,10 +98,11 @@ final class StoreDrafts implements DraftService {
   public void updateDrafts(Caller caller, DraftUpdate update) {
     caller.checkCanWrite();
     router.routeRepeatable(
-        () -> {
-          updater.updateDrafts(caller, update);
-          return update;
-        },
+        () ->
+            visibleMain.holdRejection(() -> {
+              updater.updateDrafts(caller, update);
+              return update;
+            }),
         leader -> {
           leader.getDrafts().updateDrafts(caller, update);
           return update;

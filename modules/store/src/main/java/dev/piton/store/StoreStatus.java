@@ -27,4 +27,5 @@ public record StoreStatus(
     long conflictCount,
     long shedCount,
     long fetchedObjectCount,
-    long feedObjectCount) {}
+    long feedObjectCount,
+    int localRegionCount) {}

@@ -2,6 +2,7 @@ package dev.piton.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.visibility.VisibilityPolicy;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.ConsensusException.Reason;
@@ -81,6 +82,7 @@ final class FakeCluster implements AutoCloseable {
                 getDataDirectory(index),
                 Integer.toString(index),
                 diskReserveBytes,
+                VisibilityPolicy.OFF,
                 fatalError::complete),
             replica::attachMachine,
             id -> getStore(Integer.parseInt(id)));

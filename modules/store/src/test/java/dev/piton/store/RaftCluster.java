@@ -3,6 +3,7 @@ package dev.piton.store;
 import static dev.piton.testing.Conditions.waitUntil;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.visibility.VisibilityPolicy;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
@@ -107,7 +108,11 @@ final class RaftCluster implements AutoCloseable {
             snapshotThresholdBytes);
     StoreOptions options =
         new StoreOptions(
-            directory.resolve(nodeId).resolve("database"), nodeId, 0, fatalErrors::add);
+            directory.resolve(nodeId).resolve("database"),
+            nodeId,
+            0,
+            VisibilityPolicy.OFF,
+            fatalErrors::add);
     stores.put(
         nodeId, Store.open(options, machine -> Replica.open(logOptions, machine), this::getStore));
   }

@@ -19,7 +19,7 @@ public record VisibilityPolicy(long delayNanos, Map<Integer, Long> minRoundTripN
   public static final VisibilityPolicy OFF = new VisibilityPolicy(0, Map.of());
 
   /** Covers a read index, the hops through a central cache, the poll interval and their jitter. */
-  private static final Duration DELAY_MARGIN = Duration.ofMillis(70);
+  private static final Duration DELAY_MARGIN = Duration.ofMillis(80);
 
   public VisibilityPolicy {
     minRoundTripNanos = Map.copyOf(minRoundTripNanos);

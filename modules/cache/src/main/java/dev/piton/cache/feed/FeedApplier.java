@@ -102,11 +102,14 @@ public final class FeedApplier {
       if (source.eventSequence <= nextSequence
           || sources.values().stream().allMatch(other -> other.eventSequence > nextSequence)) {
         applyChangesets(event);
-      } else {
-        tips.observeTip(decodeTip(event.changesets().getLast()));
       }
     }
     tips.setFedTip(position);
+    if (event.isPending()) {
+      tips.observePendingTip(decodeTip(event.changesets().getLast()));
+    } else if (!event.changesets().isEmpty()) {
+      tips.observeTip(decodeTip(event.changesets().getLast()));
+    }
   }
 
   private static Tip decodeTip(StoredObject header) {

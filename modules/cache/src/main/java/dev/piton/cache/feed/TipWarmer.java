@@ -87,7 +87,7 @@ public final class TipWarmer implements Runnable {
       fetcher.fetch(
           List.of(
               new Want.Walk(
-                  tips.getNewestTip().changeset(), PathSelection.of(paths), Want.Depth.CONTENT)),
+                  tips.getWarmingTip().changeset(), PathSelection.of(paths), Want.Depth.CONTENT)),
           object -> {
             if (sizeBytes.addAndGet(object.encoded().length) > capacityBytes) {
               throw new CapacityReachedException();

@@ -47,9 +47,10 @@ public final class MainReader {
 
   private static final int MAX_IN_FLIGHT_COUNT = 256;
 
-  private record Batch(CompletableFuture<Tip> result, long startNanos) {}
+  private record Batch(CompletableFuture<TipBundle> result, long startNanos) {}
 
   private final Upstream upstream;
+  private final ScheduleFollower follower;
   private final TipTracker tips;
   private final ObjectCache objects;
 
@@ -59,7 +60,7 @@ public final class MainReader {
   /** The unanswered batches whose requests have started, by number. */
   private final NavigableMap<Long, Batch> started = new TreeMap<>();
 
-  private @Nullable CompletableFuture<Tip> waiting;
+  private @Nullable CompletableFuture<TipBundle> waiting;
   private long batchCount;
   private int inFlightCount;
   private long lastStartNanos;
@@ -69,10 +70,12 @@ public final class MainReader {
   /** The reads of the waiting batch. */
   private final Set<MainRequest.Read> waitingReads = new LinkedHashSet<>();
 
-  public MainReader(Upstream upstream, TipTracker tips, ObjectCache objects) {
+  public MainReader(
+      Upstream upstream, ScheduleFollower follower, TipTracker tips, ObjectCache objects) {
     this.objects = objects;
 
     this.upstream = upstream;
+    this.follower = follower;
     this.tips = tips;
   }
 
@@ -80,7 +83,7 @@ public final class MainReader {
    * Joins the batch whose request has not started yet. The objects of {@code request} that the
    * answer brings are cached before the read completes.
    */
-  public Future<Tip> startRead(MainRequest request) {
+  public CompletableFuture<TipBundle> startRead(MainRequest request) {
     lock.lock();
     try {
       for (MainRequest.Read read : request.reads()) {
@@ -90,7 +93,7 @@ public final class MainReader {
       }
       if (waiting == null) {
 
-        CompletableFuture<Tip> batch = new CompletableFuture<>();
+        CompletableFuture<TipBundle> batch = new CompletableFuture<>();
         waiting = batch;
         long number = batchCount++;
         Thread.startVirtualThread(() -> runBatch(number, batch));
@@ -101,7 +104,7 @@ public final class MainReader {
     }
   }
 
-  public Tip awaitRead(Future<Tip> read) {
+  public <T> T awaitRead(Future<T> read) {
     try {
       return RequestContext.getCurrent().awaitWhileIdle(read, "a read of main");
     } catch (PitonException e) {
@@ -118,16 +121,16 @@ public final class MainReader {
     return meanLatencyNanos.get();
   }
 
-  private void runBatch(long number, CompletableFuture<Tip> batch) {
-    Tip tip = null;
+  private void runBatch(long number, CompletableFuture<TipBundle> batch) {
+    TipBundle response = null;
     try {
       MainRequest request = closeBatch(number, batch);
       long startNanos = System.nanoTime();
-      tip = readBundle(request);
+      response = readBundle(request);
       long latencyNanos = System.nanoTime() - startNanos;
       meanLatencyNanos.updateAndGet(mean -> mean + (latencyNanos - mean) / 8);
 
-      tips.observeTip(tip);
+      tips.observeTip(response.tip());
     } catch (RuntimeException e) {
 
       if (e instanceof MainUnavailableException above && above.getLastKnown() != null) {
@@ -135,12 +138,12 @@ public final class MainReader {
       }
       batch.completeExceptionally(e);
     } finally {
-      endBatch(number, tip);
+      endBatch(number, response);
     }
   }
 
-  private Tip readBundle(MainRequest request) {
-    TipBundle bundle = upstream.beginRequest().readMain(request);
+  private TipBundle readBundle(MainRequest request) {
+    TipBundle bundle = follower.readUpstream(request);
     try {
       for (StoredObject object : bundle.objects()) {
         upstream.recordObject(object);
@@ -149,11 +152,11 @@ public final class MainReader {
     } catch (CorruptDataException _) {
       // The objects are optional: a fetch loads the rest, and reports the damage if it recurs.
     }
-    return bundle.tip();
+    return new TipBundle(bundle.tip(), List.of(), bundle.schedule());
   }
 
   /** Waits until the batch may start, and returns its request. */
-  private MainRequest closeBatch(long number, CompletableFuture<Tip> batch) {
+  private MainRequest closeBatch(long number, CompletableFuture<TipBundle> batch) {
     MainRequest request;
     lock.lock();
     try {
@@ -189,21 +192,21 @@ public final class MainReader {
   }
 
   /** An answer also serves every earlier batch, so one slow request delays nobody past the next. */
-  private void endBatch(long number, @Nullable Tip tip) {
+  private void endBatch(long number, @Nullable TipBundle response) {
     List<Batch> answered = new ArrayList<>();
     lock.lock();
     try {
       inFlightCount--;
       requestEnded.signal();
-      if (tip == null) {
+      if (response == null) {
         started.remove(number);
       }
-      Map<Long, Batch> served = started.headMap(tip == null ? 0 : number + 1);
+      Map<Long, Batch> served = started.headMap(response == null ? 0 : number + 1);
       answered.addAll(served.values());
       served.clear();
     } finally {
       lock.unlock();
     }
-    answered.forEach(earlier -> earlier.result().complete(tip));
+    answered.forEach(earlier -> earlier.result().complete(response));
   }
 }

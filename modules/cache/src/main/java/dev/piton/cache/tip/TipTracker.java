@@ -1,18 +1,22 @@
 package dev.piton.cache.tip;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Deadline;
 import dev.piton.api.Tip;
 import dev.piton.model.PitonException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest tip that a cache has seen, and how far its feed has come. Neither answers a read of
- * main. Thread-safe.
+ * The newest tip that a cache may show, and how far its feed has come, which under local reads is
+ * further. Neither answers a read of main. Thread-safe.
  */
 public final class TipTracker {
   /** About the cost of asking upstream instead. */
@@ -22,6 +26,9 @@ public final class TipTracker {
   private final Condition tipAdvanced = lock.newCondition();
   private final Condition feedAdvanced = lock.newCondition();
   private final AtomicLong landedSequence = new AtomicLong();
+  private final AtomicLong pendingSequence = new AtomicLong();
+  private final AtomicReference<CompletableFuture<Void>> nextPendingTip =
+      new AtomicReference<>(new CompletableFuture<>());
   private volatile Tip newestTip = Tip.GENESIS;
   private volatile Deadline recentUntil = Deadline.after(Duration.ZERO);
 
@@ -40,7 +47,31 @@ public final class TipTracker {
   /** Returns the best tip to prefetch at, or null if none was seen lately. */
   public @Nullable Tip findRecentTip() {
     Tip fed = fedTip;
-    return fed != null ? fed : recentUntil.getRemainingNanos() > 0 ? newestTip : null;
+    Tip newest = newestTip;
+    if (fed != null) {
+      return fed.sequence() < newest.sequence() ? fed : newest;
+    }
+    return recentUntil.isExpired() ? null : newest;
+  }
+
+  /** Returns the newest tip of either kind. It must not be shown. */
+  public Tip getWarmingTip() {
+    Tip fed = fedTip;
+    return fed == null ? newestTip : Tip.selectNewer(newestTip, fed);
+  }
+
+  /** Records a changeset of the feed that only a read of main can show to be visible. */
+  public void observePendingTip(Tip tip) {
+    pendingSequence.accumulateAndGet(tip.sequence(), Math::max);
+    nextPendingTip.getAndSet(new CompletableFuture<>()).complete(null);
+  }
+
+  boolean hasPendingTip() {
+    return pendingSequence.get() > newestTip.sequence();
+  }
+
+  CompletableFuture<Void> getNextPendingTip() {
+    return requireNonNull(nextPendingTip.get());
   }
 
   public boolean hasFeed() {
@@ -55,8 +86,7 @@ public final class TipTracker {
   public void observeTip(Tip tip) {
     recentUntil = Deadline.after(Duration.ofSeconds(30));
     if (tip.sequence() > newestTip.sequence()) {
-      signalAfter(
-          () -> newestTip = tip.sequence() > newestTip.sequence() ? tip : newestTip, tipAdvanced);
+      signalAfter(() -> newestTip = Tip.selectNewer(newestTip, tip), tipAdvanced);
     }
   }
 
@@ -67,9 +97,6 @@ public final class TipTracker {
 
   public void setFedTip(@Nullable Tip tip) {
     signalAfter(() -> fedTip = tip, feedAdvanced);
-    if (tip != null) {
-      observeTip(tip);
-    }
   }
 
   /** Returns the newest tip once it has passed {@code afterSequence}, or at the deadline. */

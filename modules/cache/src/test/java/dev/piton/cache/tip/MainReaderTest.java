@@ -12,6 +12,7 @@ import dev.piton.api.MainRequest;
 import dev.piton.api.MainUnavailableException;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ClockMemory;
@@ -109,12 +110,15 @@ class MainReaderTest {
   void silentUpstreamGetsFewRequests() {
     CountDownLatch recovered = new CountDownLatch(1);
     Upstream upstream = new Upstream(createSilentOrigin(recovered));
+    TipTracker tips = new TipTracker();
     MainReader reader =
         new MainReader(
             upstream,
-            new TipTracker(),
+            new ScheduleFollower(upstream, tips, 0, true, System::nanoTime),
+            tips,
             new ObjectCache(new ClockMemory(1 << 20), null, 0, CachedObject::verify));
-    List<Future<Tip>> reads = new ArrayList<>(List.of(reader.startRead(MainRequest.TIP_ONLY)));
+    List<Future<TipBundle>> reads =
+        new ArrayList<>(List.of(reader.startRead(MainRequest.TIP_ONLY)));
     LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
 
     long startNanos = System.nanoTime();
@@ -126,7 +130,7 @@ class MainReaderTest {
     assertThat(upstream.requestCount.sum())
         .isLessThan(5 + (System.nanoTime() - startNanos) / 50_000_000);
     recovered.countDown();
-    assertThat(reads).allMatch(read -> reader.awaitRead(read).equals(Tip.GENESIS));
+    assertThat(reads).allMatch(read -> reader.awaitRead(read).tip().equals(Tip.GENESIS));
   }
 
   private static InMemoryRepository createSilentOrigin(CountDownLatch recovered) {

@@ -20,6 +20,10 @@ import dev.piton.api.TipBundle;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.api.query.ConflictException;
+import dev.piton.api.visibility.Horizon;
+import dev.piton.api.visibility.Schedule;
+import dev.piton.api.visibility.TimedTip;
+import dev.piton.api.visibility.VisibilityPolicy;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
@@ -108,7 +112,22 @@ class DecoderFuzzTest {
     ChangesetId id = values.createChangesetId();
     long sequence = values.createCount();
     Tip tip = new Tip(id, sequence, Tree.EMPTY_ID);
-    checkRpc(values, Rpc.READ_MAIN, true, tip);
+    Schedule schedule =
+        new Schedule(
+            seed >>> 2,
+            VisibilityPolicy.of(Map.of(1, Duration.ofMillis(80), 2, Duration.ZERO)),
+            sequence >>> 2,
+            sequence >>> 2,
+            tip,
+            List.of(new TimedTip(tip, sequence >>> 2)));
+    checkRpc(values, Rpc.READ_MAIN, true, TipBundle.of(tip));
+    checkRpc(values, Rpc.POLL_MAIN, true, new TipBundle(tip, List.of(), schedule));
+    checkRpc(
+        values,
+        Rpc.READ_MAIN_BUNDLE,
+        MainRequest.ofBlame(values.createPath())
+            .withHorizon(new Horizon(seed >>> 2, sequence >>> 2)),
+        new TipBundle(tip, List.of(), schedule));
     checkRpc(
         values,
         Rpc.READ_MAIN_BUNDLE,

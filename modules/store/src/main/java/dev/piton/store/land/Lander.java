@@ -1,5 +1,7 @@
 package dev.piton.store.land;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
 import dev.piton.api.LandRefusals;
@@ -9,6 +11,7 @@ import dev.piton.model.PitonException;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.Storage;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -16,6 +19,7 @@ import java.util.function.Supplier;
 /** Lands a request from any replica, and repeats it across a change of leader. Thread-safe. */
 public final class Lander implements AutoCloseable {
   private final LeaderRouter router;
+  private final VisibleMain visibleMain;
   private final LandPreparer preparer;
   private final LeaderLander leaderLander;
 
@@ -23,10 +27,12 @@ public final class Lander implements AutoCloseable {
       Storage storage,
       Quorum quorum,
       LeaderRouter router,
+      VisibleMain visibleMain,
       Uploader uploader,
       Admission admission,
       StoreCounters counters) {
     this.router = router;
+    this.visibleMain = visibleMain;
     this.preparer = new LandPreparer(storage, quorum, uploader);
     this.leaderLander = new LeaderLander(storage, quorum, preparer, uploader, admission, counters);
   }
@@ -38,15 +44,30 @@ public final class Lander implements AutoCloseable {
     AtomicInteger unsettledCount = new AtomicInteger();
     try {
       return router.routeRepeatable(
-          () ->
-              runAttempt(
-                  () -> leaderLander.land(caller, request, weight, deadline), unsettledCount),
+          () -> runAttempt(() -> landAsLeader(caller, request, weight, deadline), unsettledCount),
           leader -> runAttempt(() -> leader.land(caller, request), unsettledCount),
           deadline);
     } catch (PitonException e) {
       // A forwarded attempt that has not started yet sees the negative count, and does not start.
       boolean isSettled = unsettledCount.getAndSet(Integer.MIN_VALUE) == 0;
       return LandRefusals.resolveRefusal(e, !isSettled);
+    }
+  }
+
+  /** Holds the result until every later read includes what it reveals of main. */
+  private LandResult landAsLeader(
+      Caller caller, LandRequest request, long weight, Deadline deadline) {
+    LandResult result =
+        visibleMain.holdRejection(() -> leaderLander.land(caller, request, weight, deadline));
+    try {
+      if (result instanceof LandResult.Landed landed) {
+        visibleMain.awaitAcknowledgeable(landed.sequence());
+      } else if (result instanceof LandResult.Conflict) {
+        visibleMain.awaitStoredStateAcknowledgeable();
+      }
+      return result;
+    } catch (PitonException e) {
+      return new LandResult.Unknown(requireNonNull(e.getMessage()));
     }
   }
 

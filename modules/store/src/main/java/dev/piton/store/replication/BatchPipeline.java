@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies consecutive batches. The apply thread derives the trees of one while the writers store
  * those before it, so a follower that is behind applies faster than the sequencer proposes. Batches
- * become visible in order. Only the apply thread calls it.
+ * are published in order. Only the apply thread calls it.
  */
 final class BatchPipeline {
   private static final int MAX_BATCHES_IN_FLIGHT = 4;
@@ -48,14 +48,16 @@ final class BatchPipeline {
       CompletableFuture<Void> publication) {}
 
   private final Storage storage;
+  private final Visibility visibility;
   private final AppliedTips tips;
   private final StoreCounters counters;
   private final Deque<StartedBatch> batchesInFlight = new ArrayDeque<>();
   private final Deque<Set<TreeId>> replacedTreeIds = new ArrayDeque<>();
 
-  BatchPipeline(Storage storage, AppliedTips tips, StoreCounters counters) {
+  BatchPipeline(Storage storage, Visibility visibility, StoreCounters counters) {
     this.storage = storage;
-    this.tips = tips;
+    this.visibility = visibility;
+    this.tips = visibility.getAppliedTips();
     this.counters = counters;
   }
 
@@ -106,7 +108,7 @@ final class BatchPipeline {
           deferredItems.forEach(storage.getBacklog()::publishItem);
           counters.batches.increment();
           counters.changesets.add(steps.size());
-          tips.publishTip(tip);
+          visibility.applyTip(tip);
           proposal.getOutcome().complete(Quorum.Outcome.APPLIED);
           if (!deferredItems.isEmpty()) {
             storage.startIndexing();
@@ -121,7 +123,7 @@ final class BatchPipeline {
     batchesInFlight.addLast(new StartedBatch(tip, trees, historyWrite, publication));
   }
 
-  /** Returns once every started batch is visible. */
+  /** Returns once every started batch is published. */
   void awaitBatches() {
     awaitBatches(0);
   }

@@ -1,6 +1,7 @@
 package dev.piton.store.replication;
 
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.visibility.PolicyRecord;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
@@ -49,6 +50,9 @@ public sealed interface LogEntry {
 
   /** Abandons or publishes drafts. */
   record UpdateDrafts(DraftUpdate update) implements LogEntry {}
+
+  /** Replaces the policy of local reads if {@code policy} has the next version. */
+  record SetVisibility(PolicyRecord policy) implements LogEntry {}
 
   /** Deletes uploads if the last applied entry is {@code expectedIndex}, and otherwise nothing. */
   record Collect(long expectedIndex, List<ObjectId> uploads) implements LogEntry {}
@@ -112,6 +116,7 @@ public sealed interface LogEntry {
               .writeVarint(advance.collectionCount())
               .writeList(advance.lands(), Land::writeTo);
       case UpdateDrafts(DraftUpdate update) -> update.writeTo(encoder.writeByte(7));
+      case SetVisibility(PolicyRecord policy) -> policy.writeTo(encoder.writeByte(8));
       case Collect collect ->
           encoder
               .writeByte(4)
@@ -144,6 +149,7 @@ public sealed interface LogEntry {
                     type == 6);
             case 4 -> new Collect(decoder.readVarint(), decoder.readList(Decoder::readObjectId));
             case 7 -> new UpdateDrafts(DraftUpdate.readFrom(decoder));
+            case 8 -> new SetVisibility(PolicyRecord.readFrom(decoder));
             default -> throw new CorruptDataException("log entry type=" + type + " is unknown");
           };
         });

@@ -104,7 +104,16 @@ public final class Quorum {
 
   /** Proposes {@code entry} with the {@code trees} that it derives. The future never fails. */
   public CompletableFuture<Outcome> proposeEntry(LogEntry entry, @Nullable DerivedTrees trees) {
-    OptionalLong term = machine.getLeaderTerm();
+    return proposeEntry(getLeaderTerm(), entry, trees);
+  }
+
+  OptionalLong getLeaderTerm() {
+    return machine.getLeaderTerm();
+  }
+
+  /** Refuses the entry unless this store still leads {@code term}. */
+  CompletableFuture<Outcome> proposeEntry(
+      OptionalLong term, LogEntry entry, @Nullable DerivedTrees trees) {
     if (term.isEmpty()) {
       return CompletableFuture.completedFuture(Outcome.REFUSED);
     }

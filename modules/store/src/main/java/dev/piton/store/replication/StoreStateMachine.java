@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Tip;
+import dev.piton.api.visibility.PolicyRecord;
+import dev.piton.api.visibility.VisibilityPolicy;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.model.Changeset;
@@ -34,7 +36,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   private final Storage storage;
   private final StoreCounters counters;
   private final Consumer<Throwable> fatalErrorHandler;
-  private final AppliedTips tips;
+  private final Visibility visibility;
   private final BatchPipeline batches;
 
   /**
@@ -53,14 +55,24 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     this.storage = storage;
     this.counters = counters;
     this.fatalErrorHandler = fatalErrorHandler;
-    this.tips = new AppliedTips(storage.getMain().readTip());
+    this.visibility =
+        new Visibility(storage.getMain().readVisibilityPolicy(), storage.getMain().readTip());
     this.collectionCount = storage.getUploads().readCollectionCount();
-    this.batches = new BatchPipeline(storage, tips, counters);
+    this.batches = new BatchPipeline(storage, visibility, counters);
     storage.startIndexing();
   }
 
   public AppliedTips getTips() {
-    return tips;
+    return visibility.getAppliedTips();
+  }
+
+  /** Sets the policy of local reads that this store replicates while it leads. */
+  public void setConfiguredPolicy(VisibilityPolicy policy) {
+    visibility.getScheduler().setConfiguredPolicy(policy);
+  }
+
+  Visibility getVisibility() {
+    return visibility;
   }
 
   long getCollectionCount() {
@@ -110,7 +122,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         proposal.getEntry() instanceof LogEntry.Advance advance && landsAbandonedDraft(advance);
     if (proposal.getEntry() instanceof LogEntry.Advance advance
         && !isRefused
-        && !isInvalidatedByCollection(advance)) {
+        && !isInvalidated(advance)) {
       counters.compareAndSwaps.increment();
       if (advance.expectedTip().equals(batches.getTip().changeset())) {
         batches.startBatch(committed.index(), advance, proposal);
@@ -119,7 +131,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     }
     batches.awaitBatches();
     WriteBuffer buffer = storage.createBuffer();
-    if (isRefused || isInvalidatedByCollection(proposal.getEntry())) {
+    if (isRefused || isInvalidated(proposal.getEntry())) {
       storage.getMain().setAppliedIndex(buffer, committed.index());
       buffer.writeRecords();
       proposal.getOutcome().complete(Quorum.Outcome.REFUSED);
@@ -162,12 +174,17 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         collect.uploads().forEach(id -> storage.getUploads().deleteUpload(buffer, id));
         storage.getUploads().setCollectionCount(buffer, collectionCount + 1);
       }
+      case LogEntry.SetVisibility(PolicyRecord policy) ->
+          storage.getMain().setVisibilityPolicy(buffer, policy);
       case LogEntry.Advance _ -> {} // Its expected tip is stale.
     }
     storage.getMain().setAppliedIndex(buffer, committed.index());
     buffer.writeRecords();
     if (proposal.getEntry() instanceof LogEntry.Collect) {
       collectionCount = storage.getUploads().readCollectionCount();
+    }
+    if (proposal.getEntry() instanceof LogEntry.SetVisibility(PolicyRecord policy)) {
+      visibility.applyPolicy(policy, getTips().getTip());
     }
     if (!(proposal.getEntry() instanceof LogEntry.Advance)) {
       proposal.getOutcome().complete(Quorum.Outcome.APPLIED);
@@ -182,14 +199,19 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         .anyMatch(draft -> draft != null && storage.getDrafts().isAbandoned(draft));
   }
 
-  /** Returns true for a write prepared before an applied collection, and for the reverse. */
-  private boolean isInvalidatedByCollection(LogEntry entry) {
+  /**
+   * Returns true for a write prepared before an applied collection, for the reverse, and for a
+   * policy whose version is taken.
+   */
+  private boolean isInvalidated(LogEntry entry) {
     return switch (entry) {
       case LogEntry.Upload upload -> !storage.getUploads().hasAllChunks(upload.objects());
       case LogEntry.Draft draft -> draft.collectionCount() != collectionCount;
       case LogEntry.Advance advance -> advance.collectionCount() != collectionCount;
       case LogEntry.Collect collect -> collect.expectedIndex() != getAppliedIndex();
       case LogEntry.UpdateDrafts _ -> false;
+      case LogEntry.SetVisibility(PolicyRecord policy) ->
+          !policy.isSuccessorOf(visibility.getScheduler().getAppliedPolicy());
     };
   }
 
@@ -213,11 +235,13 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void onLeaderStart(long term) {
+    visibility.getScheduler().onLeaderStart();
     leaderTerm = OptionalLong.of(term);
   }
 
   @Override
   public void onLeaderStop() {
+    visibility.getScheduler().onLeaderStop();
     leaderTerm = OptionalLong.empty();
   }
 
@@ -252,7 +276,9 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     } finally {
       applyLock.unlock();
     }
-    tips.publishTip(storage.getMain().readTip());
+    Tip tip = storage.getMain().readTip();
+    visibility.applyPolicy(storage.getMain().readVisibilityPolicy(), tip);
+    visibility.applyTip(tip);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.piton.store.storage;
 
 import dev.piton.api.Tip;
+import dev.piton.api.visibility.PolicyRecord;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
@@ -47,6 +48,17 @@ public final class MainTable {
 
   public void recordDraftUpdate(WriteBuffer buffer) {
     buffer.addRecord(Column.MAIN, Keys.HAS_DRAFT_UPDATES, new byte[0]);
+  }
+
+  public PolicyRecord readVisibilityPolicy() {
+    byte[] value = database.readValue(Column.MAIN, Keys.VISIBILITY_POLICY);
+    return value == null ? PolicyRecord.INITIAL : Decoder.decodeAll(value, PolicyRecord::readFrom);
+  }
+
+  public void setVisibilityPolicy(WriteBuffer buffer, PolicyRecord policy) {
+    Encoder value = new Encoder();
+    policy.writeTo(value);
+    buffer.addRecord(Column.MAIN, Keys.VISIBILITY_POLICY, value.toByteArray());
   }
 
   public void setAppliedIndex(WriteBuffer buffer, long index) {

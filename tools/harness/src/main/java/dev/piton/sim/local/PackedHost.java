@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  */
 final class PackedHost implements FaultSubject, AutoCloseable {
   private final Supplier<PitonClient> connector;
-  private final long cacheBytes;
+  private final CacheOptions options;
   private final SharedObjectPool pool;
   private final SimulatedHost host;
   private final Map<String, Double> endedCounters = new HashMap<>();
@@ -29,7 +29,9 @@ final class PackedHost implements FaultSubject, AutoCloseable {
   PackedHost(int number, Supplier<PitonClient> connector, long cacheBytes, SharedObjectPool pool) {
     this.pool = pool;
     this.connector = connector;
-    this.cacheBytes = cacheBytes;
+    options =
+        CacheOptions.ofMemory(cacheBytes)
+            .withRegion(Math.floorMod(number, TraceEvent.REGION_COUNT));
     upstream = connector.get();
     cache = openCache();
     host = new SimulatedHost(number, cache, null);
@@ -82,7 +84,7 @@ final class PackedHost implements FaultSubject, AutoCloseable {
   }
 
   private CacheRepository openCache() {
-    return HostCache.open(upstream, CacheOptions.ofMemory(cacheBytes), pool);
+    return HostCache.open(upstream, options, pool);
   }
 
   @Override

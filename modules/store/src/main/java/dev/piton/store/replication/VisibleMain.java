@@ -1,0 +1,225 @@
+package dev.piton.store.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.ClockWait;
+import dev.piton.api.Deadline;
+import dev.piton.api.MainRequest;
+import dev.piton.api.MainUnavailableException;
+import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
+import dev.piton.api.visibility.Horizon;
+import dev.piton.api.visibility.PolicyRecord;
+import dev.piton.api.visibility.Schedule;
+import dev.piton.api.visibility.VisibilityPolicy;
+import dev.piton.api.visibility.VisibilityScheduler;
+import dev.piton.io.RawClock;
+import dev.piton.model.PitonException;
+import dev.piton.store.storage.MainTable;
+import dev.piton.store.storage.Storage;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Main as this store shows it. Every response that names a changeset of main, or depends on one,
+ * passes through here. Without local reads that is the applied state, and nothing waits. With them,
+ * only the leader knows when a batch is visible, so a follower asks it. Thread-safe.
+ */
+public final class VisibleMain implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(VisibleMain.class);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(100);
+
+  /** For a schedule that is about to start, or a batch that is about to be published. */
+  private static final Duration SCHEDULE_RETRY_INTERVAL = Duration.ofMillis(5);
+
+  private final MainTable main;
+  private final Visibility visibility;
+  private final VisibilityScheduler scheduler;
+  private final Quorum quorum;
+  private final LeaderRouter router;
+  private final long startSequence;
+  private final List<Thread> threads;
+
+  public VisibleMain(
+      Storage storage, StoreStateMachine machine, Quorum quorum, LeaderRouter router) {
+    main = storage.getMain();
+    visibility = machine.getVisibility();
+    scheduler = visibility.getScheduler();
+    this.quorum = quorum;
+    this.router = router;
+    startSequence = quorum.getTip().sequence();
+    threads =
+        List.of(
+            startLoop("piton-visibility-policy", this::replicatePolicy),
+            startLoop("piton-visible-tip", this::confirmAppliedTip));
+  }
+
+  /** Reads main linearizably. Everything that was committed before the call is applied here. */
+  public TipBundle readMain(@Nullable Horizon horizon) {
+    try {
+      if (!visibility.isScheduled() || !quorum.isLeader()) {
+        quorum.awaitReadIndex();
+        if (!visibility.isScheduled()) {
+          return TipBundle.of(getTip());
+        }
+      }
+      return router.routeRepeatable(
+          () -> readAsLeader(horizon),
+          leader -> leader.readMain(MainRequest.TIP_ONLY.withHorizon(horizon)),
+          Deadline.after(Quorum.LEADER_TIMEOUT));
+    } catch (PitonException e) {
+      Tip known = getTip();
+      throw new MainUnavailableException(
+          requireNonNull(e.getMessage()),
+          known.sequence() < startSequence ? null : known.changeset(),
+          e);
+    }
+  }
+
+  private TipBundle readAsLeader(@Nullable Horizon horizon) {
+    VisibilityScheduler.Read read = scheduler.beginRead();
+    quorum.awaitReadIndex();
+    if (read != null) {
+      scheduler.findResponseNanos(read, horizon).ifPresent(VisibleMain::sleepUntil);
+      Schedule schedule = scheduler.finishRead(read);
+      if (schedule != null) {
+        return new TipBundle(schedule.visibleTip(), List.of(), schedule);
+      }
+    } else if (!visibility.isScheduled()) {
+      return TipBundle.of(getTip());
+    }
+    throw PitonException.unavailable("the leader is waiting for earlier local reads to expire");
+  }
+
+  /** Returns the newest tip that this store may show. It may be stale. */
+  public Tip getTip() {
+    return visibility.getVisibleTips().getTip();
+  }
+
+  /** As {@link #getTip}, but no older than the state with which the store started. */
+  public Tip readRecentTip() {
+    awaitVisible(startSequence);
+    return getTip();
+  }
+
+  public Tip awaitTip(long afterSequence, Deadline deadline) {
+    return visibility.getVisibleTips().awaitTip(afterSequence, deadline);
+  }
+
+  /** Returns once the applied {@code sequence} may be shown. */
+  public void awaitVisible(long sequence) {
+    if (getTip().sequence() < sequence
+        && awaitTip(sequence - 1, Deadline.after(Quorum.LEADER_TIMEOUT)).sequence() < sequence) {
+      throw PitonException.unavailable("no leader confirmed the requested state of main");
+    }
+  }
+
+  /** Returns once whatever the caller has read from the database may be shown. */
+  public void awaitStoredStateVisible() {
+    awaitVisible(main.readTip().sequence());
+  }
+
+  /** Runs a write on the leader. A final rejection may reveal a batch, and so waits for it. */
+  public <T> T holdRejection(Supplier<T> write) {
+    try {
+      return write.get();
+    } catch (PitonException e) {
+      if (!e.getCode().isTransient()) {
+        awaitStoredStateAcknowledgeable();
+      }
+      throw e;
+    }
+  }
+
+  /** On the leader, returns once a response to a write may depend on what the database holds. */
+  public void awaitStoredStateAcknowledgeable() {
+    if (visibility.isScheduled()) {
+      awaitAcknowledgeable(main.readTip().sequence());
+    }
+  }
+
+  /**
+   * On the leader, returns once every read that begins later includes {@code sequence}. Throws
+   * UNAVAILABLE if the leadership ends first.
+   */
+  public void awaitAcknowledgeable(long sequence) {
+    Deadline deadline = Deadline.after(Quorum.LEADER_TIMEOUT);
+    while (visibility.isScheduled()) {
+      OptionalLong nanos = scheduler.findAcknowledgementNanos(sequence);
+      if (nanos.isPresent()) {
+        sleepUntil(nanos.getAsLong());
+        return;
+      }
+      if (!quorum.isLeader() || deadline.isExpired()) {
+        throw PitonException.unavailable("the leader changed before the write became visible");
+      }
+      Deadline.after(SCHEDULE_RETRY_INTERVAL).sleepUntilExpired();
+    }
+  }
+
+  public VisibilityPolicy getAppliedPolicy() {
+    return scheduler.getAppliedPolicy().policy();
+  }
+
+  private static void sleepUntil(long nanos) {
+    ClockWait.sleepUntil(RawClock::readNanos, nanos);
+  }
+
+  private void replicatePolicy() {
+    // Read first: in a later term, another leader's schedule may not have expired yet.
+    OptionalLong term = quorum.getLeaderTerm();
+    PolicyRecord proposal = scheduler.findProposal();
+    if (proposal == null || !quorum.listOutdatedVoters().isEmpty()) {
+      Deadline.after(visibility.isScheduled() ? Quorum.RETRY_INTERVAL : IDLE_INTERVAL)
+          .sleepUntilExpired();
+      return;
+    }
+    Quorum.awaitApplied(
+        quorum.proposeEntry(term, new LogEntry.SetVisibility(proposal), null),
+        Quorum.COMMIT_TIMEOUT);
+    LOG.info("regions with local reads: {}", proposal.policy().minRoundTripNanos().keySet());
+  }
+
+  /** A read with no horizon returns only once everything committed before it is visible. */
+  private void confirmAppliedTip() {
+    if (!visibility.isScheduled()) {
+      Deadline.after(IDLE_INTERVAL).sleepUntilExpired();
+      return;
+    }
+    long visibleSequence = getTip().sequence();
+    Tip applied =
+        visibility.getAppliedTips().awaitTip(visibleSequence, Deadline.after(IDLE_INTERVAL));
+    if (applied.sequence() > visibleSequence) {
+      Tip confirmed = readMain(null).tip();
+      Tip current = quorum.getTip();
+      visibility.publishVisibleTip(
+          confirmed.sequence() <= current.sequence() ? confirmed : current);
+    }
+  }
+
+  private static Thread startLoop(String name, Runnable step) {
+    return Thread.ofVirtual()
+        .name(name)
+        .start(() -> {
+          while (!Thread.currentThread().isInterrupted()) {
+            try {
+              step.run();
+            } catch (PitonException _) {
+              // There is no leader, which requests and the status report.
+              LockSupport.parkNanos(Quorum.RETRY_INTERVAL.toNanos());
+            }
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.piton.systemtests.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.cluster.LocalCluster;
+import dev.piton.model.Changeset;
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Local reads on real nodes. On one machine 0 is a true minimum round trip, and 200 ms is false.
+ */
+class LocalReadsTest {
+  private static final byte[] NO_BODY = {};
+  private static TestCluster cluster;
+  private static HttpApi localHost;
+  private static HttpApi localRegion;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start("--regions", 2, "--hosts", 1);
+    localHost = cluster.getApi(cluster.getNodes("host").getLast());
+    localRegion = cluster.getApi(cluster.getNodes("region").getLast());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void noNodeShowsATipThatALaterReadLacks() throws Exception {
+    AtomicLong shownSequence = new AtomicLong();
+    AtomicLong readCount = new AtomicLong();
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    List<CompletableFuture<Void>> clients = new ArrayList<>();
+    for (String role : List.of("store", "central", "region", "host")) {
+      for (TestNode node : cluster.getNodes(role)) {
+        HttpApi api = cluster.getApi(node);
+        clients.add(
+            repeatWhile(
+                isRunning,
+                () -> {
+                  long expected = shownSequence.get();
+                  HttpResponse<byte[]> response = api.sendRequest("GET", "/v1/main", NO_BODY);
+                  if (response.statusCode() == 200) {
+                    long sequence =
+                        JsonMapper.shared().readTree(response.body()).get("sequence").asLong();
+                    assertThat(sequence).as(node.name()).isGreaterThanOrEqualTo(expected);
+                    shownSequence.accumulateAndGet(sequence, Math::max);
+                    readCount.incrementAndGet();
+                  }
+                  shownSequence.accumulateAndGet(
+                      api.getJson("/v1/status").get("sequence").asLong(), Math::max);
+                }));
+      }
+    }
+    for (int index = 0; index < 3; index++) {
+      clients.add(
+          repeatWhile(
+              isRunning, () -> shownSequence.accumulateAndGet(landFile(localHost), Math::max)));
+    }
+    try {
+      for (int round = 0; round < 2; round++) {
+        declareRoundTrip(Duration.ZERO);
+        waitForLocalReads(20);
+        declareRoundTrip(null);
+        long lastSequence = shownSequence.get() + 10;
+        Polling.waitUntil("lands without local reads", () -> shownSequence.get() > lastSequence);
+      }
+    } finally {
+      isRunning.set(false);
+      clients.forEach(CompletableFuture::join);
+    }
+    assertThat(readCount.get()).isGreaterThan(40);
+    assertThat(readLocalCount(cluster.getApi(cluster.getNodes("region").getFirst()))).isZero();
+  }
+
+  @Test
+  void regionThatIsCutOffStopsServingMainAndDelaysNoLand() throws IOException {
+    declareRoundTrip(Duration.ZERO);
+    waitForLocalReads(1);
+    ProcessHandle central = cluster.getProcess(cluster.getNodes("central").getFirst());
+    long sequence;
+    Signal.STOP.sendTo(central);
+    try {
+      sequence = landFile(cluster.getApi(cluster.findLeader()));
+      assertThat(localHost.sendRequest("GET", "/v1/main", NO_BODY).statusCode()).isEqualTo(503);
+    } finally {
+      Signal.CONT.sendTo(central);
+    }
+    waitForLocalReads(1);
+    assertThat(localHost.getJson("/v1/main").get("sequence").asLong()).isEqualTo(sequence);
+  }
+
+  @Test
+  void policySurvivesTheLeaderAndEveryNodeLearnsOfALand() throws IOException {
+    declareRoundTrip(Duration.ZERO);
+    TestNode leader = cluster.findLeader();
+    cluster.stopNode(leader, Signal.KILL);
+    cluster.startNode(leader);
+    cluster.waitUntilReady(leader);
+    waitForLocalReads(5);
+
+    long sequence = landFile(localHost);
+
+    for (String role : List.of("store", "central", "region")) {
+      for (TestNode node : cluster.getNodes(role)) {
+        HttpApi api = cluster.getApi(node);
+        Polling.waitUntil(
+            node.name(), () -> api.getJson("/v1/status").get("sequence").asLong() == sequence);
+        assertThat(api.getJson("/v1/show?rev=" + sequence).get("sequence").asLong())
+            .isEqualTo(sequence);
+      }
+    }
+  }
+
+  @Test
+  void falseDeclarationRaisesTheAlertAndLosesNoLand() throws IOException {
+    declareRoundTrip(null);
+    double contradictionCount = localRegion.readMetric("clock_contradictions_total");
+    declareRoundTrip(Duration.ofMillis(200));
+    for (int index = 0; index < 5; index++) {
+      long sequence = landFile(cluster.getApi());
+      assertThat(localHost.getJson("/v1/main").get("sequence").asLong()).isEqualTo(sequence);
+    }
+    assertThat(localRegion.readMetric("clock_contradictions_total"))
+        .isGreaterThan(contradictionCount);
+    declareRoundTrip(null);
+  }
+
+  /** Declares region 1, or with null no region, and waits until that is replicated. */
+  private static void declareRoundTrip(Duration roundTrip) throws IOException {
+    Map<Integer, Duration> regions = roundTrip == null ? Map.of() : Map.of(1, roundTrip);
+    LocalCluster files = LocalCluster.open(cluster.getDirectory());
+    for (TestNode store : cluster.getNodes("store")) {
+      files.updateConfig(store.name(), config -> config.withMinRoundTrips(regions));
+    }
+    for (TestNode store : cluster.getNodes("store")) {
+      Polling.waitUntil(
+          "the policy at " + store.name(),
+          () -> cluster.getApi(store).readMetric("local_read_regions") == regions.size());
+    }
+  }
+
+  private static void waitForLocalReads(int readCount) {
+    double expected = readLocalCount(localRegion) + readCount;
+    Polling.waitUntil(
+        "local reads",
+        () -> {
+          localHost.readTip();
+          return readLocalCount(localRegion) >= expected;
+        });
+  }
+
+  private static double readLocalCount(HttpApi region) {
+    return region.readMetric("main_reads_total", "source=\"local\"");
+  }
+
+  /** Repeats the land until it is acknowledged, and returns its sequence. */
+  private static long landFile(HttpApi api) {
+    Map<String, Object> change =
+        Changes.createChange(
+            Changeset.GENESIS_ID.toString(),
+            List.of(Map.of("path", UUID.randomUUID().toString(), "content", "text")));
+    return Polling.waitForValue(
+        "a land",
+        Polling.DEFAULT_TIMEOUT,
+        () -> Optional.of(api.postJson("/v1/land", change).get("sequence").asLong()));
+  }
+
+  private static CompletableFuture<Void> repeatWhile(AtomicBoolean isRunning, Runnable step) {
+    return CompletableFuture.runAsync(
+        () -> {
+          while (isRunning.get()) {
+            step.run();
+          }
+        },
+        Thread::startVirtualThread);
+  }
+}
