@@ -18,7 +18,7 @@ import java.util.Set;
 /** Reads and validates a node's TOML file; docs/configuration.md describes the keys. */
 public final class NodeConfigFile {
   /** Keeps a leader's wait at its takeover well below the timeout of a request. */
-  private static final int MAX_ROUND_TRIP_MILLIS = 500;
+  public static final int MAX_ROUND_TRIP_MILLIS = 500;
 
   private NodeConfigFile() {}
 

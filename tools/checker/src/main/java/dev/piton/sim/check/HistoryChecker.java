@@ -5,6 +5,7 @@ import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.Observation;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.order.ClockBounds;
@@ -116,7 +117,14 @@ public final class HistoryChecker {
     TimelineBuilder builder = new TimelineBuilder(model, reads, timeline);
     return record -> {
       switch (record) {
-        case Job job -> checkJob(job, windows.getWindow(job.call()), builder);
+        case Job job ->
+            checkJob(
+                job, windows.getWindow(job.call().startMicros(), job.call().endMicros()), builder);
+        case Observation observation ->
+            checkObservation(
+                observation,
+                windows.getWindow(observation.startMicros(), observation.endMicros()),
+                builder);
         case DraftRead read -> validators.forEach(validator -> validator.checkDraftRead(read));
         default -> builder.addRecord(record);
       }
@@ -135,6 +143,15 @@ public final class HistoryChecker {
     // A job that is wrong by itself would be reported again, as part of a cycle.
     if (violations.getTotalCount() == violationCount) {
       builder.addJob(job, window);
+    }
+  }
+
+  private void checkObservation(
+      Observation observation, TipWindow window, TimelineBuilder builder) {
+    long violationCount = violations.getTotalCount();
+    validators.forEach(validator -> validator.checkObservation(observation, window));
+    if (violations.getTotalCount() == violationCount) {
+      builder.addRecord(observation);
     }
   }
 

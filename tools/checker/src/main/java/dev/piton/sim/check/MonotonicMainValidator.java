@@ -2,6 +2,7 @@ package dev.piton.sim.check;
 
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.Observation;
 import dev.piton.sim.history.HistoryRecord.Read;
 
 /**
@@ -30,6 +31,23 @@ record MonotonicMainValidator(MainModel model, ReadModel reads, Violations viola
   public void checkMerge(Merge merge, TipWindow window) {
     if (merge.position() != null) {
       checkSequence(merge, merge.position().sequence(), window.min() + 1, window.max());
+    }
+  }
+
+  @Override
+  public void checkObservation(Observation observation, TipWindow window) {
+    long min = observation.source().isReadOfMain() ? window.min() : 0;
+    if (observation.sequence() < min || observation.sequence() > window.max()) {
+      violations.add(
+          Promise.MONOTONIC_MAIN,
+          "source=%s node=%s start_micros=%d: got sequence=%d; expected %d to %d"
+              .formatted(
+                  observation.source().getWireName(),
+                  observation.node(),
+                  observation.startMicros(),
+                  observation.sequence(),
+                  min,
+                  window.max()));
     }
   }
 

@@ -16,6 +16,9 @@ final class ObservedTips {
     if (record instanceof HistoryRecord.Job job && job.position() != null) {
       addObservation(job.call().endMicros(), job.position().sequence());
     }
+    if (record instanceof HistoryRecord.Observation observation) {
+      addObservation(observation.endMicros(), observation.sequence());
+    }
     if (record instanceof HistoryRecord.Watch watch) {
       watch.events().forEach(event -> addObservation(event.atMicros(), event.sequence()));
     }

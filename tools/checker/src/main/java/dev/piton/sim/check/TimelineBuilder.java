@@ -5,6 +5,7 @@ import dev.piton.sim.history.HistoryRecord.Audit;
 import dev.piton.sim.history.HistoryRecord.ClockProbe;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.Observation;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Watch;
@@ -24,6 +25,12 @@ record TimelineBuilder(MainModel model, ReadModel reads, Timeline timeline) {
   void addRecord(HistoryRecord record) {
     if (record instanceof Audit audit) {
       timeline.addMiss(AUDIT_OPERATION, audit.startMicros(), audit.tipSequence() + 1);
+    } else if (record instanceof Observation observation) {
+      String operation = observation.source().getWireName();
+      timeline.addObservation(operation, observation.endMicros(), observation.sequence());
+      if (observation.source().isReadOfMain()) {
+        timeline.addMiss(operation, observation.startMicros(), observation.sequence() + 1);
+      }
     } else if (record instanceof ClockProbe probe) {
       timeline.addProbe(probe);
     }

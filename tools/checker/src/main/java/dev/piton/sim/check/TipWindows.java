@@ -1,6 +1,5 @@
 package dev.piton.sim.check;
 
-import dev.piton.sim.history.HistoryRecord.Call;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -74,12 +73,12 @@ final class TipWindows {
         });
   }
 
-  TipWindow getWindow(Call call) {
+  TipWindow getWindow(long startMicros, long endMicros) {
     long seen =
         Math.max(
-            localObservations.getHighestBefore(call.startMicros()),
-            allObservations.getHighestBefore(call.startMicros() - clockErrorMicros));
-    Map.Entry<Long, Long> max = maxSequenceByMicros.floorEntry(call.endMicros());
+            localObservations.getHighestBefore(startMicros),
+            allObservations.getHighestBefore(startMicros - clockErrorMicros));
+    Map.Entry<Long, Long> max = maxSequenceByMicros.floorEntry(endMicros);
     return new TipWindow(
         Math.max(seen, importedCount), max == null ? importedCount : max.getValue());
   }

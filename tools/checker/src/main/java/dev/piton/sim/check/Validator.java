@@ -2,6 +2,7 @@ package dev.piton.sim.check;
 
 import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.Merge;
+import dev.piton.sim.history.HistoryRecord.Observation;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Watch;
 
@@ -15,6 +16,8 @@ interface Validator {
   default void checkMerge(Merge merge, TipWindow window) {}
 
   default void checkDraftRead(DraftRead read) {}
+
+  default void checkObservation(Observation observation, TipWindow window) {}
 
   default void checkWatch(Watch watch) {}
 }

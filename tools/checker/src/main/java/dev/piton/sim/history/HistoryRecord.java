@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.ScriptedEdit;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(name = "merge", value = HistoryRecord.Merge.class),
   @JsonSubTypes.Type(name = "draft_read", value = HistoryRecord.DraftRead.class),
   @JsonSubTypes.Type(name = "watch", value = HistoryRecord.Watch.class),
+  @JsonSubTypes.Type(name = "observation", value = HistoryRecord.Observation.class),
   @JsonSubTypes.Type(name = "fault", value = HistoryRecord.Fault.class),
   @JsonSubTypes.Type(name = "node_exit", value = HistoryRecord.NodeExit.class),
   @JsonSubTypes.Type(name = "clock_probe", value = HistoryRecord.ClockProbe.class),
@@ -156,6 +158,28 @@ public sealed interface HistoryRecord {
     }
   }
 
+  /** A response of {@code node} to a request outside the trace disclosed {@code sequence}. */
+  record Observation(String node, Source source, long startMicros, long endMicros, long sequence)
+      implements HistoryRecord {
+    /** The part of the API that disclosed the sequence. */
+    public enum Source {
+      MAIN,
+      REBASE,
+      SEQUENCE,
+      STATUS,
+      LAST_KNOWN;
+
+      /** Whether the sequence must be main's tip. Any other source may be behind main. */
+      public boolean isReadOfMain() {
+        return this == MAIN || this == REBASE;
+      }
+
+      public String getWireName() {
+        return name().toLowerCase(Locale.ROOT);
+      }
+    }
+  }
+
   /** A fault, from when it took effect until it was undone. */
   record Fault(
       long startMicros,
@@ -180,8 +204,13 @@ public sealed interface HistoryRecord {
       String reference, long clockId, long sendMicros, long referenceMicros, long receiveMicros)
       implements HistoryRecord {}
 
-  /** A node's counters since its start. */
-  record Sample(long atMicros, String node, String tier, Map<String, Double> counters)
+  /** A node's counters since its start. {@code region} is null for a source that is not a node. */
+  record Sample(
+      long atMicros,
+      String node,
+      String tier,
+      @Nullable Integer region,
+      Map<String, Double> counters)
       implements HistoryRecord {}
 
   /** One changeset of main, as read after the replay. */
@@ -197,7 +226,18 @@ public sealed interface HistoryRecord {
    * @param startMicros time 0 of the trace; equal on all machines of one run
    * @param traceJobCount the jobs of the whole trace, on all machines
    * @param setup how the run was configured, for the report
+   * @param hasLocalReads whether a store was known to declare a region at {@code startMicros}
    */
-  record End(long startMicros, long durationMicros, long traceJobCount, Map<String, String> setup)
-      implements HistoryRecord {}
+  record End(
+      long startMicros,
+      long durationMicros,
+      long traceJobCount,
+      Map<String, String> setup,
+      boolean hasLocalReads)
+      implements HistoryRecord {
+    public End(
+        long startMicros, long durationMicros, long traceJobCount, Map<String, String> setup) {
+      this(startMicros, durationMicros, traceJobCount, setup, false);
+    }
+  }
 }

@@ -13,6 +13,7 @@ import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.NodeExit;
+import dev.piton.sim.history.HistoryRecord.Observation;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Sample;
@@ -55,6 +56,7 @@ public final class ReportBuilder {
   private End run = new End(0, 0, 0, Map.of());
   private Timeline timeline = new Timeline(run);
   private long lastAuditMicros;
+  private boolean hasLocalReads;
 
   private ReportBuilder() {}
 
@@ -73,12 +75,15 @@ public final class ReportBuilder {
     switch (record) {
       case End end when end.startMicros() > run.startMicros() -> {
         run = end;
+        hasLocalReads = end.hasLocalReads();
         timeline = new Timeline(end);
         setup.clear();
         setup.putAll(end.setup());
       }
-      case End end when end.startMicros() == run.startMicros() ->
-          end.setup().forEach(setup::putIfAbsent);
+      case End end when end.startMicros() == run.startMicros() -> {
+        end.setup().forEach(setup::putIfAbsent);
+        hasLocalReads |= end.hasLocalReads();
+      }
       case Audit audit -> lastAuditMicros = Math.max(lastAuditMicros, audit.startMicros());
       case NodeExit exit -> nodeExits.add(exit);
       case Fault fault -> faults.add(new FaultImpact(fault));
@@ -93,6 +98,8 @@ public final class ReportBuilder {
       addCount("draft_read", read.call().outcome().getWireName());
     } else if (record instanceof ClockProbe probe) {
       addCount("clock_probe", probe.reference());
+    } else if (record instanceof Observation observation) {
+      addCount("observation", observation.source().getWireName());
     } else if (record instanceof Sample sample) {
       timeline.addSample(sample);
     }
@@ -221,10 +228,18 @@ public final class ReportBuilder {
         landRequest.toLatency(),
         startDelay.toLatency(),
         counts,
+        summarizeLocalReads(),
         faults.stream().map(impact -> impact.toResult(run.startMicros())).toList(),
         result.clockOffsets(),
         timeline.getTierRates(),
         timeline.listIntervals());
+  }
+
+  private Report.LocalReads summarizeLocalReads() {
+    Map<String, Report.MainReads> mainReads = timeline.getMainReadsByRegion();
+    return new Report.LocalReads(
+        hasLocalReads || mainReads.values().stream().anyMatch(reads -> reads.localCount() > 0),
+        mainReads);
   }
 
   private List<String> listFailures(long jobCount, long answerCount) {

@@ -21,6 +21,10 @@ final class TierCounters {
         });
   }
 
+  double getTotal(String tier, String counter) {
+    return totalsByTier.getOrDefault(tier, Map.of()).getOrDefault(counter, 0.0);
+  }
+
   /** Returns each counter as a rate, CPU time as cores, and the hit rate of cache tiers. */
   Map<String, Map<String, Double>> toRates(double seconds) {
     Map<String, Map<String, Double>> ratesByTier = new TreeMap<>();

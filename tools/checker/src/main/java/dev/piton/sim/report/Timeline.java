@@ -1,5 +1,6 @@
 package dev.piton.sim.report;
 
+import dev.piton.sim.history.Counters;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryRecord.Job;
 import dev.piton.sim.history.HistoryRecord.Sample;
@@ -22,6 +23,7 @@ final class Timeline {
   private final Map<Long, Bucket> buckets = new TreeMap<>();
   private final Map<String, Sample> previousSamples = new HashMap<>();
   private final TierCounters totals = new TierCounters();
+  private final Map<Integer, TierCounters> totalsByRegion = new TreeMap<>();
 
   Timeline(End run) {
     startMicros = run.startMicros();
@@ -52,6 +54,11 @@ final class Timeline {
       long middleMicros = previous.atMicros() + spanMicros * (2 * index + 1) / (2 * secondCount);
       if (middleMicros < startMicros + durationSeconds * 1_000_000) {
         totals.addIncrease(previous, sample, 1.0 / secondCount);
+        if (sample.region() != null) {
+          totalsByRegion
+              .computeIfAbsent(sample.region(), _ -> new TierCounters())
+              .addIncrease(previous, sample, 1.0 / secondCount);
+        }
         getBucket(middleMicros).counters().addIncrease(previous, sample, 1.0 / secondCount);
       }
     }
@@ -59,6 +66,23 @@ final class Timeline {
 
   Map<String, Map<String, Double>> getTierRates() {
     return totals.toRates((double) durationSeconds);
+  }
+
+  Map<String, Report.MainReads> getMainReadsByRegion() {
+    Map<String, Report.MainReads> readsByRegion = new TreeMap<>();
+    totalsByRegion.forEach((region, counters) -> {
+      long localCount = Math.round(counters.getTotal("region", Counters.LOCAL_MAIN_READS));
+      long upstreamCount = Math.round(counters.getTotal("region", Counters.UPSTREAM_MAIN_READS));
+      if (localCount + upstreamCount > 0) {
+        readsByRegion.put(
+            region.toString(),
+            new Report.MainReads(
+                localCount,
+                upstreamCount,
+                TierCounters.round((double) localCount / (localCount + upstreamCount))));
+      }
+    });
+    return readsByRegion;
   }
 
   List<Interval> listIntervals() {

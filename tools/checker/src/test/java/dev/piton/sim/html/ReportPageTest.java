@@ -82,6 +82,7 @@ class ReportPageTest {
         ANSWERED,
         ANSWERED,
         Map.of(text, Map.of(text, 1L)),
+        new Report.LocalReads(false, Map.of()),
         List.of(new FaultResult(1000, 9000, text, text, List.of(text), null, 5.0, 7, operations)),
         List.of(),
         tiers,

@@ -6,6 +6,7 @@ import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
 import dev.piton.cluster.NodeLauncher;
+import dev.piton.config.NodeConfigFile;
 import dev.piton.config.Role;
 import dev.piton.git.GitImporter;
 import dev.piton.git.ImportProgress;
@@ -14,6 +15,7 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import dev.piton.sim.GitRepositories;
+import dev.piton.sim.OptionRanges;
 import dev.piton.sim.history.Counters;
 import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryWriter;
@@ -21,24 +23,26 @@ import dev.piton.sim.network.SimulatedNetwork;
 import dev.piton.sim.run.CounterSampler;
 import dev.piton.sim.run.JobRunner;
 import dev.piton.sim.run.MainAudit;
-import dev.piton.sim.run.NativeTools;
+import dev.piton.sim.run.MainObserver;
+import dev.piton.sim.run.NodeMonitor;
 import dev.piton.sim.run.ProcessReadExecutor;
 import dev.piton.sim.run.SdkReadExecutor;
 import dev.piton.sim.run.SimulatedHost;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.run.WarmUp;
+import dev.piton.sim.trace.FaultTarget;
 import dev.piton.sim.trace.TraceEvent;
-import dev.piton.sim.trace.TraceEvent.FaultAction;
 import dev.piton.sim.trace.TraceSummary;
 import dev.piton.sim.trace.VoterChange;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,17 +88,10 @@ public final class LocalSimulation {
     this.progress = progress;
     cluster = LocalCluster.create(options.workDirectory().resolve("cluster"), createShape());
     NodeLauncher launcher = ClusterProcesses.createLauncher(options.executable());
-    boolean hasDiskFault =
-        summary.getFaults().stream()
-            .map(TraceEvent.Fault::action)
-            .anyMatch(
-                action -> action == FaultAction.HANG_DISK || action == FaultAction.FAIL_WRITEBACK);
-    Path diskFaultLibrary =
-        hasDiskFault ? NativeTools.findTool(options.executable(), "piton-disk-faults.so") : null;
     List<LocalNode> stores = cluster.getNodes(Role.STORE);
     for (LocalNode node : cluster.getNodes()) {
       (stores.indexOf(node) < options.storeCount() ? nodes : spareStores)
-          .add(NodeProcess.create(cluster, launcher, node, diskFaultLibrary));
+          .add(NodeProcess.create(cluster, launcher, node, summary.getFaults()));
     }
   }
 
@@ -102,11 +99,7 @@ public final class LocalSimulation {
   public static void runSimulation(SimulationOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     TraceSummary summary = TraceSummary.of(options.trace());
-    if (options.maxRateP99() != null && !summary.getFaults().isEmpty()) {
-      throw PitonException.invalidRequest(
-          "trace=%s has fault_count=%d; a search for the highest rate needs a trace without faults"
-              .formatted(options.trace(), summary.getFaults().size()));
-    }
+    checkOptions(options, summary);
     String branch = GitRepositories.findBranch(options.repository());
     LocalSimulation simulation = new LocalSimulation(options, summary, progress);
     try (SimulatedNetwork network = new SimulatedNetwork();
@@ -119,6 +112,43 @@ public final class LocalSimulation {
         ClusterProcesses.killCluster(simulation.cluster);
       }
     }
+  }
+
+  private static void checkOptions(SimulationOptions options, TraceSummary summary) {
+    if (options.maxRateP99() != null && !summary.getFaults().isEmpty()) {
+      throw PitonException.invalidRequest(
+          "trace=%s has fault_count=%d; a search for the highest rate needs a trace without faults"
+              .formatted(options.trace(), summary.getFaults().size()));
+    }
+    for (TraceEvent.Fault fault : summary.getFaults()) {
+      if (fault.action().affectsClock()
+          && fault.target().kind() == FaultTarget.Kind.HOST
+          && !options.jobMode().usesProcesses()) {
+        throw PitonException.invalidRequest(
+            "action=%s on target=%s needs --jobs process or container, since packed hosts share the simulator's clocks"
+                .formatted(fault.describeAction(), fault.target()));
+      }
+    }
+    if (usesLocalReads(options, summary)) {
+      options
+          .localReads()
+          .getMinRoundTrips(options.delays())
+          .values()
+          .forEach(roundTrip ->
+              OptionRanges.checkRange(
+                  "min_round_trip_ms",
+                  roundTrip.toMillis(),
+                  0,
+                  NodeConfigFile.MAX_ROUND_TRIP_MILLIS));
+    } else if (options.localReads().declaredRoundTrip() != null) {
+      throw PitonException.invalidRequest(
+          "--declared-round-trip needs --local-reads, or a trace with action=switch-local-reads");
+    }
+  }
+
+  private static boolean usesLocalReads(SimulationOptions options, TraceSummary summary) {
+    return options.localReads().isEnabled()
+        || summary.getFaults().stream().anyMatch(fault -> fault.localReadSwitch() != null);
   }
 
   private ClusterShape createShape() {
@@ -156,6 +186,22 @@ public final class LocalSimulation {
     progress.accept("Starting " + nodes.size() + " nodes");
     StoreMembership membership =
         new StoreMembership(cluster, nodes.subList(0, options.storeCount()), spareStores);
+    Map<Integer, Duration> minRoundTrips = options.localReads().getMinRoundTrips(options.delays());
+    if (usesLocalReads(options, summary)) {
+      // Without the delays, the declaration would be false during the import and the warm-up.
+      wiring.network().setRegionDelays(options.delays());
+      setup.put(
+          "local_reads",
+          "%s at the start; the declared minimum round trips are %s ms"
+              .formatted(
+                  options.localReads().isEnabled() ? "on" : "off",
+                  minRoundTrips.values().stream().map(Duration::toMillis).toList()));
+    }
+    if (options.localReads().isEnabled()) {
+      for (LocalNode store : cluster.getNodes(Role.STORE)) {
+        cluster.updateConfig(store.name(), config -> config.withMinRoundTrips(minRoundTrips));
+      }
+    }
     for (NodeProcess node : nodes) {
       node.startIfStopped();
     }
@@ -163,16 +209,17 @@ public final class LocalSimulation {
     setup.put("machine", MachineResources.describeMachine());
     setup.put(
         "cluster",
-        "%d stores, %d central caches, 3 regions of %d caches, %d ms apart; TLS and fsync on"
+        "%d stores, %d central caches, 3 regions of %d caches, %s; TLS and fsync on"
             .formatted(
                 options.storeCount(),
                 options.centralCount(),
                 options.cachesPerRegion(),
-                options.roundTrip().toMillis()));
+                options.delays().describeDelays()));
     try (PitonClient stores =
             PitonClient.connect(ClusterProcesses.listStoreUrls(cluster), cluster.getToken());
         HostFleet fleet = new HostFleet(wiring);
-        FaultInjector faults = new FaultInjector(wiring, nodes, membership, fleet, history);
+        FaultInjector faults =
+            new FaultInjector(wiring, nodes, membership, minRoundTrips, fleet, history);
         ProcessReadExecutor processes =
             new ProcessReadExecutor(
                 options.executable(),
@@ -203,15 +250,36 @@ public final class LocalSimulation {
       TraceReplay replay =
           new TraceReplay(options, summary, runner, fleet, faults, history, progress);
       List<CounterSampler.Source> sources = listCounterSources(fleet, wiring.network());
-      End end =
-          maxP99 == null
-              ? replay.replayOnce(sources, setup)
-              : replay.findMaxRate(maxP99, sources, setup);
+      End end;
+      try (MainObserver observer =
+          options.localReads().observesMain() ? startObserver(history) : null) {
+        end =
+            maxP99 == null
+                ? replay.replayOnce(sources, setup)
+                : replay.findMaxRate(maxP99, sources, setup);
+        if (observer != null) {
+          observer.finishObservations();
+        }
+      }
       MainAudit.auditMain(stores, history, importedCount);
       runner.auditDrafts(stores);
       faults.recordNodeExits(nodes);
       history.writeRecord(end);
     }
+  }
+
+  /** Observes every server, and the first host process of each region. */
+  private MainObserver startObserver(HistoryWriter history)
+      throws IOException, InterruptedException {
+    Set<Integer> hostRegions = new HashSet<>();
+    Map<String, NodeMonitor> monitors = new LinkedHashMap<>();
+    for (NodeProcess node : nodes) {
+      if (node.node().role() != Role.HOST || hostRegions.add(node.node().region())) {
+        monitors.put(node.getName(), node.getMonitor());
+      }
+    }
+    setup.put("observers", monitors.size() + " nodes are polled for main, which adds load");
+    return new MainObserver(monitors, nodes.getFirst().getMonitor(), history);
   }
 
   private long importRepository(PitonClient stores, String branch)
@@ -290,7 +358,7 @@ public final class LocalSimulation {
       int fastHostCount =
           Math.min(hosts.size(), Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 3, 12));
       WarmUp.runLoad(runner, hosts.subList(0, fastHostCount), options.warmUp().dividedBy(2));
-      network.setRoundTrip(options.roundTrip());
+      network.setRegionDelays(options.delays());
       WarmUp.runLoad(runner, hosts, options.warmUp().dividedBy(2));
     } finally {
       packedHosts.forEach(PackedHost::close);
@@ -303,7 +371,11 @@ public final class LocalSimulation {
     for (NodeProcess node : nodes) {
       sources.add(
           new CounterSampler.Source(
-              node.getName(), node.node().role().getWireName(), node.getMonitor()::readCounters));
+              node.getName(),
+              node.node().role().getWireName(),
+              node.node().region(),
+              node.getMonitor()::readCounters,
+              Duration.ofSeconds(1)));
     }
     if (!options.jobMode().usesProcesses()) {
       sources.add(

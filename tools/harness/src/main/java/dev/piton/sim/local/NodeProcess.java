@@ -4,15 +4,19 @@ import dev.piton.api.Deadline;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
 import dev.piton.cluster.NodeLauncher;
+import dev.piton.cluster.ProcessState;
 import dev.piton.config.Role;
 import dev.piton.io.FileOperations;
 import dev.piton.sim.run.FileTrees;
+import dev.piton.sim.run.NativeTools;
 import dev.piton.sim.run.NodeMonitor;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -22,26 +26,61 @@ import org.jspecify.annotations.Nullable;
  * A node of the local cluster. The cluster tracks its process by id and start time.
  *
  * @param disk null unless the trace has a disk fault
+ * @param clock null unless the trace has a clock fault
  */
 record NodeProcess(
-    LocalCluster cluster, NodeLauncher launcher, LocalNode node, @Nullable FaultyDisk disk)
+    LocalCluster cluster,
+    NodeLauncher launcher,
+    LocalNode node,
+    @Nullable FaultyDisk disk,
+    @Nullable FaultyClock clock)
     implements FaultSubject {
   private static final int CORRUPTED_FILE_COUNT = 3;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** Preloads {@code diskFaultLibrary} into the node, unless it is null. */
+  /** Preloads into the node the libraries that {@code faults} need. */
   static NodeProcess create(
-      LocalCluster cluster, NodeLauncher launcher, LocalNode node, @Nullable Path diskFaultLibrary)
+      LocalCluster cluster, NodeLauncher launcher, LocalNode node, List<TraceEvent.Fault> faults)
       throws IOException {
-    if (diskFaultLibrary == null) {
-      return new NodeProcess(cluster, launcher, node, null);
+    List<Map<String, String>> variableSets = new ArrayList<>();
+    FaultyDisk disk = null;
+    if (faults.stream().anyMatch(fault -> fault.action().affectsDisk())) {
+      disk =
+          FaultyDisk.create(
+              NativeTools.findTool(launcher.executable(), "piton-disk-faults.so"),
+              node.dataDirectory());
+      variableSets.add(disk.getVariables());
     }
-    FaultyDisk disk = FaultyDisk.create(diskFaultLibrary, node.dataDirectory());
+    FaultyClock clock = null;
+    if (faults.stream().anyMatch(fault -> fault.action().affectsClock())) {
+      clock =
+          FaultyClock.create(
+              NativeTools.findTool(launcher.executable(), "piton-clock-faults.so"),
+              Path.of(node.dataDirectory() + ".clock"));
+      variableSets.add(clock.getVariables());
+    }
     Map<String, String> environment = new HashMap<>(launcher.environment());
-    environment.putAll(disk.getVariables());
+    for (Map<String, String> variables : variableSets) {
+      variables.forEach((name, value) ->
+          environment.merge(
+              name,
+              value,
+              (previous, _) -> name.equals("LD_PRELOAD") ? previous + ":" + value : value));
+    }
     return new NodeProcess(
-        cluster, new NodeLauncher(launcher.executable(), environment), node, disk);
+        cluster, new NodeLauncher(launcher.executable(), environment), node, disk, clock);
+  }
+
+  FaultyClock getClock() {
+    return Objects.requireNonNull(clock);
+  }
+
+  /** Returns once the kernel has stopped the node after {@link #pause}, or the node has exited. */
+  void waitUntilPaused() throws InterruptedException {
+    while (cluster.getNode(node.name()).readProcessState() == ProcessState.RUNNING) {
+      Thread.sleep(1);
+    }
   }
 
   FaultyDisk getDisk() {

@@ -1,6 +1,7 @@
 package dev.piton.sim.local;
 
 import dev.piton.model.PitonException;
+import dev.piton.sim.network.RegionDelays;
 import dev.piton.sim.run.JobMode;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +26,8 @@ public record SimulationOptions(
     int storeCount,
     int centralCount,
     int cachesPerRegion,
-    Duration roundTrip,
+    RegionDelays delays,
+    LocalReadOptions localReads,
     Duration warmUp,
     JobMode jobMode,
     @Nullable Long hostCacheBytes,
@@ -35,12 +37,12 @@ public record SimulationOptions(
       throw PitonException.invalidRequest(
           "max-rate-p99=" + maxRateP99.toMillis() + " is not positive");
     }
-    if (roundTrip.isNegative()
+    if (delays.roundTrip().isNegative()
         || warmUp.isNegative()
         || (hostCacheBytes != null && hostCacheBytes <= 0)) {
       throw PitonException.invalidRequest(
           "round_trip_ms=%d, warm_up_seconds=%d and host_cache_bytes=%s must not be negative"
-              .formatted(roundTrip.toMillis(), warmUp.toSeconds(), hostCacheBytes));
+              .formatted(delays.roundTrip().toMillis(), warmUp.toSeconds(), hostCacheBytes));
     }
   }
 }

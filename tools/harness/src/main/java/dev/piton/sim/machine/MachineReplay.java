@@ -117,12 +117,14 @@ public final class MachineReplay {
                 + " s of reads and merges unrelated to the trace, checked but not timed");
       }
       RunClock.sleepUntil(machine.getEndMicros() + 1_500_000);
+      NodeConfig.Raft raft = machine.config.raft();
       history.writeRecord(
           new End(
               machine.startMicros,
               machine.totals.durationMicros(),
               machine.totals.jobCount(),
-              setup));
+              setup,
+              raft != null && !raft.minRoundTrips().isEmpty()));
     }
     return machine.jobs.size();
   }
@@ -210,6 +212,7 @@ public final class MachineReplay {
           new CounterSampler.Source(
               config.name(),
               tier,
+              config.region(),
               new NodeMonitor(getLoopbackUrl(), options.token())::readCounters,
               Duration.ofSeconds(jobs.isEmpty() ? 1 : HOST_SCRAPE_PERIOD_SECONDS)));
     }

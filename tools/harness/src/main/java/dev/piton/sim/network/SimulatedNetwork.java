@@ -35,11 +35,15 @@ public final class SimulatedNetwork implements AutoCloseable {
   private final Map<Route, NetworkLink> links = new HashMap<>();
   private final List<BiPredicate<Endpoint, Endpoint>> blockedPaths = new CopyOnWriteArrayList<>();
   private final LongAdder crossRegionBytes = new LongAdder();
-  private volatile long crossRegionDelayNanos;
+  private volatile RegionDelays regionDelays = RegionDelays.ofRoundTrip(Duration.ZERO);
 
   /** Sets the round trip between any two regions; it starts at zero. */
   public void setRoundTrip(Duration roundTrip) {
-    crossRegionDelayNanos = roundTrip.toNanos() / 2;
+    setRegionDelays(RegionDelays.ofRoundTrip(roundTrip));
+  }
+
+  public void setRegionDelays(RegionDelays regionDelays) {
+    this.regionDelays = regionDelays;
   }
 
   public long getCrossRegionBytes() {
@@ -105,9 +109,10 @@ public final class SimulatedNetwork implements AutoCloseable {
 
     @Override
     public long getDelayNanos(boolean isForward) {
-      long nanos = from.region() == to.region() ? 0 : crossRegionDelayNanos;
+      Endpoint sender = isForward ? from : to;
+      long nanos = regionDelays.getDelayNanos(sender.region(), (isForward ? to : from).region());
       for (Delay delay : delays) {
-        nanos += delay.isSender().test(isForward ? from : to) ? delay.nanos() : 0;
+        nanos += delay.isSender().test(sender) ? delay.nanos() : 0;
       }
       return nanos;
     }

@@ -9,9 +9,10 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes every source's counters to the history, once in its period . A source that is down is
+ * Writes every source's counters to the history, once in its period. A source that is down is
  * skipped.
  */
 public final class CounterSampler implements AutoCloseable {
@@ -21,10 +22,11 @@ public final class CounterSampler implements AutoCloseable {
     Map<String, Double> readCounters() throws IOException;
   }
 
-  /** One node, or anything else that is counted. */
-  public record Source(String name, String tier, CounterReader reader, Duration period) {
+  /** One node, or with a null {@code region} anything else that is counted. */
+  public record Source(
+      String name, String tier, @Nullable Integer region, CounterReader reader, Duration period) {
     public Source(String name, String tier, CounterReader reader) {
-      this(name, tier, reader, Duration.ofSeconds(1));
+      this(name, tier, null, reader, Duration.ofSeconds(1));
     }
   }
 
@@ -52,7 +54,8 @@ public final class CounterSampler implements AutoCloseable {
         RunClock.sleepUntil(dueMicros);
         Map<String, Double> counters = source.reader().readCounters();
         history.writeRecord(
-            new Sample(RunClock.readMicros(), source.name(), source.tier(), counters));
+            new Sample(
+                RunClock.readMicros(), source.name(), source.tier(), source.region(), counters));
       } catch (IOException nodeIsDown) {
         if (Thread.currentThread().isInterrupted()) {
           return;

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 
 /** One merge of a trace: reads its files at the base, edits them, and lands. Not thread-safe. */
 final class MergeAttempt {
-  private static final String AUTHOR = "Simulator <simulator@example.com>";
+  static final String AUTHOR = "Simulator <simulator@example.com>";
   private static final int MAX_INLINE_FILE_BYTES = 1 << 20;
   private static final int MAX_INLINE_TOTAL_BYTES = 16 << 20;
   private static final int UPLOAD_BATCH_BYTES = 8 << 20;

@@ -18,9 +18,12 @@ import java.util.regex.Pattern;
 public record NodeMonitor(URI url, String token) {
   private static final int TIMEOUT_MILLIS = 900;
   private static final Pattern SERIES =
-      Pattern.compile("(piton_\\w+_total)\\{(?:.*\\bresult=\"(\\w+)\")?.* (\\S+)");
+      Pattern.compile("(piton_\\w+_total)\\{(?:.*\\b(?:result|source)=\"(\\w+)\")?.* (\\S+)");
 
-  /** By metric name, followed by its result label if it has one. Other labels are summed over. */
+  /**
+   * By metric name, optionally followed by its result or source label. Other labels are summed
+   * over.
+   */
   private static final Map<String, String> COUNTER_BY_METRIC =
       Map.ofEntries(
           Map.entry("piton_cpu_seconds_total", Counters.CPU_SECONDS),
@@ -32,6 +35,8 @@ public record NodeMonitor(URI url, String token) {
           Map.entry("piton_cache_lookups_total/miss", Counters.OBJECT_MISSES),
           Map.entry("piton_upstream_requests_total", Counters.UPSTREAM_REQUESTS),
           Map.entry("piton_upstream_objects_total", Counters.UPSTREAM_OBJECTS),
+          Map.entry("piton_main_reads_total/local", Counters.LOCAL_MAIN_READS),
+          Map.entry("piton_main_reads_total/upstream", Counters.UPSTREAM_MAIN_READS),
           Map.entry("piton_land_batches_total", "land_batches"),
           Map.entry("piton_land_swaps_total", "land_swaps"),
           Map.entry("piton_store_fetched_objects_total", "fetched_objects"),
@@ -39,7 +44,7 @@ public record NodeMonitor(URI url, String token) {
 
   public boolean isLeader() {
     try {
-      return SimJson.MAPPER.readTree(get("/v1/status")).path("leader").asBoolean(false);
+      return SimJson.MAPPER.readTree(readBody("/v1/status")).path("leader").asBoolean(false);
     } catch (IOException _) {
       return false;
     }
@@ -48,7 +53,7 @@ public record NodeMonitor(URI url, String token) {
   /** Whether the node answers, ready or not. */
   public boolean isListening() {
     try {
-      return !get("/v1/status").isEmpty();
+      return !readBody("/v1/status").isEmpty();
     } catch (IOException _) {
       return false;
     }
@@ -56,12 +61,12 @@ public record NodeMonitor(URI url, String token) {
 
   public Map<String, Double> readCounters() throws IOException {
     Map<String, Double> counters = new HashMap<>();
-    for (String line : get("/metrics").lines().toList()) {
+    for (String line : readBody("/metrics").lines().toList()) {
       Matcher series = SERIES.matcher(line);
       if (series.matches()) {
         String counter =
-            COUNTER_BY_METRIC.get(
-                series.group(1) + (series.group(2) == null ? "" : "/" + series.group(2)));
+            COUNTER_BY_METRIC.getOrDefault(
+                series.group(1) + "/" + series.group(2), COUNTER_BY_METRIC.get(series.group(1)));
         if (counter != null) {
           counters.merge(counter, Double.parseDouble(series.group(3)), Double::sum);
         }
@@ -70,14 +75,18 @@ public record NodeMonitor(URI url, String token) {
     return counters;
   }
 
-  private String get(String path) throws IOException {
-    HttpURLConnection connection =
-        (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
-    connection.setConnectTimeout(TIMEOUT_MILLIS);
-    connection.setReadTimeout(TIMEOUT_MILLIS);
-    connection.setRequestProperty("Authorization", "Bearer " + token);
-    try (InputStream body = connection.getInputStream()) {
+  private String readBody(String path) throws IOException {
+    try (InputStream body = openConnection(path, TIMEOUT_MILLIS).getInputStream()) {
       return new String(body.readAllBytes(), UTF_8);
     }
+  }
+
+  HttpURLConnection openConnection(String path, int timeoutMillis) throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection) url.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout(timeoutMillis);
+    connection.setReadTimeout(timeoutMillis);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    return connection;
   }
 }

@@ -9,8 +9,10 @@ import dev.piton.sim.generate.RepositoryShape;
 import dev.piton.sim.generate.TraceGenerator;
 import dev.piton.sim.generate.TraceShape;
 import dev.piton.sim.generate.Workload;
+import dev.piton.sim.local.LocalReadOptions;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
+import dev.piton.sim.network.RegionDelays;
 import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
@@ -67,7 +69,8 @@ public final class DemoCommand implements Subcommand {
               3,
               1,
               1,
-              ROUND_TRIP,
+              RegionDelays.ofRoundTrip(ROUND_TRIP),
+              LocalReadOptions.OFF,
               WARM_UP,
               JobMode.SDK,
               null,

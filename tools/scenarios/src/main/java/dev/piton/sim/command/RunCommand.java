@@ -3,8 +3,11 @@ package dev.piton.sim.command;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.git.JgitEnvironment;
+import dev.piton.sim.InvalidInputException;
+import dev.piton.sim.local.LocalReadOptions;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
+import dev.piton.sim.network.RegionDelays;
 import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
@@ -13,9 +16,13 @@ import dev.piton.sim.run.JobMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +35,7 @@ import picocli.CommandLine.Option;
     footer = "%nThe exit code is 0 only if no promise was broken and enough jobs got an answer.")
 final class RunCommand implements Subcommand {
   private static final boolean IS_LARGE_MACHINE = Runtime.getRuntime().availableProcessors() >= 8;
+  private static final Pattern ONE_WAY_DELAYS = Pattern.compile("([0-9]{1,4})/([0-9]{1,4})");
 
   @Option(
       names = "--repository",
@@ -58,6 +66,32 @@ final class RunCommand implements Subcommand {
 
   @Option(names = "--round-trip", paramLabel = "MS", description = "Between regions (default: 80).")
   int roundTripMillis = 80;
+
+  @Option(
+      names = "--one-way-delays",
+      paramLabel = "REGION=UP/DOWN",
+      split = ",",
+      description =
+          "Replaces --round-trip for region 1 or 2: the milliseconds toward the stores and back, such as 1=30/50.")
+  Map<Integer, String> oneWayDelays = new HashMap<>();
+
+  @Option(
+      names = "--local-reads",
+      description =
+          "Declare each remote region's round trip as its minimum, which turns on reads of main inside the region.")
+  boolean hasLocalReads;
+
+  @Option(
+      names = "--declared-round-trip",
+      paramLabel = "MS",
+      description = "The minimum that the remote regions declare instead, even if it is false.")
+  @Nullable Integer declaredRoundTripMillis;
+
+  @Option(
+      names = "--observe-main",
+      description =
+          "Also poll the nodes' status, sequence numbers, main and rebases, and check every read against the results.")
+  boolean observesMain;
 
   @Option(names = "--stores", paramLabel = "N", description = "Default: 5, or 3 below 8 cores.")
   int storeCount = IS_LARGE_MACHINE ? 5 : 3;
@@ -122,7 +156,13 @@ final class RunCommand implements Subcommand {
               storeCount,
               centralCount,
               cachesPerRegion,
-              Duration.ofMillis(roundTripMillis),
+              parseDelays(),
+              new LocalReadOptions(
+                  hasLocalReads,
+                  declaredRoundTripMillis == null
+                      ? null
+                      : Duration.ofMillis(declaredRoundTripMillis),
+                  observesMain),
               Duration.ofSeconds(warmUpSeconds),
               jobMode,
               hostCacheMebibytes == null ? null : (long) hostCacheMebibytes << 20,
@@ -133,5 +173,23 @@ final class RunCommand implements Subcommand {
           ReportBuilder.buildReport(repository, List.of(historyFile), ClockBounds.SINGLE_CLOCK);
       output.publishReport(invocation, report, ReportText.formatSummary(report));
     }
+  }
+
+  private RegionDelays parseDelays() {
+    Map<Integer, RegionDelays.OneWayDelays> paths = new HashMap<>();
+    oneWayDelays.forEach((region, text) -> {
+      Matcher millis = ONE_WAY_DELAYS.matcher(text);
+      if (!millis.matches()) {
+        throw new InvalidInputException(
+            "one-way-delays=%d=%s is not REGION=UP/DOWN with 0 to 9999 ms each"
+                .formatted(region, text));
+      }
+      paths.put(
+          region,
+          new RegionDelays.OneWayDelays(
+              Duration.ofMillis(Long.parseLong(millis.group(1))),
+              Duration.ofMillis(Long.parseLong(millis.group(2)))));
+    });
+    return new RegionDelays(Duration.ofMillis(roundTripMillis), paths);
   }
 }

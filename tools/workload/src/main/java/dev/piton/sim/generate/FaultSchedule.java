@@ -5,6 +5,7 @@ import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceEvent.Direction;
 import dev.piton.sim.trace.TraceEvent.FaultAction;
 import dev.piton.sim.trace.VoterChange;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -13,6 +14,13 @@ import java.util.SplittableRandom;
 final class FaultSchedule {
   private static final int FIRST_FAULT_SECOND = 3;
   private static final int FAULT_PERIOD_SECONDS = 12;
+
+  /** A change to either list changes the trace of every seed. */
+  static final List<FaultAction> ACTIONS =
+      List.copyOf(EnumSet.range(FaultAction.KILL, FaultAction.CHANGE_VOTERS));
+
+  private static final List<FaultTarget.Kind> TARGET_KINDS =
+      List.copyOf(EnumSet.range(FaultTarget.Kind.STORE_LEADER, FaultTarget.Kind.HOST));
 
   private final SplittableRandom random;
   private final int hostCount;
@@ -28,7 +36,7 @@ final class FaultSchedule {
     if (second < nextFaultSecond || second + FAULT_PERIOD_SECONDS / 2 >= endSecond) {
       return Optional.empty();
     }
-    FaultAction action = pickUniform(List.of(FaultAction.values()));
+    FaultAction action = pickUniform(ACTIONS);
     // These two restart stores several times.
     int periodCount =
         switch (action) {
@@ -51,7 +59,9 @@ final class FaultSchedule {
                 ? pickUniform(List.of(Direction.values()))
                 : Direction.BOTH,
             action == FaultAction.SLOW ? random.nextInt(20, 1000) : 0,
-            action == FaultAction.CHANGE_VOTERS ? drawVoterChange() : null));
+            0,
+            action == FaultAction.CHANGE_VOTERS ? drawVoterChange() : null,
+            null));
   }
 
   private FaultTarget drawTarget(FaultAction action) {
@@ -67,7 +77,7 @@ final class FaultSchedule {
   }
 
   private FaultTarget drawAnyTarget() {
-    FaultTarget.Kind kind = pickUniform(List.of(FaultTarget.Kind.values()));
+    FaultTarget.Kind kind = pickUniform(TARGET_KINDS);
     // Region 0 holds every store, and no system survives the loss of all its disks.
     return new FaultTarget(
         kind,
@@ -75,7 +85,7 @@ final class FaultSchedule {
           case HOST -> random.nextInt(hostCount);
           case REGION -> random.nextInt(1, TraceEvent.REGION_COUNT);
           case REGION_CACHE -> random.nextInt(TraceEvent.REGION_COUNT);
-          case STORE_LEADER, STORE_FOLLOWER, CENTRAL_CACHE -> 0;
+          case STORE_LEADER, STORE_FOLLOWER, CENTRAL_CACHE, STORES -> 0;
         });
   }
 

@@ -16,7 +16,9 @@ public record FaultTarget(Kind kind, int index) {
     CENTRAL_CACHE,
     REGION_CACHE,
     REGION,
-    HOST;
+    HOST,
+    /** Every store. Only for {@link TraceEvent.FaultAction#SWITCH_LOCAL_READS}. */
+    STORES;
 
     public boolean isStore() {
       return this == STORE_LEADER || this == STORE_FOLLOWER;

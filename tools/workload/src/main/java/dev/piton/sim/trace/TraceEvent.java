@@ -123,7 +123,10 @@ public sealed interface TraceEvent {
    * A fault that is undone after {@code durationMillis}.
    *
    * @param delayMillis what {@link FaultAction#SLOW} adds
+   * @param offsetMillis what {@link FaultAction#STEP_CLOCK} adds to the wall clock; may be negative
    * @param voterChange present exactly for {@link FaultAction#CHANGE_VOTERS}
+   * @param localReadSwitch present exactly for {@link FaultAction#SWITCH_LOCAL_READS}, which is not
+   *     undone
    */
   record Fault(
       long atMicros,
@@ -132,13 +135,20 @@ public sealed interface TraceEvent {
       long durationMillis,
       Direction direction,
       long delayMillis,
-      @Nullable VoterChange voterChange)
+      long offsetMillis,
+      @Nullable VoterChange voterChange,
+      @Nullable LocalReadSwitch localReadSwitch)
       implements TraceEvent {
     /** Returns the action with its parameters. */
     public String describeAction() {
       String parameters = direction == Direction.BOTH ? "" : " " + direction;
       if (action == FaultAction.SLOW) {
         parameters = " " + delayMillis + " ms";
+      } else if (action == FaultAction.STEP_CLOCK) {
+        parameters = " " + offsetMillis + " ms";
+      } else if (localReadSwitch != null) {
+        parameters =
+            (localReadSwitch.isEnabled() ? " on by " : " off by ") + localReadSwitch.method();
       } else if (voterChange != null) {
         parameters =
             " %s +%d -%d %s"
@@ -170,7 +180,18 @@ public sealed interface TraceEvent {
     CORRUPT,
     HANG_DISK,
     FAIL_WRITEBACK,
-    CHANGE_VOTERS;
+    CHANGE_VOTERS,
+    FREEZE,
+    STEP_CLOCK,
+    SWITCH_LOCAL_READS;
+
+    public boolean affectsClock() {
+      return this == FREEZE || this == STEP_CLOCK;
+    }
+
+    public boolean affectsDisk() {
+      return this == HANG_DISK || this == FAIL_WRITEBACK;
+    }
 
     String getWireName() {
       return TraceFields.formatKeyword(this);

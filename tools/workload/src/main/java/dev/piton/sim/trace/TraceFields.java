@@ -36,12 +36,16 @@ final class TraceFields {
   }
 
   double getNumber(String name, long max) {
+    return getNumber(name, 0, max);
+  }
+
+  double getNumber(String name, long min, long max) {
     JsonNode value = fields.get(name);
     if (value == null
         || !value.isNumber()
-        || value.doubleValue() < 0
+        || value.doubleValue() < min
         || value.doubleValue() > max) {
-      throw reject(name, "a number from 0 to " + max);
+      throw reject(name, "a number from " + min + " to " + max);
     }
     return value.doubleValue();
   }
@@ -61,6 +65,14 @@ final class TraceFields {
       throw reject(name, "an integer");
     }
     return value.bigIntegerValue().longValue();
+  }
+
+  boolean getBoolean(String name) {
+    JsonNode value = fields.get(name);
+    if (value == null || !value.isBoolean()) {
+      throw reject(name, "true or false");
+    }
+    return value.booleanValue();
   }
 
   String getString(String name) {

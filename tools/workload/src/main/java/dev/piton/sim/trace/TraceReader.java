@@ -23,6 +23,7 @@ public final class TraceReader implements AutoCloseable {
   private static final long MAX_TIME_MILLIS = 7L * 24 * 3600 * 1000;
   private static final int MAX_DRAFT_COUNT = 100;
   private static final long MAX_DELAY_MILLIS = 60_000;
+  private static final long MAX_CLOCK_STEP_MILLIS = 365L * 24 * 3600 * 1000;
 
   /** A watch that starts with the last job must end before the replay's drain timeout. */
   private static final long MAX_WATCH_MILLIS = 60_000;
@@ -124,24 +125,44 @@ public final class TraceReader implements AutoCloseable {
   }
 
   private static TraceEvent parseFault(long atMicros, TraceFields fields) {
+    FaultAction action = fields.getEnum("action", FaultAction.class);
+    return new TraceEvent.Fault(
+        atMicros,
+        action,
+        parseTarget(action, fields),
+        fields.has("duration_ms") ? (long) fields.getNumber("duration_ms", MAX_TIME_MILLIS) : 0,
+        fields.has("direction") ? fields.getEnum("direction", Direction.class) : Direction.BOTH,
+        action == FaultAction.SLOW ? (long) fields.getNumber("delay_ms", MAX_DELAY_MILLIS) : 0,
+        action == FaultAction.STEP_CLOCK
+            ? (long) fields.getNumber("offset_ms", -MAX_CLOCK_STEP_MILLIS, MAX_CLOCK_STEP_MILLIS)
+            : 0,
+        action == FaultAction.CHANGE_VOTERS ? parseVoterChange(fields) : null,
+        action == FaultAction.SWITCH_LOCAL_READS ? parseLocalReadSwitch(fields) : null);
+  }
+
+  private static FaultTarget parseTarget(FaultAction action, TraceFields fields) {
     FaultTarget target;
     try {
       target = FaultTarget.parse(fields.getString("target"));
     } catch (IllegalArgumentException e) {
       throw fields.reject("target", String.valueOf(e.getMessage()));
     }
-    FaultAction action = fields.getEnum("action", FaultAction.class);
     if (action == FaultAction.CHANGE_VOTERS && !target.kind().isStore()) {
       throw fields.reject("target", "store-leader or store-follower");
     }
-    return new TraceEvent.Fault(
-        atMicros,
-        action,
-        target,
-        fields.has("duration_ms") ? (long) fields.getNumber("duration_ms", MAX_TIME_MILLIS) : 0,
-        fields.has("direction") ? fields.getEnum("direction", Direction.class) : Direction.BOTH,
-        action == FaultAction.SLOW ? (long) fields.getNumber("delay_ms", MAX_DELAY_MILLIS) : 0,
-        action == FaultAction.CHANGE_VOTERS ? parseVoterChange(fields) : null);
+    if ((action == FaultAction.SWITCH_LOCAL_READS) != (target.kind() == FaultTarget.Kind.STORES)) {
+      throw fields.reject(
+          "target", "stores for the action switch-local-reads, and for no other action");
+    }
+    return target;
+  }
+
+  private static LocalReadSwitch parseLocalReadSwitch(TraceFields fields) {
+    return new LocalReadSwitch(
+        fields.getBoolean("enabled"),
+        fields.has("method")
+            ? fields.getEnum("method", LocalReadSwitch.Method.class)
+            : LocalReadSwitch.Method.RESTART);
   }
 
   private static VoterChange parseVoterChange(TraceFields fields) {

@@ -3,7 +3,6 @@ package dev.piton.sim.generate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.sim.trace.TraceEvent;
-import dev.piton.sim.trace.TraceEvent.FaultAction;
 import dev.piton.sim.trace.TraceReader;
 import dev.piton.sim.trace.TraceWriter;
 import java.io.IOException;
@@ -25,7 +24,7 @@ class FaultScheduleTest {
             .boxed()
             .flatMap(second -> schedule.drawFault(second, DURATION_SECONDS).stream())
             .toList();
-    assertThat(faults).extracting(TraceEvent.Fault::action).contains(FaultAction.values());
+    assertThat(faults).extracting(TraceEvent.Fault::action).containsAll(FaultSchedule.ACTIONS);
 
     Path trace = directory.resolve("trace");
     try (TraceWriter writer = new TraceWriter(trace)) {
