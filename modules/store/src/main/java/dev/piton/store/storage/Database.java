@@ -147,6 +147,16 @@ final class Database implements AutoCloseable {
     });
   }
 
+  /** Returns a number that changes with each flush and compaction. */
+  long readFileSetVersion() {
+    return runOperation(rocks -> rocks.getLongProperty("rocksdb.current-super-version-number"));
+  }
+
+  long readUnflushedBytes() {
+    return runOperation(
+        rocks -> rocks.getAggregatedLongProperty("rocksdb.cur-size-active-mem-table"));
+  }
+
   void flushWrites() {
     runWrite(rocks -> {
       try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {

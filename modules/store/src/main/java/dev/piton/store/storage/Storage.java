@@ -29,6 +29,7 @@ public final class Storage implements AutoCloseable {
   private final BlameTable blame;
   private final UploadTable uploads;
   private final ReferenceIndex references;
+  private final PeriodicFlush periodicFlush;
   private final ExecutorService writerThreads =
       Executors.newFixedThreadPool(
           WRITER_THREAD_COUNT, Thread.ofPlatform().name("piton-writer-", 0).daemon().factory());
@@ -47,6 +48,7 @@ public final class Storage implements AutoCloseable {
     this.blame = new BlameTable(database);
     this.uploads = new UploadTable(database, objects);
     this.references = new ReferenceIndex(database, main, objects);
+    this.periodicFlush = new PeriodicFlush(database);
   }
 
   /** Opens the state in {@code dataDirectory}, or creates that of a new repository. */
@@ -59,6 +61,7 @@ public final class Storage implements AutoCloseable {
         storage.writeGenesis();
       }
       Migrations.migrateDatabase(storage);
+      storage.periodicFlush.start();
       return storage;
     } catch (IOException | RuntimeException e) {
       database.close();
@@ -167,6 +170,7 @@ public final class Storage implements AutoCloseable {
 
   @Override
   public void close() {
+    periodicFlush.close();
     writerThreads.close();
     indexerThread.shutdownNow();
     indexerThread.close();
