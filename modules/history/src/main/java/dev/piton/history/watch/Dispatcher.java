@@ -30,13 +30,13 @@ import java.util.concurrent.locks.LockSupport;
 final class Dispatcher {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final int BATCH_COUNT = 256;
 
   /** Up to this gap, parents are followed: caches hold recent headers, but may lack the index. */
   private static final int MAX_PARENT_WALK_COUNT = 32;
 
   private final Repository repository;
+  private final Duration stallTimeout;
 
   // Guarded by this.
   private final Map<RepositoryPath, Set<Subscription>> subscriptions = new HashMap<>();
@@ -47,7 +47,11 @@ final class Dispatcher {
 
   private volatile long dispatchedSequence;
 
-  Dispatcher(Repository repository) {
+  private volatile boolean hasFailed;
+
+  /** Subscriptions fail once main has neither advanced nor been read for {@code stallTimeout}. */
+  Dispatcher(Repository repository, Duration stallTimeout) {
+    this.stallTimeout = stallTimeout;
     this.repository = repository;
   }
 
@@ -79,16 +83,30 @@ final class Dispatcher {
     return dispatchedSequence;
   }
 
+  /** Returns whether the subscriptions failed, and main was not followed since. */
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
   private void followMain() {
     RecentEntries recentEntries = new RecentEntries();
     long lastSuccessNanos = System.nanoTime();
     while (!stopIfIdle()) {
       try {
+        long previousSequence = dispatchedSequence;
         dispatchBatch(recentEntries);
+        if (dispatchedSequence == previousSequence) {
+          if (System.nanoTime() - lastSuccessNanos < stallTimeout.toNanos() / 3) {
+            continue;
+          }
+          // A cache that is cut off sees the same as one whose main is idle.
+          var _ = repository.readMain();
+        }
         lastSuccessNanos = System.nanoTime();
+        hasFailed = false;
       } catch (RuntimeException e) {
         boolean isTransient = e instanceof PitonException error && error.getCode().isTransient();
-        if (isTransient && System.nanoTime() - lastSuccessNanos < RETRY_TIMEOUT.toNanos()) {
+        if (isTransient && System.nanoTime() - lastSuccessNanos < stallTimeout.toNanos()) {
           LockSupport.parkNanos(RETRY_DELAY.toNanos());
         } else {
           failSubscriptions(e);
@@ -103,6 +121,7 @@ final class Dispatcher {
   }
 
   private synchronized void failSubscriptions(RuntimeException cause) {
+    hasFailed = true;
     subscriptions
         .values()
         .forEach(watchers -> watchers.forEach(watcher -> watcher.failSubscription(cause)));

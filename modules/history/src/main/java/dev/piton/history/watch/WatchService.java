@@ -25,6 +25,7 @@ import java.util.OptionalLong;
  */
 public final class WatchService {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final int CATCH_UP_BATCH_COUNT = 256;
 
   private record Batch(List<LogEntry> entries, long throughSequence) {}
@@ -33,8 +34,12 @@ public final class WatchService {
   private final Dispatcher dispatcher;
 
   public WatchService(Repository repository) {
+    this(repository, STALL_TIMEOUT);
+  }
+
+  WatchService(Repository repository, Duration stallTimeout) {
     this.repository = repository;
-    dispatcher = new Dispatcher(repository);
+    dispatcher = new Dispatcher(repository, stallTimeout);
   }
 
   /** Implements {@link Queries#watchChangesets}. NOT_FOUND if main is before the sequence. */
@@ -44,7 +49,8 @@ public final class WatchService {
       throw PitonException.invalidRequest("after=" + afterSequence + " is negative");
     }
     long knownSequence = repository.readRecentTip().sequence();
-    if (knownSequence < afterSequence) {
+    // An aborted watch cannot carry an error, so its client gets one when it resumes.
+    if (knownSequence < afterSequence || dispatcher.hasFailed()) {
       knownSequence = repository.readMain().sequence();
     }
     if (knownSequence < afterSequence) {
