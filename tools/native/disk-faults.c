@@ -1,11 +1,11 @@
 /*
- * A library that the simulator preloads into nodes. It affects only files under the directory
- * PITON_SIM_DISK. The first byte of the file PITON_SIM_DISK_MODE selects the fault; see
- * FaultyDisk.java. While writes are recorded, each appends a line to PITON_SIM_DISK_JOURNAL:
+ * A library that the simulator and the system tests preload into nodes. It affects only files under
+ * the directory PITON_SIM_DISK. The file PITON_SIM_DISK_MODE holds a `struct Mode`; see
+ * FaultyDisk.java. With RECORD, each event appends a line to PITON_SIM_DISK_JOURNAL:
  *
  *   EVENT INODE OFFSET LENGTH PREVIOUS_SIZE PATH
  *
- * EVENT is `write`, `sync` or `fail`. Access through mmap is not intercepted.
+ * EVENT is `write`, `sync`, `fail` or `hang`, for a read. Access through mmap is not intercepted.
  */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -22,10 +22,16 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum Mode { HEALTHY, HUNG, FAILING_SYNCS, RECORDING };
+enum Flag { HANG_READS = 1, HANG_WRITES = 2, HANG_SYNCS = 4, FAIL_SYNCS = 8, RECORD = 16 };
 enum { POLL_MICROSECONDS = 10000, AT_FILE_POSITION = -1 };
 
-static const volatile unsigned char *mode;
+struct Mode {
+  volatile unsigned char flags;
+  /* FAIL_SYNCS affects the files whose path contains it. */
+  char path_part[255];
+};
+
+static const struct Mode *mode;
 static const char *data_directory;
 static const char *journal_path;
 
@@ -42,27 +48,10 @@ __attribute__((constructor)) static void map_mode_file(void) {
   journal_path = getenv("PITON_SIM_DISK_JOURNAL");
   if (mode_path == NULL || data_directory == NULL || journal_path == NULL) return;
   int descriptor = open(mode_path, O_RDONLY | O_CLOEXEC);
-  void *mapping = mmap(NULL, 1, PROT_READ, MAP_SHARED, descriptor, 0);
+  void *mapping = mmap(NULL, sizeof *mode, PROT_READ, MAP_SHARED, descriptor, 0);
   if (mapping == MAP_FAILED) abort();
   close(descriptor);
   mode = mapping;
-}
-
-/* Blocks while the disk hangs, if `descriptor` is on it. */
-static void begin_access(int descriptor, struct Access *access) {
-  access->is_recorded = false;
-  if (mode == NULL || *mode == HEALTHY) return;
-  char link[32];
-  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-  ssize_t length = readlink(link, access->path, sizeof access->path - 1);
-  size_t prefix_length = strlen(data_directory);
-  if (length <= (ssize_t)prefix_length || strncmp(access->path, data_directory, prefix_length) != 0 ||
-      access->path[prefix_length] != '/') {
-    return;
-  }
-  access->path[length] = '\0';
-  while (*mode == HUNG) usleep(POLL_MICROSECONDS);
-  access->is_recorded = *mode != HEALTHY && fstat(descriptor, &access->status) == 0 && S_ISREG(access->status.st_mode);
 }
 
 static void record_event(const char *event, const struct Access *access, off_t offset, ssize_t length) {
@@ -74,17 +63,37 @@ static void record_event(const char *event, const struct Access *access, off_t o
   close(journal);
 }
 
+/* Blocks while `hang_flag` is set, if `descriptor` is on the disk. */
+static void begin_access(int descriptor, enum Flag hang_flag, struct Access *access) {
+  access->is_recorded = false;
+  if (mode == NULL || mode->flags == 0) return;
+  char link[32];
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  ssize_t length = readlink(link, access->path, sizeof access->path - 1);
+  size_t prefix_length = strlen(data_directory);
+  if (length <= (ssize_t)prefix_length || strncmp(access->path, data_directory, prefix_length) != 0 ||
+      access->path[prefix_length] != '/') {
+    return;
+  }
+  access->path[length] = '\0';
+  bool is_file = fstat(descriptor, &access->status) == 0 && S_ISREG(access->status.st_mode);
+  if (is_file && (mode->flags & RECORD) && (mode->flags & hang_flag) == HANG_READS) record_event("hang", access, 0, 0);
+  while (mode->flags & hang_flag) usleep(POLL_MICROSECONDS);
+  access->is_recorded = is_file && (mode->flags & RECORD);
+}
+
 static ssize_t finish_write(int descriptor, const struct Access *access, off_t offset, ssize_t length) {
   if (access->is_recorded && length > 0) {
     record_event("write", access, offset == AT_FILE_POSITION ? lseek(descriptor, 0, SEEK_CUR) - length : offset, length);
+    if ((fcntl(descriptor, F_GETFL) & O_DSYNC) && fdatasync(descriptor) < 0) return -1;
   }
   return length;
 }
 
 static int sync_file(int descriptor, long system_call) {
   struct Access access;
-  begin_access(descriptor, &access);
-  if (access.is_recorded && *mode == FAILING_SYNCS) {
+  begin_access(descriptor, HANG_SYNCS, &access);
+  if (access.is_recorded && (mode->flags & FAIL_SYNCS) && strstr(access.path, mode->path_part) != NULL) {
     record_event("fail", &access, 0, 0);
     errno = EIO;
     return -1;
@@ -100,13 +109,13 @@ int fdatasync(int descriptor) { return sync_file(descriptor, SYS_fdatasync); }
 
 ssize_t read(int descriptor, void *buffer, size_t length) {
   struct Access access;
-  begin_access(descriptor, &access);
+  begin_access(descriptor, HANG_READS, &access);
   return syscall(SYS_read, descriptor, buffer, length);
 }
 
 ssize_t pread(int descriptor, void *buffer, size_t length, off_t offset) {
   struct Access access;
-  begin_access(descriptor, &access);
+  begin_access(descriptor, HANG_READS, &access);
   return syscall(SYS_pread64, descriptor, buffer, length, offset);
 }
 
@@ -116,19 +125,19 @@ ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
 
 ssize_t write(int descriptor, const void *buffer, size_t length) {
   struct Access access;
-  begin_access(descriptor, &access);
+  begin_access(descriptor, HANG_WRITES, &access);
   return finish_write(descriptor, &access, AT_FILE_POSITION, syscall(SYS_write, descriptor, buffer, length));
 }
 
 ssize_t writev(int descriptor, const struct iovec *buffers, int count) {
   struct Access access;
-  begin_access(descriptor, &access);
+  begin_access(descriptor, HANG_WRITES, &access);
   return finish_write(descriptor, &access, AT_FILE_POSITION, syscall(SYS_writev, descriptor, buffers, count));
 }
 
 ssize_t pwrite(int descriptor, const void *buffer, size_t length, off_t offset) {
   struct Access access;
-  begin_access(descriptor, &access);
+  begin_access(descriptor, HANG_WRITES, &access);
   return finish_write(descriptor, &access, offset, syscall(SYS_pwrite64, descriptor, buffer, length, offset));
 }
 

@@ -3,12 +3,13 @@ package dev.piton.systemtests.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.sim.local.FaultyDisk;
+import dev.piton.sim.local.FaultyDisk.Mode;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
-import dev.piton.systemtests.server.FaultyDisk.Fault;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +23,15 @@ class FailedWritebackTest {
     try (TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1)) {
       TestNode store = cluster.getNodes("store").getFirst();
       HttpApi api = cluster.getApi(store);
-      FaultyDisk disk = new FaultyDisk(cluster, store);
-      disk.restartNode(Signal.TERM);
+      FaultyNode faultyStore = FaultyNode.start(cluster, store);
+      FaultyDisk disk = faultyStore.disk();
       List<String> pathParts = List.of("/raft/log/", "/current/MANIFEST", ".sst");
       for (int index = 0; index < pathParts.size(); index++) {
         long failureCount = disk.countEvents("fail");
         Map<String, Object> change =
             Changes.createChange(
                 api.readTip(), List.of(Map.of("path", "f" + index, "content", "x")));
-        disk.startFault(Fault.FAILED_WRITEBACK, pathParts.get(index));
+        disk.setMode(Mode.FAILING_SYNCS, pathParts.get(index));
         if (index == 0) {
           var _ =
               api.startRequest("POST", "/v1/land", JsonMapper.shared().writeValueAsBytes(change));
@@ -41,14 +42,13 @@ class FailedWritebackTest {
         Polling.waitUntil(
             "an exit after a failed sync",
             () -> disk.countEvents("fail") > failureCount && !cluster.isRunning(store));
-        disk.stopFault(Fault.FAILED_WRITEBACK);
-        disk.restartNode(Signal.KILL);
+        faultyStore.restart(Signal.KILL);
         CheckedLoad.landUntilAnswered(api, change);
       }
       String tip = api.readTip();
 
-      disk.cutPower();
-      disk.restartNode(Signal.KILL);
+      faultyStore.cutPower();
+      faultyStore.restart(Signal.KILL);
 
       assertThat(api.readTip()).isEqualTo(tip);
       for (int index = 0; index < pathParts.size(); index++) {

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.sim.local.FaultyDisk;
+import dev.piton.sim.local.FaultyDisk.Mode;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
-import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
-import dev.piton.systemtests.server.FaultyDisk.Fault;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -38,12 +38,12 @@ class SlowDiskTest {
 
     try (var load = new CheckedLoad(CLUSTER)) {
       assertThat(CLUSTER.findLeader()).isEqualTo(store);
-      disk.startFault(Fault.HUNG_SYNCS, "");
+      disk.setMode(Mode.HUNG_SYNCS);
       CLUSTER.waitForLogMessage(store, "stalled; handing leadership");
       waitForSuccessor(store, Polling.DEFAULT_TIMEOUT);
       load.waitForLands();
 
-      disk.stopFault(Fault.HUNG_SYNCS);
+      disk.setMode(Mode.HEALTHY);
       Polling.waitUntil(
           "the end of the lag",
           () -> CLUSTER.getApi(store).getJson("/v1/status").at("/raft/lag_millis").asLong() == 0);
@@ -59,8 +59,7 @@ class SlowDiskTest {
     FaultyDisk disk = startLeader(store);
     HttpApi api = CLUSTER.getApi(store);
 
-    disk.startFault(Fault.HUNG_READS, "");
-    disk.startFault(Fault.HUNG_SYNCS, "");
+    disk.setMode(Mode.HUNG_READS_AND_SYNCS);
     try {
       var _ = targets.stream().limit(coldReadCount).map(target -> startRead(api, target)).toList();
       if (coldReadCount == 0) {
@@ -73,8 +72,7 @@ class SlowDiskTest {
       assertThat(startRead(api, "/metrics").get(5, SECONDS).statusCode()).isEqualTo(200);
       CompletableFuture.runAsync(() -> landFiles(directory + "/after")).get(10, SECONDS);
     } finally {
-      disk.stopFault(Fault.HUNG_READS);
-      disk.stopFault(Fault.HUNG_SYNCS);
+      disk.setMode(Mode.HEALTHY);
     }
     CLUSTER.waitUntilReady(store);
     assertThat(CheckedLoad.sendUntilAnswered(api, "GET", targets.getFirst(), NO_BODY).body())
@@ -88,10 +86,9 @@ class SlowDiskTest {
     TestNode host = CLUSTER.getFirstHost();
     HttpApi api = CLUSTER.getApi(host);
     targets.forEach(target -> startRead(api, target).join());
-    FaultyDisk disk = new FaultyDisk(CLUSTER, host);
-    disk.restartNode(Signal.TERM);
+    FaultyDisk disk = FaultyNode.start(CLUSTER, host).disk();
 
-    disk.startFault(Fault.HUNG_READS, "");
+    disk.setMode(Mode.HUNG_READS);
     try {
       var _ = targets.stream().map(target -> startRead(api, target)).toList();
       Polling.waitUntil("hung reads", () -> disk.countEvents("hang") > 0);
@@ -103,13 +100,12 @@ class SlowDiskTest {
             .isEqualTo(createContent("cache", index));
       }
     } finally {
-      disk.stopFault(Fault.HUNG_READS);
+      disk.setMode(Mode.HEALTHY);
     }
   }
 
   private static FaultyDisk startLeader(TestNode store) throws IOException {
-    FaultyDisk disk = new FaultyDisk(CLUSTER, store);
-    disk.restartNode(Signal.TERM);
+    FaultyDisk disk = FaultyNode.start(CLUSTER, store).disk();
     CLUSTER.createCommand("store", "handover", store.name()).runSuccessfully();
     return disk;
   }

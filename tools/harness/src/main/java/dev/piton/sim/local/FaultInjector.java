@@ -272,7 +272,8 @@ final class FaultInjector implements AutoCloseable {
     Tasks.runAll(processes, NodeProcess::waitUntilReady);
     Thread.sleep(POWER_LOSS_DELAY);
     Tasks.runAll(processes, NodeProcess::kill);
-    Tasks.runAll(processes, process -> process.getDisk().dropPageCache());
+    Tasks.runAll(
+        processes, process -> process.getDisk().dropPageCache(FaultyDisk.LossModel.APPENDED_PAGES));
     Tasks.runAll(processes, NodeProcess::startIfStopped);
     Tasks.runAll(processes, NodeProcess::waitUntilReady);
   }

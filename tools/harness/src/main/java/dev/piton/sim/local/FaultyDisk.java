@@ -1,11 +1,15 @@
 package dev.piton.sim.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -13,26 +17,52 @@ import java.util.Map;
  *
  * <p>It models a failed writeback as Linux handles it: the sync fails and the pages count as clean.
  * Reads still return their bytes and a later sync succeeds, but the disk gets them only if they are
- * written again. A lost overwrite is not modelled, only lost appends.
+ * written again.
  */
-record FaultyDisk(Path library, Path dataDirectory, Path modeFile, Path journalFile) {
+public record FaultyDisk(Path library, Path dataDirectory, Path modeFile, Path journalFile) {
   private static final int PAGE_BYTES = 4096;
 
-  /** The ordinals are those of the library's {@code enum Mode}. */
-  enum Mode {
-    HEALTHY,
-    HUNG,
-    FAILING_SYNCS,
-    RECORDING
+  // The library's `enum Flag`.
+  private static final int HANG_READS = 1;
+  private static final int HANG_WRITES = 2;
+  private static final int HANG_SYNCS = 4;
+  private static final int FAIL_SYNCS = 8;
+  private static final int RECORD = 16;
+
+  private static final int PATH_PART_BYTES = 255;
+
+  /** Every mode but the first two records its events. */
+  public enum Mode {
+    HEALTHY(0),
+    HUNG(HANG_READS | HANG_WRITES | HANG_SYNCS),
+    HUNG_READS(HANG_READS | RECORD),
+    HUNG_SYNCS(HANG_SYNCS | RECORD),
+    HUNG_READS_AND_SYNCS(HANG_READS | HANG_SYNCS | RECORD),
+    FAILING_SYNCS(FAIL_SYNCS | RECORD),
+    RECORDING(RECORD);
+
+    private final int flags;
+
+    Mode(int flags) {
+      this.flags = flags;
+    }
+  }
+
+  /** Which bytes of a failed sync a power loss zeroes. */
+  public enum LossModel {
+    /** The appended ones, unless any byte of their page is synced later, as on Linux. */
+    APPENDED_PAGES,
+    /** All, overwrites too, unless the same byte is written and synced later. */
+    WRITTEN_BYTES
   }
 
   private record FileKey(long inode, Path path) {}
 
   /** Each bit is a byte of one file. */
-  private record FileState(BitSet dirty, BitSet appended, BitSet lost) {}
+  private record FileState(BitSet dirty, BitSet unsynced, BitSet lost) {}
 
   /** Creates the control files beside {@code dataDirectory}, which a wipe deletes. */
-  static FaultyDisk create(Path library, Path dataDirectory) throws IOException {
+  public static FaultyDisk create(Path library, Path dataDirectory) throws IOException {
     FaultyDisk disk =
         new FaultyDisk(
             library,
@@ -43,7 +73,7 @@ record FaultyDisk(Path library, Path dataDirectory, Path modeFile, Path journalF
     return disk;
   }
 
-  Map<String, String> getVariables() {
+  public Map<String, String> getVariables() {
     return Map.of(
         "LD_PRELOAD", library.toString(),
         "PITON_SIM_DISK", dataDirectory.toString(),
@@ -51,33 +81,48 @@ record FaultyDisk(Path library, Path dataDirectory, Path modeFile, Path journalF
         "PITON_SIM_DISK_JOURNAL", journalFile.toString());
   }
 
-  @SuppressWarnings("EnumOrdinal") // See Mode.
-  void setMode(Mode mode) throws IOException {
+  public void setMode(Mode mode) throws IOException {
+    setMode(mode, "");
+  }
+
+  /** Syncs fail only for files whose path contains {@code pathPart}. */
+  public void setMode(Mode mode, String pathPart) throws IOException {
     // The node maps the file, so it must never be truncated.
     try (RandomAccessFile file = new RandomAccessFile(modeFile.toFile(), "rw")) {
-      file.write(mode.ordinal());
+      if (mode == Mode.FAILING_SYNCS) {
+        file.seek(1);
+        file.write(Arrays.copyOf(pathPart.getBytes(UTF_8), PATH_PART_BYTES));
+        file.seek(0);
+      }
+      file.write(mode.flags);
     }
   }
 
+  /** {@code event} is "fail" for failed syncs, or "hang" for hung reads. */
+  public long countEvents(String event) throws IOException {
+    return readJournal().stream().filter(line -> line.startsWith(event + " ")).count();
+  }
+
+  private List<String> readJournal() throws IOException {
+    return Files.exists(journalFile) ? Files.readAllLines(journalFile) : List.of();
+  }
+
   /** Zeroes the bytes that never reached the disk, as a power loss does. The node must be dead. */
-  void dropPageCache() throws IOException {
+  public void dropPageCache(LossModel model) throws IOException {
     setMode(Mode.HEALTHY);
-    if (!Files.exists(journalFile)) {
-      return;
-    }
-    for (Map.Entry<FileKey, FileState> entry : replayJournal().entrySet()) {
+    for (Map.Entry<FileKey, FileState> entry : replayJournal(model).entrySet()) {
       Path path = entry.getKey().path();
       if (Files.exists(path)
           && Files.getAttribute(path, "unix:ino").equals(entry.getKey().inode())) {
         zeroBytes(path, entry.getValue().lost());
       }
     }
-    Files.delete(journalFile);
+    Files.deleteIfExists(journalFile);
   }
 
-  private Map<FileKey, FileState> replayJournal() throws IOException {
+  private Map<FileKey, FileState> replayJournal(LossModel model) throws IOException {
     Map<FileKey, FileState> states = new HashMap<>();
-    for (String line : Files.readAllLines(journalFile)) {
+    for (String line : readJournal()) {
       String[] fields = line.split(" ", 6);
       FileState state =
           states.computeIfAbsent(
@@ -86,17 +131,24 @@ record FaultyDisk(Path library, Path dataDirectory, Path modeFile, Path journalF
       if (fields[0].equals("write")) {
         int start = Integer.parseInt(fields[2]);
         int end = start + Integer.parseInt(fields[3]);
-        state.dirty().set(start - start % PAGE_BYTES, Math.ceilDiv(end, PAGE_BYTES) * PAGE_BYTES);
-        state.appended().set(Math.clamp(Long.parseLong(fields[4]), start, end), end);
+        if (model == LossModel.APPENDED_PAGES) {
+          state.dirty().set(start - start % PAGE_BYTES, Math.ceilDiv(end, PAGE_BYTES) * PAGE_BYTES);
+          state.unsynced().set(Math.clamp(Long.parseLong(fields[4]), start, end), end);
+        } else {
+          state.dirty().set(start, end);
+          state.unsynced().set(start, end);
+        }
+        continue;
+      } else if (fields[0].equals("hang")) {
         continue;
       }
       if (fields[0].equals("fail")) {
-        state.lost().or(state.appended());
+        state.lost().or(state.unsynced());
       } else {
         state.lost().andNot(state.dirty());
       }
       state.dirty().clear();
-      state.appended().clear();
+      state.unsynced().clear();
     }
     return states;
   }

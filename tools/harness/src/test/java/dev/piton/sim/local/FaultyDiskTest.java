@@ -19,14 +19,18 @@ class FaultyDiskTest {
   /** An event is its name, offset, length and the previous file size. */
   @ParameterizedTest
   @CsvSource({
-    "write 100 9900 100;sync 0 0 0, 0, 0",
-    "write 100 9900 100;fail 0 0 0;sync 0 0 0, 100, 10000",
-    "write 100 9900 100;fail 0 0 0;write 10000 100 10000;sync 0 0 0, 100, 8192",
-    "write 100 9900 100;fail 0 0 0;write 0 10000 10000;sync 0 0 0, 0, 0",
-    "write 100 9900 100;fail 0 0 0;write 0 10000 10000;fail 0 0 0, 100, 10000"
+    "APPENDED_PAGES, write 100 9900 100;sync 0 0 0, 0, 0",
+    "APPENDED_PAGES, write 100 9900 100;fail 0 0 0;sync 0 0 0, 100, 10000",
+    "APPENDED_PAGES, write 100 9900 100;fail 0 0 0;write 10000 100 10000;sync 0 0 0, 100, 8192",
+    "APPENDED_PAGES, write 100 9900 100;fail 0 0 0;write 0 10000 10000;sync 0 0 0, 0, 0",
+    "APPENDED_PAGES, write 100 9900 100;fail 0 0 0;write 0 10000 10000;fail 0 0 0, 100, 10000",
+    "APPENDED_PAGES, write 100 50 10100;fail 0 0 0, 0, 0",
+    "WRITTEN_BYTES, write 100 50 10100;hang 0 0 0;fail 0 0 0, 100, 150",
+    "WRITTEN_BYTES, write 100 9900 100;fail 0 0 0;write 10000 100 10000;sync 0 0 0, 100, 10000",
+    "WRITTEN_BYTES, write 100 9900 100;fail 0 0 0;write 100 9900 10000;sync 0 0 0, 0, 0"
   })
-  void powerLossZeroesPagesThatNoSuccessfulSyncWrote(String events, int lostStart, int lostEnd)
-      throws IOException {
+  void powerLossZeroesBytesThatNoSuccessfulSyncWrote(
+      FaultyDisk.LossModel model, String events, int lostStart, int lostEnd) throws IOException {
     byte[] content = new byte[FILE_BYTES];
     Arrays.fill(content, (byte) 1);
     Path file = Files.write(directory.resolve("a log"), content);
@@ -38,7 +42,7 @@ class FaultyDiskTest {
             .map(event -> event.replaceFirst(" ", " " + inode + " ") + " " + file + "\n")
             .collect(Collectors.joining()));
 
-    disk.dropPageCache();
+    disk.dropPageCache(model);
 
     Arrays.fill(content, lostStart, lostEnd, (byte) 0);
     assertThat(file).hasBinaryContent(content);
