@@ -10,11 +10,6 @@
   <artifactId>piton-store</artifactId>
   <description>The sequencer, the state machine, storage and indexes.</description>
 
-  <properties>
-    <!-- A stopped store of RaftCluster keeps its ephemeral port, which another JVM could take. -->
-    <forkCount>1</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.piton</groupId>

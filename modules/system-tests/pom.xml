@@ -31,6 +31,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- The longest classes, in the packages sim and server, then start first. -->
+          <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
             <piton.checkout>${maven.multiModuleProjectDirectory}</piton.checkout>
           </systemPropertyVariables>

@@ -31,7 +31,8 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Three stores in this process, on real Raft with mutual TLS and fsync. */
 final class RaftCluster implements AutoCloseable {
-  private static final String HOST = "127.0.0.1";
+  /** This JVM's own loopback address, so that no other takes the port of a stopped store. */
+  private static final String HOST = createLoopbackAddress(ProcessHandle.current().pid());
 
   private final Path directory;
   private final long snapshotThresholdBytes;
@@ -51,13 +52,17 @@ final class RaftCluster implements AutoCloseable {
           new NodeIdentity(nodeId, dev.piton.config.Role.STORE),
           List.of(HOST),
           Instant.now().plus(Duration.ofDays(1)));
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
         voters.add(new Voter(nodeId, HOST, socket.getLocalPort()));
       }
     }
     for (Voter voter : voters) {
       startStore(voter.nodeId());
     }
+  }
+
+  private static String createLoopbackAddress(long pid) {
+    return "127.%d.%d.%d".formatted(1 + (pid >> 16), (pid >> 8) & 0xff, pid & 0xff);
   }
 
   Map<String, Store> getStores() {
@@ -97,7 +102,7 @@ final class RaftCluster implements AutoCloseable {
         new ReplicatedLogOptions(
             directory.resolve(nodeId).resolve("raft"),
             nodeId,
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+            new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
             voters,
             new TlsOptions(
                 directory.resolve(nodeId + ".p12"),
