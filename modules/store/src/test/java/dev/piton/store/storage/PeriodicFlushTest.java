@@ -1,8 +1,10 @@
 package dev.piton.store.storage;
 
+import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,14 @@ class PeriodicFlushTest {
     }
   }
 
+  @Test
+  void openStorageFlushesByItself() throws IOException {
+    try (Storage storage = Storage.open(directory, _ -> {})) {
+      writeRecords(storage.getDatabase(), PeriodicFlush.MIN_FLUSH_BYTES);
+      waitUntil(() -> countBlobFiles() > 0);
+    }
+  }
+
   private void writeRecords(Database database, long sizeBytes) {
     for (long writtenBytes = 0; writtenBytes < sizeBytes; writtenBytes += VALUE_BYTES) {
       byte[] key = ByteBuffer.allocate(Integer.BYTES).putInt(recordCount++).array();
@@ -51,9 +61,11 @@ class PeriodicFlushTest {
     }
   }
 
-  private long countBlobFiles() throws IOException {
+  private long countBlobFiles() {
     try (Stream<Path> files = Files.list(directory.resolve("current"))) {
       return files.filter(file -> file.toString().endsWith(".blob")).count();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
