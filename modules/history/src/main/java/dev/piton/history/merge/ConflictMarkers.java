@@ -3,12 +3,16 @@ package dev.piton.history.merge;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piton.history.text.TextMerge;
+import dev.piton.model.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** The markers around a conflict in text. "local" is the draft or the workspace. */
 public final class ConflictMarkers {
   private static final String LOCAL_LABEL = "local";
   private static final String INCOMING_LABEL = "incoming";
+
+  /** A file with markers holds up to two sides and the lines around them. */
+  public static final long MAX_FILE_BYTES = 3L * Limits.MAX_BLAME_BYTES;
 
   private ConflictMarkers() {}
 

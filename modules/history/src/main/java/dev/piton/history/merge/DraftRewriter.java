@@ -70,7 +70,7 @@ public final class DraftRewriter {
   public ChangesetId previewRebase(
       Caller caller, ChangesetId draft, ChangesetId onto, List<FileEdit> resolutions) {
     DraftStack stack = DraftStack.readStack(repository, draft);
-    return new StackRebase(repository, caller, stack, onto, resolutions).stageStack();
+    return new StackRebase(repository, caller, stack, onto, resolutions).previewStack();
   }
 
   /** Implements {@link Queries#revertChangeset}. */

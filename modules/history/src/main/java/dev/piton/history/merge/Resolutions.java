@@ -1,19 +1,25 @@
 package dev.piton.history.merge;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
+import dev.piton.model.BlobRef;
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request's resolutions into files of a merge. */
@@ -57,6 +63,66 @@ final class Resolutions {
       }
     }
     return resolved;
+  }
+
+  /**
+   * Throws INVALID_REQUEST for a resolution with more conflict markers than the two sides wrote, as
+   * the merged version has until each of its conflicts is edited.
+   */
+  static void checkNoNewMarkers(
+      MergeContent content,
+      List<FileEdit> resolutions,
+      Map<RepositoryPath, MergedFile> resolved,
+      Map<RepositoryPath, MergedFile> merged) {
+    List<FileEdit.Write> writes = new ArrayList<>();
+    for (FileEdit edit : resolutions) {
+      MergedFile conflict = merged.get(edit.path());
+      if (edit instanceof FileEdit.Write write
+          && (conflict == null || conflict.conflict() != ConflictReason.BINARY)
+          && mayHaveMarkers(requireNonNull(resolved.get(edit.path())).value())) {
+        writes.add(write);
+      }
+    }
+    Function<BlobRef, byte[]> reader =
+        content.openReader(
+            writes.stream()
+                .filter(write -> write.content() instanceof FileEdit.Uploaded)
+                .map(write -> requireNonNull(resolved.get(write.path())).value()));
+    for (FileEdit.Write write : writes) {
+      MergedFile file = requireNonNull(resolved.get(write.path()));
+      long markerCount =
+          ConflictMarkers.countMarkers(
+              write.content() instanceof FileEdit.Inline inline
+                  ? inline.bytes()
+                  : reader.apply(((TreeValue.File) requireNonNull(file.value())).blob()));
+      MergedFile source =
+          write.copyFrom() == null ? file : merged.getOrDefault(write.copyFrom(), file);
+      if (markerCount > 0
+          && markerCount > countWrittenMarkers(content, file.inputs())
+          && markerCount > countWrittenMarkers(content, source.inputs())) {
+        throw createError(write.path(), "still has conflict markers");
+      }
+    }
+  }
+
+  private static boolean mayHaveMarkers(@Nullable TreeValue value) {
+    return value instanceof TreeValue.File file
+        && file.mode() != FileMode.SYMLINK
+        && file.sizeBytes() <= ConflictMarkers.MAX_FILE_BYTES;
+  }
+
+  /** Markers that a side already had are content, such as a test's data. */
+  private static long countWrittenMarkers(MergeContent content, FileMerge inputs) {
+    ToLongFunction<@Nullable TreeValue> counter =
+        value ->
+            value instanceof TreeValue.File file && mayHaveMarkers(file)
+                ? ConflictMarkers.countMarkers(
+                    content.openReader(Stream.of(file)).apply(file.blob()))
+                : 0;
+    long ourCount = counter.applyAsLong(inputs.ours());
+    long theirCount = counter.applyAsLong(inputs.theirs());
+    long commonCount = Math.min(counter.applyAsLong(inputs.base()), Math.min(ourCount, theirCount));
+    return ourCount + theirCount - commonCount;
   }
 
   /** Returns whether a new file would displace files that do not conflict. */

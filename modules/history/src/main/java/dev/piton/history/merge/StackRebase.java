@@ -50,6 +50,7 @@ final class StackRebase {
   /** The staged draft for each source, lowest first. None is listed unless the rebase succeeds. */
   private final List<DraftUpdate.Replacement> replacements = new ArrayList<>();
 
+  private boolean isPreview;
   private ChangesetId top;
   private @Nullable Change topChange;
 
@@ -80,8 +81,16 @@ final class StackRebase {
     return result;
   }
 
-  /** As {@link #rebaseStack}, but the new drafts are not listed, and so cannot land. */
-  ChangesetId stageStack() {
+  /**
+   * As {@link #rebaseStack}, but the new drafts may hold markers. They are not listed, and so
+   * cannot land.
+   */
+  ChangesetId previewStack() {
+    isPreview = true;
+    return stageStack();
+  }
+
+  private ChangesetId stageStack() {
     Set<ChangesetId> ancestors =
         ontoStack.drafts().stream().map(Header::id).collect(Collectors.toSet());
     List<Header> drafts =
@@ -119,13 +128,9 @@ final class StackRebase {
     if (count > 1) {
       merge = mergeDrafts(drafts, root, true);
     }
+    List<FileEdit> edits = count == drafts.size() ? resolutions : List.of();
     Map<RepositoryPath, MergedFile> resolved =
-        Resolutions.resolveFiles(
-            repository,
-            content,
-            count == drafts.size() ? resolutions : List.of(),
-            merge.files,
-            merge.ours);
+        Resolutions.resolveFiles(repository, content, edits, merge.files, merge.ours);
     DraftRewriter.checkNoConflicts(
         content,
         "draft=" + stack.drafts().getLast().id(),
@@ -133,6 +138,9 @@ final class StackRebase {
         merge.listConflicts().stream()
             .filter(file -> !resolved.containsKey(file.inputs().path()))
             .toList());
+    if (!isPreview) {
+      Resolutions.checkNoNewMarkers(content, edits, resolved, merge.files);
+    }
     MergedTree parent = new MergedTree(repository, merge.ours, Map.of());
     for (int index = 0; index < count; index++) {
       boolean isLast = index == count - 1;

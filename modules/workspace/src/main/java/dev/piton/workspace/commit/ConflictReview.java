@@ -7,7 +7,6 @@ import dev.piton.history.merge.PathValues;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
-import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
@@ -24,9 +23,6 @@ import java.util.TreeMap;
 
 /** Keeps conflicts that nobody resolved out of a commit. */
 final class ConflictReview {
-  /** A file with markers holds up to two sides. */
-  private static final long MAX_FILE_BYTES = 3L * Limits.MAX_BLAME_BYTES;
-
   private ConflictReview() {}
 
   /** Throws CONFLICT unless {@code request} confirms a review, and no file has new markers. */
@@ -74,7 +70,7 @@ final class ConflictReview {
       for (LocalChange file : candidates.values()) {
         if (file.mode() == null
             || file.mode() == FileMode.SYMLINK
-            || file.sizeBytes() > MAX_FILE_BYTES) {
+            || file.sizeBytes() > ConflictMarkers.MAX_FILE_BYTES) {
           continue;
         }
         long markerCount = ConflictMarkers.countMarkers(files.readContent(file));
@@ -92,7 +88,8 @@ final class ConflictReview {
       Repository repository, List<PathValues> trees, RepositoryPath path) {
     return trees.stream()
         .mapToLong(tree ->
-            tree.getFile(path) instanceof TreeValue.File file && file.sizeBytes() <= MAX_FILE_BYTES
+            tree.getFile(path) instanceof TreeValue.File file
+                    && file.sizeBytes() <= ConflictMarkers.MAX_FILE_BYTES
                 ? ConflictMarkers.countMarkers(Blobs.readBytes(repository, file.blob()))
                 : 0)
         .max()
