@@ -43,6 +43,25 @@ took 146 s, on one thread.
   and more needs a bulk read that is charged first. With 500 stalled watchers of distinct paths and eight such drafts, a default host
   answered 100 of 100 reads of main, the slowest in 19 ms.
 
+## A draft that is created twice
+
+The SDK, each cache and a forwarding store repeat a write whose answer is lost. A draft's id covers its time, so each repetition
+listed another change, and a queue checked both.
+
+| Option | Outcome |
+|---|---|
+| Return an open draft with the same content | Needs no key, but two intended copies become one, and a retry after a fast rebase still makes two |
+| The caller chooses the time, so that the id repeats | No new record, but a draft's time would come from any client's clock instead of the majority's |
+| Stage, then publish by id, as a rebase does | A second round trip and commit for every draft |
+| **A key from the first party that may retry, stored in the draft** | Chosen. One point read and one record for each draft |
+
+The key travels as a header and is stored as an extension, both of which the first release ignores. The index derives its record
+from the draft alone, so a store that migrates later lists the same drafts, and the log needs no new entry type. The state machine
+decides, since the first attempt may still be in flight when the second is checked.
+
+The stored key also covers the change, so `piton commit` can use its workspace's generation as the key and needs no record of a
+pending commit. An abandoned draft must then give its key up, or the same commit could never be made again.
+
 ## Land rate
 
 `DraftBenchmark`, 128 writers against the leader of three empty stores, alternately, on a shared 32-core machine. Each cell is the rate

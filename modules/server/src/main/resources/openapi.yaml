@@ -414,6 +414,8 @@ paths:
     post:
       operationId: createDraft
       summary: Stores a change off main. Its base may be a draft.
+      parameters:
+        - {$ref: '#/components/parameters/draftKey'}
       requestBody:
         required: true
         content:
@@ -446,6 +448,8 @@ paths:
     post:
       operationId: revertChangeset
       summary: Creates a draft that undoes a changeset.
+      parameters:
+        - {$ref: '#/components/parameters/draftKey'}
       requestBody:
         required: true
         content:
@@ -614,6 +618,11 @@ components:
       required: true
       description: The SHA-256 of the bytes.
       schema: {$ref: '#/components/schemas/Id'}
+    draftKey:
+      name: Piton-Draft-Key
+      in: header
+      description: Requests of one subject with the same key and the same change create one draft.
+      schema: {type: string, pattern: '^[!-~]{1,256}$'}
     rev:
       name: rev
       in: query
@@ -920,7 +929,7 @@ components:
         onto: {type: string, description: A revision., default: main}
         resolutions:
           type: array
-          description: One file for each conflicting path. Needs the id from the conflict as onto.
+          description: One file for each conflicting path, without the markers of the merge. Needs the id from the conflict as onto.
           items: {$ref: '#/components/schemas/FileEdit'}
     Revert:
       type: object

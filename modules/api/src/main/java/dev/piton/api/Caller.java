@@ -3,17 +3,46 @@ package dev.piton.api;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The principal of a write. A cache forwards {@code token} upstream, and each node derives the
  * subject and the scope from the token again.
+ *
+ * @param draftKey identifies one call that creates a draft, so that its retries create no other
  */
-public record Caller(String subject, Scope scope, String token) {
+public record Caller(String subject, Scope scope, String token, @Nullable String draftKey) {
+  private static final Pattern DRAFT_KEY = Pattern.compile("[!-~]{1,256}");
+
+  public Caller {
+    if (draftKey != null && !DRAFT_KEY.matcher(draftKey).matches()) {
+      throw PitonException.invalidRequest(
+          "Piton-Draft-Key="
+              + PitonException.quoteValue(draftKey)
+              + " is not 1 to 256 printable ASCII characters without spaces");
+    }
+  }
+
+  public Caller(String subject, Scope scope, String token) {
+    this(subject, scope, token, null);
+  }
+
   /**
    * Returns the caller for a client, which holds a token and leaves its verification to the server.
    */
   public static Caller ofToken(String token) {
     return new Caller("", Scope.READ, token);
+  }
+
+  public Caller withDraftKey(String key) {
+    return new Caller(subject, scope, token, key);
+  }
+
+  /** Whatever may repeat the creation of a draft calls this first. */
+  public Caller ensureDraftKey() {
+    return draftKey != null ? this : withDraftKey(UUID.randomUUID().toString());
   }
 
   /** Throws FORBIDDEN for a read-only token. */

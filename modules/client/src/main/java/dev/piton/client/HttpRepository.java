@@ -201,7 +201,8 @@ public class HttpRepository implements Repository, FeedSource {
                 null,
                 new SequenceInputStream(new ByteArrayInputStream(head), content),
                 caller.token(),
-                Duration.ZERO);
+                Duration.ZERO,
+                null);
     return Json.MAPPER.readValue(router.exchange(call), Bodies.Uploaded.class).toBlobRef();
   }
 
@@ -212,7 +213,10 @@ public class HttpRepository implements Repository, FeedSource {
 
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
-    return callRpc(Rpc.CREATE_DRAFT, caller, ContentUploader.uploadContent(this, caller, change));
+    return callRpc(
+        Rpc.CREATE_DRAFT,
+        caller.ensureDraftKey(),
+        ContentUploader.uploadContent(this, caller, change));
   }
 
   @Override
@@ -271,11 +275,12 @@ public class HttpRepository implements Repository, FeedSource {
           case WRITE -> rpc.equals(Rpc.LAND) ? Call.Kind.LAND : Call.Kind.BULK;
         };
     return Call.ofBody(
-        "POST",
-        rpc.path(),
-        kind,
-        Headers.RPC_TYPE,
-        rpc.requestCodec().encode(request),
-        caller == null ? null : caller.token());
+            "POST",
+            rpc.path(),
+            kind,
+            Headers.RPC_TYPE,
+            rpc.requestCodec().encode(request),
+            caller == null ? null : caller.token())
+        .withDraftKey(caller == null ? null : caller.draftKey());
   }
 }

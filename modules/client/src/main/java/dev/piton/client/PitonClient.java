@@ -195,10 +195,12 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
   @Override
   public ChangesetId revertChangeset(
       Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
+    // A retry onto a newer tip would be another draft.
+    Revision pinned = new Revision.Id(onto.resolveId(this));
     return postJson(
-            caller,
+            caller.ensureDraftKey(),
             "/v1/revert",
-            new Bodies.Revert(changeset, onto.toString(), author),
+            new Bodies.Revert(changeset, pinned.toString(), author),
             Bodies.Created.class)
         .changeset();
   }
@@ -235,12 +237,13 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
 
   private static Call createJsonPost(Caller caller, String target, Object body) {
     return Call.ofBody(
-        "POST",
-        target,
-        Call.Kind.BULK,
-        Headers.JSON_TYPE,
-        Json.MAPPER.writeValueAsBytes(body),
-        caller.token());
+            "POST",
+            target,
+            Call.Kind.BULK,
+            Headers.JSON_TYPE,
+            Json.MAPPER.writeValueAsBytes(body),
+            caller.token())
+        .withDraftKey(caller.draftKey());
   }
 
   private <T> T runQuery(RequestTarget target, Class<T> type) {

@@ -73,7 +73,8 @@ final class StoreDrafts implements DraftService {
   }
 
   ChangesetId createDraft(Caller caller, Change change) {
-    return routeDraft(caller, change, true, leader -> leader.createDraft(caller, change));
+    Caller keyed = caller.ensureDraftKey();
+    return routeDraft(keyed, change, true, leader -> leader.createDraft(keyed, change));
   }
 
   @Override

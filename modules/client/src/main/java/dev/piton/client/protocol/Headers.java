@@ -10,6 +10,9 @@ public final class Headers {
   /** Marks the answer of a land that repeats the result of an earlier request. */
   public static final String REPLAYED = "Piton-Replayed";
 
+  /** Carries {@link dev.piton.api.Caller#draftKey}. */
+  public static final String DRAFT_KEY = "Piton-Draft-Key";
+
   /** The milliseconds within which the sender needs an answer or an error. */
   public static final String TIMEOUT = "Piton-Timeout";
 

@@ -24,7 +24,8 @@ public record Call(
     byte @Nullable [] body,
     @Nullable InputStream bodyStream,
     @Nullable String token,
-    Duration extraTimeout) {
+    Duration extraTimeout,
+    @Nullable String draftKey) {
   /**
    * A set of connections. Small messages have their own, so that they never queue behind bulk data.
    */
@@ -69,7 +70,8 @@ public record Call(
           "the URL of length_bytes=%d exceeds the limit of %d; pass fewer paths, or their directories"
               .formatted(target.length(), MAX_TARGET_BYTES));
     }
-    return new Call("GET", target, kind, Headers.BINARY_TYPE, null, null, null, Duration.ZERO);
+    return new Call(
+        "GET", target, kind, Headers.BINARY_TYPE, null, null, null, Duration.ZERO, null);
   }
 
   /** A large body makes the call bulk, and extends its timeout. */
@@ -89,11 +91,16 @@ public record Call(
         body,
         null,
         token,
-        Duration.ofSeconds(body.length / MIN_BYTES_PER_SECOND));
+        Duration.ofSeconds(body.length / MIN_BYTES_PER_SECOND),
+        null);
   }
 
   public Call withExtraTimeout(Duration timeout) {
-    return new Call(method, target, kind, contentType, body, bodyStream, token, timeout);
+    return new Call(method, target, kind, contentType, body, bodyStream, token, timeout, draftKey);
+  }
+
+  public Call withDraftKey(@Nullable String key) {
+    return new Call(method, target, kind, contentType, body, bodyStream, token, extraTimeout, key);
   }
 
   @Override

@@ -116,6 +116,9 @@ public final class Endpoint {
     if (token != null) {
       headers.put(HttpHeader.AUTHORIZATION, "Bearer " + token);
     }
+    if (call.draftKey() != null) {
+      headers.put(Headers.DRAFT_KEY, call.draftKey());
+    }
     if (options.epoch() != null) {
       headers.put(Headers.EPOCH, options.epoch());
     }

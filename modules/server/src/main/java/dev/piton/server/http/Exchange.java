@@ -83,7 +83,8 @@ public final class Exchange {
   /** Returns the caller; throws FORBIDDEN if it may only read. */
   public Caller getWriter() {
     caller.checkCanWrite();
-    return caller;
+    String draftKey = findHeader(Headers.DRAFT_KEY);
+    return draftKey == null ? caller : caller.withDraftKey(draftKey);
   }
 
   /** Returns whether the caller was authenticated by a node certificate. */

@@ -1,5 +1,7 @@
 package dev.piton.store.land;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.history.read.DraftStack;
@@ -7,6 +9,7 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
 import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
 import dev.piton.model.FileListWriter;
 import dev.piton.model.Limits;
 import dev.piton.model.StoredObject;
@@ -16,10 +19,15 @@ import dev.piton.model.TreeId;
 import dev.piton.store.replication.LogEntry;
 import dev.piton.store.replication.Quorum;
 import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Creates drafts. Leader only. Thread-safe. */
 public final class DraftWriter {
@@ -81,20 +89,39 @@ public final class DraftWriter {
                 storage.getObjects(), baseRoot, files.iterator(), (tree, _) -> staging.accept(tree))
             : trees.applyChanges(storage.getObjects(), baseRoot, files.iterator());
     trees.finishEditing();
-    Description description =
-        new Description(
-            change.author(),
-            caller.subject(),
-            quorum.readTime(),
-            Text.create(change.message(), staging),
-            null,
-            null,
-            Text.fromPaths(change.listRequiredPaths(files), staging),
-            Map.of());
+    Text message = Text.create(change.message(), staging);
+    Text requiredPaths = Text.fromPaths(change.listRequiredPaths(files), staging);
+    FileList fileList = FileListWriter.writeFiles(files, staging);
+    BiFunction<OffsetDateTime, Map<String, String>, StoredObject> encodeDraft =
+        (time, extensions) ->
+            new Changeset(
+                    change.base(),
+                    null,
+                    root,
+                    new Description(
+                        change.author(),
+                        caller.subject(),
+                        time,
+                        message,
+                        null,
+                        null,
+                        requiredPaths,
+                        extensions),
+                    fileList)
+                .toObject();
+    // The stored key covers the subject and the change, so a reused one matches no other draft.
+    String key =
+        isListed && caller.draftKey() != null
+            ? encodeDraft
+                .apply(
+                    Instant.EPOCH.atOffset(ZoneOffset.UTC),
+                    Map.of(DraftIndex.KEY_EXTENSION, caller.draftKey()))
+                .id()
+                .toString()
+            : null;
     StoredObject draft =
-        new Changeset(
-                change.base(), null, root, description, FileListWriter.writeFiles(files, staging))
-            .toObject();
+        encodeDraft.apply(
+            quorum.readTime(), key == null ? Map.of() : Map.of(DraftIndex.KEY_EXTENSION, key));
     LogEntry entry =
         new LogEntry.Draft(
             collectionCount,
@@ -103,6 +130,8 @@ public final class DraftWriter {
             hasStagedTrees,
             isListed);
     Quorum.awaitApplied(quorum.proposeEntry(entry, trees), Admission.computeTimeout(weight));
-    return (ChangesetId) draft.id();
+    return key == null
+        ? (ChangesetId) draft.id()
+        : requireNonNull(storage.getDrafts().findRowByKey(key)).id();
   }
 }

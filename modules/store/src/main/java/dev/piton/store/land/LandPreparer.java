@@ -31,6 +31,7 @@ import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -176,7 +177,7 @@ final class LandPreparer {
                       null,
                       header.id(),
                       Text.empty(),
-                      source.extensions()),
+                      Map.of()),
                   rewriteCopySources(draft.files(), stack.base().id(), lowerPaths, staging)));
           draft
               .files()

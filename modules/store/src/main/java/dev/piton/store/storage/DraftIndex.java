@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class DraftIndex {
+  /**
+   * Of the drafts that have the same value of this extension, one is listed until it is abandoned.
+   */
+  public static final String KEY_EXTENSION = "key";
+
   /** A listed draft. {@code eventId} is that of its listing. */
   public record Row(
       long number,
@@ -71,7 +76,16 @@ public final class DraftIndex {
 
   /** Returns null unless {@code id} is a listed draft. */
   public @Nullable Row findRow(ChangesetId id) {
-    byte[] number = database.readValue(Column.DRAFTS, DraftKeys.encodeId(id));
+    return findNumberedRow(DraftKeys.encodeId(id));
+  }
+
+  /** Returns the last listed draft whose {@link #KEY_EXTENSION} is {@code key}, or null. */
+  public @Nullable Row findRowByKey(String key) {
+    return findNumberedRow(DraftKeys.encodeDraftKey(key));
+  }
+
+  private @Nullable Row findNumberedRow(byte[] recordKey) {
+    byte[] number = database.readValue(Column.DRAFTS, recordKey);
     return number == null ? null : readRow(new Decoder(number).readVarint());
   }
 

@@ -49,13 +49,14 @@ public final class DraftIndexWriter {
     nextEventId = logIndex * EVENT_IDS_PER_ENTRY;
   }
 
-  /** Lists the draft {@code id} as open, unless it is listed. */
+  /** Lists the draft {@code id} as open, unless it or a draft with its key is listed. */
   public void addDraft(
       ChangesetId id,
       Changeset draft,
       ChangesetId change,
       Function<ObjectId, StoredObject> reader) {
-    if (findRow(id) != null) {
+    String key = draft.description().extensions().get(DraftIndex.KEY_EXTENSION);
+    if (findRow(id) != null || (key != null && isKeyInUse(key))) {
       return;
     }
     long number = draftCount++;
@@ -65,8 +66,17 @@ public final class DraftIndexWriter {
     terms.forEach(
         term -> buffer.addRecord(Column.DRAFTS, DraftKeys.encodePosting(term, number), NO_VALUE));
     putRow(new Row(number, id, change, nextEventId, DraftState.OPEN, null));
-    buffer.addRecord(
-        Column.DRAFTS, DraftKeys.encodeId(id), new Encoder(8).writeVarint(number).toByteArray());
+    byte[] encodedNumber = new Encoder(8).writeVarint(number).toByteArray();
+    buffer.addRecord(Column.DRAFTS, DraftKeys.encodeId(id), encodedNumber);
+    if (key != null) {
+      buffer.addRecord(Column.DRAFTS, DraftKeys.encodeDraftKey(key), encodedNumber);
+    }
+  }
+
+  /** An abandoned draft gives up its key, so that its author can commit the same change again. */
+  private boolean isKeyInUse(String key) {
+    Row row = index.findRowByKey(key);
+    return row != null && changedRows.getOrDefault(row.id(), row).state() != DraftState.ABANDONED;
   }
 
   /** Has no effect if a source is abandoned, or on a draft that has landed. */

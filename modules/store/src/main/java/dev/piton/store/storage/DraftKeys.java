@@ -25,6 +25,10 @@ final class DraftKeys {
     return new Encoder(40).writeByte('i').writeDigest(id.digest()).toByteArray();
   }
 
+  static byte[] encodeDraftKey(String key) {
+    return new Encoder(72).writeByte('k').writeBytes(key.getBytes(UTF_8)).toByteArray();
+  }
+
   static byte[] encodeRecord(long number) {
     return appendNumber(new byte[] {'r'}, number);
   }

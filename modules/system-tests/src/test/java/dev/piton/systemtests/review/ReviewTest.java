@@ -111,6 +111,28 @@ class ReviewTest {
     CLUSTER.createCommand("verify").runSuccessfully();
   }
 
+  /** The copy has the state that a commit leaves if its answer is lost. */
+  @Test
+  void commitThatIsRunAgainFindsItsDraft() throws Exception {
+    String script =
+        """
+        "$0" checkout first >/dev/null; mkdir -p first/tools; echo 1 >first/tools/new; cp -a first second
+        for directory in first second; do (cd $directory; "$0" commit -m Add); done
+        """;
+    List<String> drafts =
+        TestCommand.of("bash", "-ec", script, Distribution.getExecutable())
+            .inDirectory(Files.createDirectory(CLUSTER.allocatePath()))
+            .withVariables(CLUSTER.getClientVariables())
+            .runSuccessfully()
+            .getStdout()
+            .lines()
+            .toList();
+    api.postJson("/v1/drafts/abandon", Map.of("draft", drafts.getFirst()));
+
+    assertThat(drafts).containsExactly(drafts.getFirst(), drafts.getFirst());
+    assertThat(api.getJson("/v1/drafts?path=tools").get("drafts")).isEmpty();
+  }
+
   @Test
   void queueNeverLandsBothOfTwoDraftsThatFailTogether() throws Exception {
     api.landFiles("create the project", Map.of("app/main", "1"));

@@ -1,5 +1,6 @@
 package dev.piton.workspace.commit;
 
+import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
@@ -38,7 +39,10 @@ public final class Drafts {
   static ChangesetId commitStatus(
       Workspace workspace, WorkspaceStatus status, CommitRequest request) {
     Change change = ChangeBuilder.buildChange(workspace, status, request);
-    ChangesetId draft = workspace.getRepository().createDraft(request.caller(), change);
+    // The generation changes with the base, so a command that is run again finds its draft.
+    Caller caller =
+        request.caller().withDraftKey(Long.toHexString(workspace.getState().generation()));
+    ChangesetId draft = workspace.getRepository().createDraft(caller, change);
     PathSelection selection = PathSelection.of(request.paths());
     workspace.moveBase(
         new UpdateRequest(

@@ -1,0 +1,76 @@
+package dev.piton.server;
+
+import static dev.piton.testing.InMemoryRepository.AUTHOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.client.ClientOptions;
+import dev.piton.client.HttpTransport;
+import dev.piton.client.PitonClient;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
+import dev.piton.testing.InMemoryRepository;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The SDK repeats a draft whose first answer is an error, after the draft was stored. */
+class DraftRetryTest {
+  private record Attempt(@Nullable String key, ChangesetId base) {}
+
+  private final InMemoryRepository repository = new InMemoryRepository();
+  private final List<Attempt> attempts = new CopyOnWriteArrayList<>();
+
+  private Repository createFailingRepository() {
+    return (Repository)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Repository.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("createDraft")) {
+                attempts.add(
+                    new Attempt(
+                        ((Caller) arguments[0]).draftKey(), ((Change) arguments[1]).base()));
+                if (attempts.size() % 2 == 1) {
+                  repository.landFiles(FileEdit.writeText("moved", attempts.toString()));
+                  throw PitonException.unavailable("the leader changed");
+                }
+              }
+              return method.invoke(repository, arguments);
+            });
+  }
+
+  @Test
+  void attemptsOfOneCallShareTheirKeyAndBase(@TempDir Path directory) throws Exception {
+    ChangesetId landed = repository.landFiles(FileEdit.writeText("f", "1")).changeset();
+    try (TestServer server = new TestServer(directory, createFailingRepository());
+        HttpTransport transport = new HttpTransport(SSLContext.getDefault());
+        PitonClient client =
+            new PitonClient(
+                ClientOptions.of(
+                    server.getUrl() + ",unix://" + server.config.listeners().socket(),
+                    server.token),
+                transport)) {
+      Caller caller = Caller.ofToken(server.token);
+
+      client.createDraft(
+          caller, Change.of(landed, AUTHOR, "m", List.of(FileEdit.writeText("f", "2"))));
+      client.revertChangeset(caller, landed, Revision.main(), AUTHOR);
+    }
+
+    assertThat(attempts).hasSize(4);
+    assertThat(attempts.get(1)).isEqualTo(attempts.get(0));
+    assertThat(attempts.get(3)).isEqualTo(attempts.get(2));
+    assertThat(attempts.get(0).key()).isNotNull().isNotEqualTo(attempts.get(2).key());
+    assertThat(attempts.get(2).key()).isNotNull();
+  }
+}
