@@ -34,7 +34,7 @@ Medians in ms on an idle 32-core machine, in new containers, unless a row says o
 |---|---|---|---|
 | All of it, by id, against `acaddf0` | 449, 488, 504 | 21.3, 21.0, 19.9 | |
 | `07a8c2c` and `3d95b44` together: a reused buffer, the cache's parsed trees, no sort, no round trip for each level. Reuse of 5,000 files | 111, 82, 101 | 91, 76, 79 | Yes; each pair won, and the ranges overlap |
-| `07a8c2c` by itself, a loaded one-core host's JVM for each checkout | 23.1, of which 1.3 collecting | 23.0, of which 0.9 | Yes, for the collections only. No gain in the total or by id |
+| `07a8c2c` by itself, a loaded one-core host's JVM for each checkout | 23.1, of which 1.3 collecting | 23.0, of which 0.9 | Only the parsed trees. The buffers showed no gain in the total or by id, and were removed |
 | Growing the descriptor table before the threads start; one pair on a shared machine | 34.8 | 13.7 | Yes. On the idle machine the builds before and after it had 50 and 21 |
 | Statuses only for the exchanged subtree | Not timed by itself | | Yes; it removes a map |
 | `f3c36f2`: large checkouts pause while a small one is written; p99 on real hosts | 164 | 174 | No |

@@ -57,8 +57,8 @@ public final class BundledObjects implements ObjectSource {
   }
 
   @Override
-  public void decodeContent(StoredObject object, byte[] content) {
-    fallback.decodeContent(object, content);
+  public byte[] decodeContent(StoredObject object) {
+    return fallback.decodeContent(object);
   }
 
   @Override

@@ -88,9 +88,7 @@ public final class FileContent {
 
           @Override
           public void visitContent(StoredObject content) {
-            byte[] bytes = new byte[content.getSizeBytes()];
-            source.decodeContent(content, bytes);
-            visitor.visitChunk(bytes);
+            visitor.visitChunk(source.decodeContent(content));
           }
         });
     if (found.isEmpty()) {

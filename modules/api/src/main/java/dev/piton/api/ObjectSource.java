@@ -38,9 +38,9 @@ public interface ObjectSource extends TreeSource {
     return readObjects(List.of(id)).getFirst();
   }
 
-  /** As {@link StoredObject#decodeInto}. A source that has verified the object does not hash it. */
-  default void decodeContent(StoredObject object, byte[] content) {
-    object.decodeInto(content);
+  /** As {@link StoredObject#decode}. A source that has verified the object does not hash it. */
+  default byte[] decodeContent(StoredObject object) {
+    return object.decode();
   }
 
   /** As {@link Tree#decode}. A cache returns its own parsed copy, and never goes upstream. */

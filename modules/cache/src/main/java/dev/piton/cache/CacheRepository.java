@@ -182,13 +182,9 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   }
 
   @Override
-  public void decodeContent(StoredObject object, byte[] content) {
+  public byte[] decodeContent(StoredObject object) {
     CachedObject cached = objects.peekObject(object.id());
-    if (cached != null && cached.object().getSizeBytes() == object.getSizeBytes()) {
-      cached.object().decodeVerifiedInto(content);
-    } else {
-      object.decodeInto(content);
-    }
+    return cached == null ? object.decode() : cached.object().decodeVerified();
   }
 
   @Override

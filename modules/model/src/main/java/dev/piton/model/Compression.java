@@ -28,15 +28,19 @@ final class Compression {
     }
   }
 
-  /** Fills the first {@code sizeBytes} of {@code content}; a frame cannot expand past them. */
-  static void decompress(byte[] source, int offset, byte[] content, int sizeBytes) {
+  /**
+   * The output buffer has exactly {@code sizeBytes}, so a frame cannot expand past its stated size.
+   */
+  static byte[] decompress(byte[] source, int offset, int sizeBytes) {
     ZstdDecompressCtx context =
         Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
     try {
+      byte[] content = new byte[sizeBytes];
       int actualBytes =
           context.decompressByteArray(
               content, 0, sizeBytes, source, offset, source.length - offset);
       Decoder.check(actualBytes == sizeBytes, "a zstd frame is shorter than its stated size");
+      return content;
     } catch (ZstdException e) {
       throw new CorruptDataException("invalid zstd frame: " + e.getMessage(), e);
     } finally {

@@ -19,13 +19,6 @@ public record Digest(long word0, long word1, long word2, long word3) {
     return fromBytes(createHasher().digest(content), 0);
   }
 
-  /** Hashes the first {@code length} bytes. */
-  public static Digest compute(byte[] content, int length) {
-    MessageDigest hasher = createHasher();
-    hasher.update(content, 0, length);
-    return fromBytes(hasher.digest(), 0);
-  }
-
   /** Returns a new SHA-256 instance, for content that arrives in parts. */
   public static MessageDigest createHasher() {
     try {

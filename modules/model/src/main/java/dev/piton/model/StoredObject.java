@@ -1,8 +1,7 @@
 package dev.piton.model;
 
 import java.nio.ByteBuffer;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Arrays;
 
 /**
  * An object in the form in which it rests and travels: a codec byte, the uncompressed size in three
@@ -15,9 +14,6 @@ public record StoredObject(ObjectId id, byte[] encoded) {
   private static final byte CODEC_NONE = 0;
   private static final byte CODEC_ZSTD = 1;
   private static final int MIN_COMPRESSIBLE_BYTES = 64;
-
-  /** A buffer is held only while computing, so there are no more than platform threads. */
-  private static final Queue<byte[]> VERIFICATION_BUFFERS = new ConcurrentLinkedQueue<>();
 
   public StoredObject {
     Decoder.check(
@@ -54,46 +50,21 @@ public record StoredObject(ObjectId id, byte[] encoded) {
    * Returns the uncompressed bytes; throws {@link CorruptDataException} unless they match the id.
    */
   public byte[] decode() {
-    byte[] content = new byte[getSizeBytes()];
-    decodeInto(content);
+    byte[] content = decodeVerified();
+    if (content.length != getSizeBytes() || !Digest.compute(content).equals(id.digest())) {
+      throw new CorruptDataException("the content of " + id.describe() + " does not match its id");
+    }
     return content;
   }
 
-  /** As {@link #decode}, into the first {@link #getSizeBytes} of {@code content}. */
-  public void decodeInto(byte[] content) {
-    decodeVerifiedInto(content);
-    if (!Digest.compute(content, getSizeBytes()).equals(id.digest())) {
-      throw createMismatchError();
-    }
-  }
-
-  /** As {@link #decodeInto} without the hash, for an instance that has been verified. */
-  public void decodeVerifiedInto(byte[] content) {
-    switch (encoded[0]) {
-      case CODEC_NONE -> {
-        if (encoded.length - HEADER_BYTES != getSizeBytes()) {
-          throw createMismatchError();
-        }
-        System.arraycopy(encoded, HEADER_BYTES, content, 0, getSizeBytes());
-      }
-      case CODEC_ZSTD -> Compression.decompress(encoded, HEADER_BYTES, content, getSizeBytes());
+  /** As {@link #decode} without its check, for an instance on which that has succeeded. */
+  public byte[] decodeVerified() {
+    return switch (encoded[0]) {
+      case CODEC_NONE -> Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length);
+      case CODEC_ZSTD -> Compression.decompress(encoded, HEADER_BYTES, getSizeBytes());
       default ->
           throw new CorruptDataException(id.describe() + " has the unknown codec=" + encoded[0]);
-    }
-  }
-
-  /** As {@link #decode}, without allocating the content. */
-  public void verifyContent() {
-    byte[] buffer = VERIFICATION_BUFFERS.poll();
-    if (buffer == null || buffer.length < getSizeBytes()) {
-      buffer = new byte[getSizeBytes()];
-    }
-    decodeInto(buffer);
-    VERIFICATION_BUFFERS.add(buffer);
-  }
-
-  private CorruptDataException createMismatchError() {
-    return new CorruptDataException("the content of " + id.describe() + " does not match its id");
+    };
   }
 
   public void writeTo(Encoder encoder) {

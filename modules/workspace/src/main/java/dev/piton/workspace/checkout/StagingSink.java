@@ -29,7 +29,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
   }
 
   private final Directory root;
-  private final BiConsumer<StoredObject, byte[]> decoder;
+  private final Function<StoredObject, byte[]> decoder;
   private final Directory metadata;
   private final long generation = WorkspaceState.createGeneration();
   private final List<BufferedEntry> entries = new ArrayList<>();
@@ -70,11 +70,11 @@ public final class StagingSink implements FileSink, AutoCloseable {
   private long offset;
 
   public StagingSink(Directory root) {
-    this(root, StoredObject::decodeInto);
+    this(root, StoredObject::decode);
   }
 
-  /** {@code decoder} writes an object's verified content into an array, on any thread. */
-  StagingSink(Directory root, BiConsumer<StoredObject, byte[]> decoder) {
+  /** {@code decoder} returns an object's verified content, on any thread. */
+  StagingSink(Directory root, Function<StoredObject, byte[]> decoder) {
     this.decoder = decoder;
     this.root = root;
     this.metadata = root.ensureDirectory(Layout.METADATA);
@@ -131,18 +131,14 @@ public final class StagingSink implements FileSink, AutoCloseable {
             version.sizeBytes(),
             offset,
             content.getSizeBytes(),
-            bytes -> decoder.accept(content, bytes)),
+            () -> decoder.apply(content)),
         status -> recordStatus(file, status));
     offset += content.getSizeBytes();
   }
 
   private boolean isValidTarget(StoredObject content, long fileSizeBytes) {
-    if (!SymlinkTargets.isValidSize(fileSizeBytes)) {
-      return false;
-    }
-    byte[] target = new byte[content.getSizeBytes()];
-    decoder.accept(content, target);
-    return SymlinkTargets.isValidTarget(target);
+    return SymlinkTargets.isValidSize(fileSizeBytes)
+        && SymlinkTargets.isValidTarget(decoder.apply(content));
   }
 
   private void recordStatus(BufferedEntry file, FileStatus status) {

@@ -6,6 +6,7 @@ import dev.piton.model.RepositoryPath;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Operations on many paths below one directory. They run in batches and in any order, and never
@@ -17,8 +18,7 @@ public interface FilePipeline extends AutoCloseable {
   /**
    * A whole file, one chunk of a file, or a submodule. The chunks of a file are submitted in order.
    *
-   * @param content fills the first {@code sizeBytes} of an array. It may be called on any thread,
-   *     and not for a submodule
+   * @param content may be called on any thread, and not for a submodule
    */
   record Piece(
       RepositoryPath path,
@@ -26,19 +26,13 @@ public interface FilePipeline extends AutoCloseable {
       long fileSizeBytes,
       long offset,
       int sizeBytes,
-      Consumer<byte[]> content) {
+      Supplier<byte[]> content) {
     public static Piece ofSubmodule(RepositoryPath path) {
-      return new Piece(path, FileMode.SUBMODULE, 0, 0, 0, _ -> {});
+      return new Piece(path, FileMode.SUBMODULE, 0, 0, 0, () -> new byte[0]);
     }
 
     public static Piece ofSymlink(RepositoryPath path, byte[] target) {
-      return new Piece(
-          path,
-          FileMode.SYMLINK,
-          target.length,
-          0,
-          target.length,
-          bytes -> System.arraycopy(target, 0, bytes, 0, target.length));
+      return new Piece(path, FileMode.SYMLINK, target.length, 0, target.length, () -> target);
     }
 
     public boolean isWhole() {

@@ -66,18 +66,7 @@ public final class JobChannel {
 
   /** One operation. {@code name} has the encoding of {@link FileNames}. */
   record Request(
-      JobOperation operation,
-      int handle,
-      String name,
-      int otherHandle,
-      int value,
-      byte[] data,
-      int dataBytes) {
-    Request(
-        JobOperation operation, int handle, String name, int otherHandle, int value, byte[] data) {
-      this(operation, handle, name, otherHandle, value, data, data.length);
-    }
-
+      JobOperation operation, int handle, String name, int otherHandle, int value, byte[] data) {
     Request(JobOperation operation, int handle, String name) {
       this(operation, handle, name, 0, 0, NO_DATA);
     }
@@ -299,7 +288,7 @@ public final class JobChannel {
   }
 
   private void writeRequest(Request request, int flags) {
-    writeRequest(request, flags, 0, request.dataBytes());
+    writeRequest(request, flags, 0, request.data().length);
   }
 
   private void writeRequest(Request request, int flags, int dataOffset, int dataBytes) {

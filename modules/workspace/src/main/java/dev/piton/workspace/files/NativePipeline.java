@@ -56,8 +56,7 @@ final class NativePipeline implements FilePipeline {
             parent.createDirectory(name, 0777);
             return () -> {};
           }
-          byte[] content = new byte[piece.sizeBytes()];
-          piece.content().accept(content);
+          byte[] content = piece.content().get();
           if (piece.mode() == FileMode.SYMLINK) {
             ((NativeDirectory) parent).createSymlink(name, content);
           } else {

@@ -26,9 +26,6 @@ final class RemotePipeline implements FilePipeline {
   /** For the files that are too large for one operation. */
   private final DirectoryCursor cursor;
 
-  /** Each file passes through here. Arrays of their own were 43% of a host's allocation. */
-  private byte[] buffer = JobChannel.NO_DATA;
-
   private @Nullable OpenFile chunkedFile;
   private @Nullable RuntimeException failure;
   private boolean isClosed;
@@ -46,12 +43,6 @@ final class RemotePipeline implements FilePipeline {
       writeChunk(piece);
       return;
     }
-    if (buffer.length < piece.sizeBytes()) {
-      buffer =
-          new byte
-              [Math.max(piece.sizeBytes(), Math.min(2 * buffer.length, JobChannel.MAX_DATA_BYTES))];
-    }
-    piece.content().accept(buffer);
     JobOperation operation =
         switch (piece.mode()) {
           case SYMLINK -> JobOperation.CREATE_SYMLINK;
@@ -61,7 +52,7 @@ final class RemotePipeline implements FilePipeline {
     int value = piece.mode() == FileMode.FILE ? 0 : 0777;
     submitRequest(
         new Request(
-            operation, rootHandle, piece.path().toString(), 0, value, buffer, piece.sizeBytes()),
+            operation, rootHandle, piece.path().toString(), 0, value, piece.content().get()),
         result -> result == -Errno.EEXIST && operation == JobOperation.CREATE_DIRECTORY,
         reply -> {
           if (operation != JobOperation.CREATE_DIRECTORY) {
@@ -77,9 +68,7 @@ final class RemotePipeline implements FilePipeline {
               .ensureParent(piece.path())
               .createFile(piece.path().getName(), piece.mode() == FileMode.EXECUTABLE);
     }
-    byte[] chunk = new byte[piece.sizeBytes()];
-    piece.content().accept(chunk);
-    chunkedFile.writeBytes(chunk);
+    chunkedFile.writeBytes(piece.content().get());
     if (piece.offset() + piece.sizeBytes() == piece.fileSizeBytes()) {
       closeChunkedFile();
       confirmOperations();
