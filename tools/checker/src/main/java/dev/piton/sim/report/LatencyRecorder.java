@@ -1,47 +1,71 @@
 package dev.piton.sim.report;
 
 import dev.piton.sim.report.Report.Latency;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
-/** Accumulates one {@link Latency} in constant memory. Not thread-safe. */
-final class LatencyRecorder {
-  private final Histogram answeredMicros;
+/** Accumulates the latencies of one kind of operation in constant memory. Thread-safe. */
+public final class LatencyRecorder {
+  private final Histogram responses;
+  private final TimeUnit resolution;
   private long errorCount;
 
-  LatencyRecorder(int significantDigits) {
-    answeredMicros = new Histogram(significantDigits);
+  public LatencyRecorder() {
+    this(3, TimeUnit.NANOSECONDS);
   }
 
-  void addAnswer(long latencyMicros) {
-    answeredMicros.recordValue(Math.max(0, latencyMicros));
+  private LatencyRecorder(int significantDigits, TimeUnit resolution) {
+    responses = new Histogram(significantDigits);
+    this.resolution = resolution;
   }
 
-  void addError() {
+  /** Has the resolution of a history, and takes less memory, since a report holds thousands. */
+  static LatencyRecorder ofMicros(int significantDigits) {
+    return new LatencyRecorder(significantDigits, TimeUnit.MICROSECONDS);
+  }
+
+  public synchronized void addNanos(long latencyNanos) {
+    responses.recordValue(resolution.convert(Math.max(0, latencyNanos), TimeUnit.NANOSECONDS));
+  }
+
+  void addMicros(long latencyMicros) {
+    addNanos(TimeUnit.MICROSECONDS.toNanos(latencyMicros));
+  }
+
+  synchronized void addError() {
     errorCount++;
   }
 
-  Latency toLatency() {
+  public synchronized long getCount() {
+    return responses.getTotalCount() + errorCount;
+  }
+
+  /** Uses the nearest rank among all operations, where errors rank last. */
+  public synchronized double getPercentileMillis(int percentile) {
+    long responseCount = responses.getTotalCount();
+    long rank = Math.ceilDiv(getCount() * percentile, 100);
+    if (rank > responseCount) {
+      return Latency.INFINITE_MS;
+    }
+    // Half a rank down, so that rounding in the histogram cannot select the next operation.
+    return rank == 0
+        ? 0
+        : toMillis(responses.getValueAtPercentile(100 * (rank - 0.5) / responseCount));
+  }
+
+  synchronized Latency toLatency() {
     return new Latency(
-        answeredMicros.getTotalCount() + errorCount,
+        getCount(),
         errorCount,
         getPercentileMillis(50),
         getPercentileMillis(90),
         getPercentileMillis(99),
         getPercentileMillis(100),
-        answeredMicros.getValueAtPercentile(99) / 1000.0,
-        answeredMicros.getMaxValue() / 1000.0);
+        toMillis(responses.getValueAtPercentile(99)),
+        toMillis(responses.getMaxValue()));
   }
 
-  /** Uses the nearest rank among all jobs, where errors rank last. */
-  private double getPercentileMillis(int percentile) {
-    long answerCount = answeredMicros.getTotalCount();
-    long rank = Math.ceilDiv((answerCount + errorCount) * percentile, 100);
-    if (rank > answerCount) {
-      return Latency.INFINITE_MS;
-    }
-    // Half a rank down, so that rounding in the histogram cannot select the next job.
-    return rank == 0
-        ? 0
-        : answeredMicros.getValueAtPercentile(100 * (rank - 0.5) / answerCount) / 1000.0;
+  private double toMillis(long value) {
+    return resolution.toNanos(value) / 1e6;
   }
 }

@@ -28,7 +28,7 @@ final class OperationLatencies {
   void addJob(Job job) {
     Call call = job.call();
     if (call.outcome().isAnswer()) {
-      getRecorder(job.operation()).addAnswer(call.endMicros() - call.dueMicros());
+      getRecorder(job.operation()).addMicros(call.endMicros() - call.dueMicros());
     } else {
       getRecorder(job.operation()).addError();
     }
@@ -42,6 +42,6 @@ final class OperationLatencies {
   }
 
   private LatencyRecorder getRecorder(Operation operation) {
-    return recorders.computeIfAbsent(operation, _ -> new LatencyRecorder(significantDigits));
+    return recorders.computeIfAbsent(operation, _ -> LatencyRecorder.ofMicros(significantDigits));
   }
 }

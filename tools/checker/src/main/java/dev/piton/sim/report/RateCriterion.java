@@ -10,7 +10,7 @@ import java.util.Locale;
 public final class RateCriterion {
   private final Duration maxP99;
   private final long maxJobCount;
-  private final LatencyRecorder checkouts = new LatencyRecorder(3);
+  private final LatencyRecorder checkouts = LatencyRecorder.ofMicros(3);
   private long jobCount;
   private long errorCount;
   private long slowCheckoutCount;
@@ -40,7 +40,7 @@ public final class RateCriterion {
     if (job instanceof Read read && ReportBuilder.isSmallTipCheckout(read)) {
       long latencyMicros = job.call().endMicros() - job.call().dueMicros();
       if (isAnswer) {
-        checkouts.addAnswer(latencyMicros);
+        checkouts.addMicros(latencyMicros);
       } else {
         checkouts.addError();
       }

@@ -37,7 +37,12 @@ public record Report(
     List<FaultResult> faults,
     List<ClockOffset> clockOffsets,
     Map<String, Map<String, Double>> tiers,
-    List<Interval> timeline) {
+    List<Interval> timeline)
+    implements PrintableReport {
+  @Override
+  public List<String> formatLines() {
+    return ReportText.formatSummary(this);
+  }
 
   /**
    * Reads of main inside a region.

@@ -50,8 +50,8 @@ public final class ReportBuilder {
   private final Map<String, OperationLatencies> regions = new TreeMap<>();
   private final Map<String, OperationLatencies> groups = new TreeMap<>();
   private final Map<String, Map<String, Long>> counts = new TreeMap<>();
-  private final LatencyRecorder landRequest = new LatencyRecorder(3);
-  private final LatencyRecorder startDelay = new LatencyRecorder(3);
+  private final LatencyRecorder landRequest = LatencyRecorder.ofMicros(3);
+  private final LatencyRecorder startDelay = LatencyRecorder.ofMicros(3);
   private final Map<String, String> setup = new LinkedHashMap<>();
   private End run = new End(0, 0, 0, Map.of());
   private Timeline timeline = new Timeline(run);
@@ -150,7 +150,7 @@ public final class ReportBuilder {
     }
     if (job instanceof Merge merge && merge.attemptCount() > 0) {
       if (call.outcome().isAnswer()) {
-        landRequest.addAnswer(merge.requestMicros());
+        landRequest.addMicros(merge.requestMicros());
       } else {
         landRequest.addError();
       }
@@ -162,7 +162,7 @@ public final class ReportBuilder {
               addCount("watch_event", event.changeset() == null ? "heartbeat" : "changeset"));
     }
     faults.forEach(impact -> impact.addJob(job));
-    startDelay.addAnswer(call.startMicros() - call.dueMicros());
+    startDelay.addMicros(call.startMicros() - call.dueMicros());
     addCount(job.operation().getWireName(), call.outcome().getWireName());
     if (!call.outcome().isAnswer() && call.error() != null) {
       // Ids, ports and durations would make every message distinct.

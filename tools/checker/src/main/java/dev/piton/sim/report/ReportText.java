@@ -16,7 +16,7 @@ public final class ReportText {
   private ReportText() {}
 
   /** Returns the setup, latencies by operation, region and group, tiers, faults and verdict. */
-  public static List<String> formatSummary(Report report) {
+  static List<String> formatSummary(Report report) {
     List<String> lines = new ArrayList<>(formatSetup(report));
     lines.add("");
     lines.addAll(formatOperations(report));

@@ -5,7 +5,6 @@ import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
-import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.Role;
 import dev.piton.git.GitImporter;
@@ -73,6 +72,7 @@ public final class LocalSimulation {
   private final TraceSummary summary;
   private final Consumer<String> progress;
   private final Map<String, String> setup = new LinkedHashMap<>();
+  private final ClusterFixture fixture;
   private final LocalCluster cluster;
 
   /** Every node but the spare stores. */
@@ -81,17 +81,21 @@ public final class LocalSimulation {
   private final List<NodeProcess> spareStores = new ArrayList<>();
 
   private LocalSimulation(
-      SimulationOptions options, TraceSummary summary, Consumer<String> progress)
+      SimulationOptions options,
+      TraceSummary summary,
+      ClusterFixture fixture,
+      Consumer<String> progress)
       throws IOException {
     this.options = options;
     this.summary = summary;
     this.progress = progress;
-    cluster = LocalCluster.create(options.workDirectory().resolve("cluster"), createShape());
-    NodeLauncher launcher = ClusterProcesses.createLauncher(options.executable());
+    this.fixture = fixture;
+    fixture.createIfAbsent(createShape());
+    cluster = fixture.getCluster();
     List<LocalNode> stores = cluster.getNodes(Role.STORE);
     for (LocalNode node : cluster.getNodes()) {
       (stores.indexOf(node) < options.storeCount() ? nodes : spareStores)
-          .add(NodeProcess.create(cluster, launcher, node, summary.getFaults()));
+          .add(NodeProcess.create(cluster, fixture.getLauncher(), node, summary.getFaults()));
     }
   }
 
@@ -101,16 +105,11 @@ public final class LocalSimulation {
     TraceSummary summary = TraceSummary.of(options.trace());
     checkOptions(options, summary);
     String branch = GitRepositories.findBranch(options.repository());
-    LocalSimulation simulation = new LocalSimulation(options, summary, progress);
-    try (SimulatedNetwork network = new SimulatedNetwork();
-        HistoryWriter history = new HistoryWriter(options.history(), "local")) {
-      ClusterWiring wiring = new ClusterWiring(simulation.cluster, network, summary.getFaults());
-      wiring.rewireNodes();
-      try {
-        simulation.runCluster(wiring, history, branch);
-      } finally {
-        ClusterProcesses.killCluster(simulation.cluster);
-      }
+    try (HistoryWriter history = new HistoryWriter(options.history(), "local");
+        ClusterFixture fixture =
+            new ClusterFixture(options.executable(), options.workDirectory().resolve("cluster"))) {
+      LocalSimulation simulation = new LocalSimulation(options, summary, fixture, progress);
+      simulation.runCluster(fixture.routeLinks(summary.getFaults()), history, branch);
     }
   }
 
@@ -215,8 +214,7 @@ public final class LocalSimulation {
                 options.centralCount(),
                 options.cachesPerRegion(),
                 options.delays().describeDelays()));
-    try (PitonClient stores =
-            PitonClient.connect(ClusterProcesses.listStoreUrls(cluster), cluster.getToken());
+    try (PitonClient stores = PitonClient.connect(fixture.listStoreUrls(), cluster.getToken());
         HostFleet fleet = new HostFleet(wiring);
         FaultInjector faults =
             new FaultInjector(wiring, nodes, membership, minRoundTrips, fleet, history);
@@ -228,7 +226,7 @@ public final class LocalSimulation {
                 options.workDirectory().resolve("jobs"))) {
       long importedCount = importRepository(stores, branch);
       progress.accept("Waiting for the cluster to become idle");
-      if (!ClusterProcesses.waitUntilIdle(cluster, SETTLE_TIMEOUT)) {
+      if (!fixture.waitUntilIdle(SETTLE_TIMEOUT)) {
         setup.put(
             "background",
             "the cluster was still busy " + SETTLE_TIMEOUT.toSeconds() + " s after the import");
@@ -243,7 +241,7 @@ public final class LocalSimulation {
       // Connecting first keeps the handshakes, and the compilation that they cause, from the start.
       runner.prepareHosts(fleet.getHosts(), 0);
       warmUp(runner, fleet, wiring.network());
-      ClusterProcesses.waitUntilIdle(cluster, COMPILATION_TIMEOUT);
+      fixture.waitUntilIdle(COMPILATION_TIMEOUT);
       runner.skipChangesets(importedCount, Tasks.retryTransient(stores::readMain).sequence());
       runner.prepareHosts(fleet.getHosts(), summary.getMaxLag());
       Duration maxP99 = options.maxRateP99();

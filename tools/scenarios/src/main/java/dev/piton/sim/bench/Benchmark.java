@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.client.PitonClient;
 import dev.piton.config.Role;
+import dev.piton.sim.SimJson;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
+import dev.piton.sim.local.ClusterFixture;
 import dev.piton.sim.local.MachineResources;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,15 +20,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** Measures Piton, Git and the floors on one machine, one after another. */
 public final class Benchmark {
+  private static final String CLUSTER_DESCRIPTION =
+      "3 stores, 1 central cache, 1 region cache and 1 host; no added delay; TLS between nodes and fsync on";
+
+  private static final List<String> CLUSTER_SHAPE =
+      List.of(
+          "--stores=3",
+          "--centrals=1",
+          "--regions=1",
+          "--region-caches=1",
+          "--hosts=1",
+          "--heap=2GiB");
+  static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration MAX_FLOOR_DURATION = Duration.ofSeconds(2);
 
   private final BenchmarkOptions options;
   private final Consumer<String> progress;
   private final GitOrigin origin;
-  private final BenchmarkCluster cluster;
+  private final ClusterFixture cluster;
   private final Map<String, String> setup = new LinkedHashMap<>();
   private final List<Comparison> comparisons = new ArrayList<>();
 
@@ -33,7 +50,7 @@ public final class Benchmark {
       BenchmarkOptions options,
       Consumer<String> progress,
       GitOrigin origin,
-      BenchmarkCluster cluster) {
+      ClusterFixture cluster) {
     this.options = options;
     this.progress = progress;
     this.origin = origin;
@@ -44,8 +61,8 @@ public final class Benchmark {
   public static BenchmarkReport runBenchmark(BenchmarkOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     GitOrigin origin = GitOrigin.create(options.repository(), options.workDirectory());
-    try (BenchmarkCluster cluster =
-        new BenchmarkCluster(options.executable(), options.workDirectory())) {
+    try (ClusterFixture cluster =
+        new ClusterFixture(options.executable(), options.workDirectory().resolve("cluster"))) {
       return new Benchmark(options, progress, origin, cluster).runSections();
     }
   }
@@ -54,7 +71,7 @@ public final class Benchmark {
     setup.put("machine", MachineResources.describeMachine());
     setup.put("executable", options.executable().toString());
     setup.put("git", origin.runGit("version"));
-    setup.put("cluster", BenchmarkCluster.DESCRIPTION);
+    setup.put("cluster", CLUSTER_DESCRIPTION);
     setup.put(
         "file_systems",
         "%s for data, %s for checkouts"
@@ -67,9 +84,18 @@ public final class Benchmark {
             ? CheckoutJob.drawJobs(origin.directory(), ColdHostBenchmark.JOB_COUNT)
             : List.of();
     progress.accept("Starting the cluster");
-    cluster.startNodes();
+    // The executable under test creates the cluster, so its files are those of its own version.
+    new Commands(options.workDirectory(), Map.of())
+        .runCommand(
+            options.workDirectory(),
+            Commands.buildCommand(
+                CLUSTER_SHAPE,
+                options.executable().toString(),
+                "cluster",
+                "up",
+                cluster.getDirectory().toString()));
     progress.accept("Importing " + options.repository());
-    comparisons.add(cluster.importRepository(origin));
+    comparisons.add(importRepository());
     // Reads come first: their expected files are those of the imported tip.
     if (sections.contains(Section.CHECKOUT)) {
       compareCheckouts(jobs.subList(0, CheckoutBenchmark.JOB_COUNT));
@@ -79,7 +105,8 @@ public final class Benchmark {
       List<CheckoutJob> warmJobs = jobs.subList(0, CheckoutBenchmark.JOB_COUNT);
       setup.put("container_jobs", describeJobs(warmJobs));
       comparisons.addAll(
-          new ContainerBenchmark(options, origin, cluster.createHostCommands(), warmJobs)
+          new ContainerBenchmark(
+                  options, origin, createCommands(cluster.getUrl(Role.HOST)), warmJobs)
               .compareJobs());
     }
     if (sections.contains(Section.COLD)) {
@@ -97,7 +124,7 @@ public final class Benchmark {
     }
     if (!Collections.disjoint(sections, LandSections.SCENARIOS)) {
       startSection("land_scenarios");
-      try (StoreClients stores = cluster.openStoreClients()) {
+      try (StoreClients stores = openStoreClients()) {
         comparisons.addAll(createLandSections(stores).compareScenarios(sections));
       }
     }
@@ -108,7 +135,7 @@ public final class Benchmark {
   }
 
   private void startSection(String name) throws IOException, InterruptedException {
-    if (!cluster.waitUntilIdle()) {
+    if (!cluster.waitUntilIdle(IDLE_TIMEOUT)) {
       setup.put(name + "_warning", "the cluster was still busy when the section started");
     }
     progress.accept("Measuring " + name);
@@ -118,7 +145,8 @@ public final class Benchmark {
     startSection("checkout_process");
     setup.put("checkout_jobs", describeJobs(jobs));
     List<CheckoutBenchmark.Method> piton =
-        CheckoutBenchmark.createPitonMethods(options.executable(), cluster.createHostCommands());
+        CheckoutBenchmark.createPitonMethods(
+            options.executable(), createCommands(cluster.getUrl(Role.HOST)));
     comparisons.add(
         new CheckoutBenchmark(options.jobDirectory())
             .compareMethods(piton, origin, jobs, options.sampleCount()));
@@ -128,7 +156,7 @@ public final class Benchmark {
     startSection("cold_checkouts");
     setup.put("cold_jobs", describeJobs(jobs));
     List<Figure> piton =
-        ColdHostBenchmark.measurePiton(cluster.openCluster(), jobs, options.duration());
+        ColdHostBenchmark.measurePiton(cluster.getCluster(), jobs, options.duration());
     Figure git =
         ColdHostBenchmark.measureSparseClones(
             origin,
@@ -145,9 +173,9 @@ public final class Benchmark {
   private void compareQueries() throws IOException, InterruptedException {
     startSection("queries");
     try (PitonClient host =
-        PitonClient.connect(cluster.getHostUrl(), cluster.openCluster().getToken())) {
+        PitonClient.connect(cluster.getUrl(Role.HOST), cluster.getCluster().getToken())) {
       comparisons.addAll(
-          new QueryBenchmark(options, origin, cluster.createHostCommands(), host)
+          new QueryBenchmark(options, origin, createCommands(cluster.getUrl(Role.HOST)), host)
               .compareQueries(setup));
     }
   }
@@ -157,11 +185,11 @@ public final class Benchmark {
     Duration duration = Collections.min(List.of(options.duration(), MAX_FLOOR_DURATION));
     Figure piton;
     String directory = "benchmark-latency";
-    try (StoreClients stores = cluster.openStoreClients();
+    try (StoreClients stores = openStoreClients();
         LandTarget target = new PitonLandTarget(stores, directory, 1)) {
       LandLoad load = new LandLoad(target, directory, 1);
       load.runLoop(duration);
-      piton = load.runLoop(duration).latencies().toFigure("piton");
+      piton = Figure.ofMedian(load.runLoop(duration).latencies(), "piton");
       load.checkMain();
     }
     comparisons.add(
@@ -177,18 +205,16 @@ public final class Benchmark {
     String directory = "benchmark-lands";
     int writerCount = options.writerCount();
     Figure piton;
-    long startBytes = cluster.measureDatabaseBytes();
-    try (StoreClients stores = cluster.openStoreClients()) {
-      String cacheUrl = cluster.openCluster().getNodes(Role.REGION).getFirst().url().toString();
+    long startBytes = measureDatabaseBytes();
+    try (StoreClients stores = openStoreClients()) {
+      String cacheUrl = cluster.getUrl(Role.REGION);
       piton =
           createLandSections(stores)
               .measureRate(
                   writerCount, options.landDuration(), List.of(stores.openClient(cacheUrl)));
     }
     double landCount = requireNonNull(piton.details().get(LandSections.CHECKED_LANDS));
-    piton
-        .details()
-        .put("disk_bytes_per_land", (cluster.measureDatabaseBytes() - startBytes) / landCount);
+    piton.details().put("disk_bytes_per_land", (measureDatabaseBytes() - startBytes) / landCount);
     // The stores' compaction and blame derivation must not slow the peers.
     cluster.killNodes();
     progress.accept("Measuring Git's lands");
@@ -207,6 +233,61 @@ public final class Benchmark {
               .measureCheckedRate("git_push_retry", options.duration()));
     }
     comparisons.add(Comparison.of("lands", "lands/s", piton, peers));
+  }
+
+  private StoreClients openStoreClients() {
+    return new StoreClients(
+        cluster.listStoreUrlsFromLeader(), cluster.getCluster().getToken(), null);
+  }
+
+  /** Returns the size of one store's database, without its write buffers and its Raft log. */
+  private long measureDatabaseBytes() throws IOException {
+    Path directory = cluster.getCluster().getNodes(Role.STORE).getFirst().dataDirectory();
+    // File.length is 0 for a file that a compaction has just deleted.
+    try (Stream<Path> files = Files.list(directory.resolve("store/database/current"))) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+
+  /** Times {@code piton import} as a process, and checks main's length against Git. */
+  private Comparison importRepository() throws IOException, InterruptedException {
+    Commands.Result result =
+        createCommands(cluster.listStoreUrlsFromLeader())
+            .runCommand(
+                options.workDirectory(),
+                List.of(
+                    options.executable().toString(),
+                    "import",
+                    "--json",
+                    origin.directory().toString()));
+    JsonNode summary = SimJson.MAPPER.readTree(result.output());
+    long commitCount =
+        Long.parseLong(origin.runGit("rev-list", "--count", "--first-parent", GitOrigin.MAIN));
+    long sequence = summary.required("sequence").longValue();
+    if (sequence != commitCount) {
+      throw new IOException(
+          "the import ended at sequence=" + sequence + " for commit_count=" + commitCount);
+    }
+    double seconds = result.durationNanos() / 1e9;
+    double megabytes = summary.required("content_bytes").longValue() / 1e6;
+    Map<String, Double> details =
+        Map.of(
+            "count",
+            (double) commitCount,
+            "seconds",
+            seconds,
+            "content_mb",
+            megabytes,
+            "mb_per_second",
+            megabytes / seconds);
+    return Comparison.of(
+        "import", "commits/s", Figure.of("piton", commitCount / seconds, details), List.of());
+  }
+
+  private Commands createCommands(String urls) {
+    return new Commands(
+        options.workDirectory(),
+        Map.of("PITON_URL", urls, "PITON_TOKEN", cluster.getCluster().getToken()));
   }
 
   private LandSections createLandSections(StoreClients stores) {

@@ -1,5 +1,8 @@
 package dev.piton.sim.bench;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.piton.sim.report.LatencyRecorder;
+import dev.piton.sim.report.PrintableReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -10,7 +13,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The results of a run in which every answer was right. */
-public record BenchmarkReport(Map<String, String> setup, List<Comparison> comparisons) {
+public record BenchmarkReport(Map<String, String> setup, List<Comparison> comparisons)
+    implements PrintableReport {
   /** One measure, with Piton's figure first and then those of its peers and floors. */
   public record Comparison(String name, String unit, List<Figure> figures) {
     static Comparison of(String name, String unit, Figure piton, List<Figure> peers) {
@@ -29,12 +33,35 @@ public record BenchmarkReport(Map<String, String> setup, List<Comparison> compar
    * @param pitonRatio Piton's value divided by this one; null for Piton, and if this one is 0
    */
   public record Figure(
-      String method, double value, @Nullable Double pitonRatio, SortedMap<String, Double> details) {
+      String method,
+      double value,
+      @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Double pitonRatio,
+      SortedMap<String, Double> details) {
     static Figure of(String method, double value, Map<String, Double> details) {
       return new Figure(method, value, null, new TreeMap<>(details));
     }
+
+    /** Returns a figure whose value is the median in milliseconds. */
+    static Figure ofMedian(LatencyRecorder latencies, String method) {
+      return of(method, latencies.getPercentileMillis(50), describeLatencies(latencies));
+    }
+
+    /** Returns details to which the caller may add. */
+    static Map<String, Double> describeLatencies(LatencyRecorder latencies) {
+      return new TreeMap<>(
+          Map.of(
+              "count",
+              (double) latencies.getCount(),
+              "p50_ms",
+              latencies.getPercentileMillis(50),
+              "p99_ms",
+              latencies.getPercentileMillis(99),
+              "max_ms",
+              latencies.getPercentileMillis(100)));
+    }
   }
 
+  @Override
   public List<String> formatLines() {
     List<String> lines = new ArrayList<>();
     setup.forEach((name, value) -> lines.add(name + ": " + value));

@@ -3,7 +3,9 @@ package dev.piton.sim.bench;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
+import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.ContentDigest;
+import dev.piton.sim.report.LatencyRecorder;
 import dev.piton.sim.run.CheckoutInspector;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,7 +83,7 @@ final class CheckoutBenchmark {
         timeCheckout(method, jobs.get(index % jobs.size()));
       }
     }
-    List<Latencies> latencies = methods.stream().map(_ -> new Latencies()).toList();
+    List<LatencyRecorder> latencies = methods.stream().map(_ -> new LatencyRecorder()).toList();
     List<Integer> order = new ArrayList<>(IntStream.range(0, methods.size()).boxed().toList());
     Random random = new Random(1);
     for (int sample = 0; sample < sampleCount; sample++) {
@@ -95,7 +97,7 @@ final class CheckoutBenchmark {
     List<BenchmarkReport.Figure> figures =
         order.stream()
             .sorted()
-            .map(index -> latencies.get(index).toFigure(methods.get(index).name()))
+            .map(index -> Figure.ofMedian(latencies.get(index), methods.get(index).name()))
             .toList();
     return Comparison.of(
         "checkout_process", "p50 ms", figures.getFirst(), figures.subList(1, figures.size()));

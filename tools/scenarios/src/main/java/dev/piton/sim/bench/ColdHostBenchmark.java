@@ -15,7 +15,8 @@ import dev.piton.model.ChangesetId;
 import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.ContentDigest;
-import dev.piton.sim.local.ClusterProcesses;
+import dev.piton.sim.local.ClusterFixture;
+import dev.piton.sim.run.LoadDriver;
 import dev.piton.sim.run.SdkReadExecutor;
 import dev.piton.sim.run.SimulatedHost;
 import dev.piton.sim.trace.Operation;
@@ -74,7 +75,7 @@ final class ColdHostBenchmark {
           Stream.generate(() -> new PitonClient(options, transport)).limit(HOST_COUNT).toList();
       try {
         AtomicLong jobCounter = new AtomicLong();
-        ClosedLoop.Step step =
+        LoadDriver.Step step =
             (hostIndex, _) -> {
               CheckoutJob job = jobs.get((int) (jobCounter.getAndIncrement() % jobs.size()));
               try (CacheRepository cache =
@@ -84,7 +85,7 @@ final class ColdHostBenchmark {
               return true;
             };
         Figure start = measurePhase("piton_first_seconds", regionCaches, START_DURATION, step);
-        ClosedLoop.runWorkers(HOST_COUNT, duration, step);
+        LoadDriver.runClosedLoop(HOST_COUNT, duration, step);
         return List.of(measurePhase("piton", regionCaches, duration, step), start);
       } finally {
         clients.forEach(PitonClient::close);
@@ -93,12 +94,12 @@ final class ColdHostBenchmark {
   }
 
   private static Figure measurePhase(
-      String method, List<LocalNode> nodes, Duration duration, ClosedLoop.Step step)
+      String method, List<LocalNode> nodes, Duration duration, LoadDriver.Step step)
       throws IOException, InterruptedException {
-    double startCpuSeconds = ClusterProcesses.readCpuSeconds(nodes);
-    ClosedLoop loop = ClosedLoop.runWorkers(HOST_COUNT, duration, step);
-    double cpuSeconds = ClusterProcesses.readCpuSeconds(nodes) - startCpuSeconds;
-    Map<String, Double> details = loop.latencies().getDetails();
+    double startCpuSeconds = ClusterFixture.readCpuSeconds(nodes);
+    LoadDriver.Result loop = LoadDriver.runClosedLoop(HOST_COUNT, duration, step);
+    double cpuSeconds = ClusterFixture.readCpuSeconds(nodes) - startCpuSeconds;
+    Map<String, Double> details = Figure.describeLatencies(loop.latencies());
     details.put("checkouts_per_second", loop.getRatePerSecond());
     details.put("server_cores", cpuSeconds / loop.seconds());
     return Figure.of(method, loop.latencies().getCount() / cpuSeconds, details);

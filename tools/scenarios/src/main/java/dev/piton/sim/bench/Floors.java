@@ -1,6 +1,7 @@
 package dev.piton.sim.bench;
 
 import dev.piton.sim.bench.BenchmarkReport.Figure;
+import dev.piton.sim.report.LatencyRecorder;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -23,7 +24,7 @@ final class Floors {
 
   /** Times appending 1 KB to a file in {@code directory} and flushing it to the device. */
   static Figure measureFsync(Path directory) throws IOException {
-    Latencies latencies = new Latencies();
+    LatencyRecorder latencies = new LatencyRecorder();
     try (FileChannel file =
         FileChannel.open(Files.createTempFile(directory, "fsync", ""), StandardOpenOption.APPEND)) {
       for (int index = 0; index < FSYNC_COUNT; index++) {
@@ -33,12 +34,12 @@ final class Floors {
         latencies.addNanos(System.nanoTime() - startNanos);
       }
     }
-    return latencies.toFigure("fsync");
+    return Figure.ofMedian(latencies, "fsync");
   }
 
   /** Times echoing 1 KB between two threads over loopback TCP. */
   static Figure measureRoundTrip() throws IOException {
-    Latencies latencies = new Latencies();
+    LatencyRecorder latencies = new LatencyRecorder();
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
         Socket server = listener.accept()) {
@@ -55,7 +56,7 @@ final class Floors {
         latencies.addNanos(System.nanoTime() - startNanos);
       }
     }
-    return latencies.toFigure("round_trip");
+    return Figure.ofMedian(latencies, "round_trip");
   }
 
   private static void echoBytes(Socket socket) {

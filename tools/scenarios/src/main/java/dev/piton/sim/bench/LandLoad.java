@@ -2,6 +2,7 @@ package dev.piton.sim.bench;
 
 import dev.piton.sim.bench.BenchmarkReport.Figure;
 import dev.piton.sim.history.ContentDigest;
+import dev.piton.sim.run.LoadDriver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -35,15 +36,15 @@ final class LandLoad {
     return ledger;
   }
 
-  ClosedLoop runLoop(Duration duration) throws IOException, InterruptedException {
-    return ClosedLoop.runWorkers(editCounts.length, duration, this::landNextEdit);
+  LoadDriver.Result runLoop(Duration duration) throws IOException, InterruptedException {
+    return LoadDriver.runClosedLoop(editCounts.length, duration, this::landNextEdit);
   }
 
   /** Returns lands per second, which count only once {@link #checkMain} has passed. */
   Figure measureRate(String method, Duration duration) throws IOException, InterruptedException {
     RateTimeline timeline = new RateTimeline(duration);
-    ClosedLoop loop =
-        ClosedLoop.runWorkers(
+    LoadDriver.Result loop =
+        LoadDriver.runClosedLoop(
             editCounts.length,
             duration,
             (writerIndex, deadlineNanos) -> {
@@ -53,7 +54,7 @@ final class LandLoad {
               }
               return hasLanded;
             });
-    Map<String, Double> details = loop.latencies().getDetails();
+    Map<String, Double> details = Figure.describeLatencies(loop.latencies());
     details.putAll(timeline.getDetails());
     details.put("writers", (double) editCounts.length);
     details.put("seconds", loop.seconds());

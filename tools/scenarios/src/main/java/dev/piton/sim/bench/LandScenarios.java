@@ -11,6 +11,8 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
+import dev.piton.sim.report.LatencyRecorder;
+import dev.piton.sim.run.LoadDriver;
 import dev.piton.sim.run.Tasks;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,7 +44,7 @@ final class LandScenarios {
 
   /** One round of the work that runs beside the small lands. */
   private interface Disturbance {
-    void runRound(Latencies latencies) throws IOException, InterruptedException;
+    void runRound(LatencyRecorder latencies) throws IOException, InterruptedException;
   }
 
   private final PitonLandTarget target;
@@ -98,13 +100,14 @@ final class LandScenarios {
   /** Half of the lands on each base replace a file, and half create one. */
   Comparison compareBaseAges() throws IOException, InterruptedException {
     IntFunction<String> paths = index -> "a/b/c/d/e/f/g/p" + index % 40 + "/File" + index;
-    ChangesetId oldBase = landFiles(new Latencies(), createFiles(2 * OLD_BASE_SAMPLE_COUNT, paths));
+    ChangesetId oldBase =
+        landFiles(new LatencyRecorder(), createFiles(2 * OLD_BASE_SAMPLE_COUNT, paths));
     while (load.getLedger().getReceiptCount() <= BASE_AGE) {
       load.runLoop(Duration.ofSeconds(1));
     }
     List<FileEdit> files = new ArrayList<>(createFiles(4 * OLD_BASE_SAMPLE_COUNT, paths));
-    Latencies onTip = new Latencies();
-    Latencies onOldBase = new Latencies();
+    LatencyRecorder onTip = new LatencyRecorder();
+    LatencyRecorder onOldBase = new LatencyRecorder();
     ChangesetId tip = target.readMain().changeset();
     for (int index = 0; index < 2 * OLD_BASE_SAMPLE_COUNT; index++) {
       FileEdit file = index % 4 < 2 ? files.get(index) : files.get(files.size() - 1 - index);
@@ -115,7 +118,10 @@ final class LandScenarios {
     }
     load.checkMain();
     return Comparison.of(
-        "old_base", "p50 ms", onTip.toFigure("piton"), List.of(onOldBase.toFigure("old_base")));
+        "old_base",
+        "p50 ms",
+        Figure.ofMedian(onTip, "piton"),
+        List.of(Figure.ofMedian(onOldBase, "old_base")));
   }
 
   private Figure measureUndisturbed(Disturbance warmUp) throws IOException, InterruptedException {
@@ -127,25 +133,25 @@ final class LandScenarios {
   /** Repeats {@code disturbance} for the duration, while small lands arrive at a fixed rate. */
   private Figure measureBeside(String method, Disturbance disturbance)
       throws IOException, InterruptedException {
-    Latencies own = new Latencies();
-    Latencies small;
-    try (OpenLoop loop =
-        new OpenLoop(SMALL_WRITER_COUNT, SMALL_LANDS_PER_SECOND, load::landNextEdit)) {
+    LatencyRecorder own = new LatencyRecorder();
+    LatencyRecorder small;
+    try (LoadDriver loop =
+        LoadDriver.startOpenLoop(SMALL_WRITER_COUNT, SMALL_LANDS_PER_SECOND, load::landNextEdit)) {
       long deadlineNanos = System.nanoTime() + duration.toNanos();
       do {
         disturbance.runRound(own);
       } while (System.nanoTime() - deadlineNanos < 0);
       small = loop.stopWorkers();
     }
-    Map<String, Double> details = small.getDetails();
+    Map<String, Double> details = Figure.describeLatencies(small);
     if (own.getCount() > 0) {
-      own.getDetails().forEach((name, value) -> details.put("own_" + name, value));
+      Figure.describeLatencies(own).forEach((name, value) -> details.put("own_" + name, value));
     }
     return Figure.of(method, small.getPercentileMillis(99), details);
   }
 
   /** Records the latencies of the conflicts. */
-  private void raceOnHotFile(Latencies latencies) throws IOException, InterruptedException {
+  private void raceOnHotFile(LatencyRecorder latencies) throws IOException, InterruptedException {
     ChangesetId base = target.readMain().changeset();
     String path = directory + "/hot/File.java";
     String keyPrefix = createKey();
@@ -179,7 +185,7 @@ final class LandScenarios {
             createKey(),
             createFiles(DIRECTORY_FILE_COUNT, index -> "rejected/file" + index));
     RepositoryPath lastPath = change.files().getLast().path();
-    landFiles(new Latencies(), List.of(createWrite(lastPath.toString(), new byte[1])));
+    landFiles(new LatencyRecorder(), List.of(createWrite(lastPath.toString(), new byte[1])));
     checkConflict(target.landChange(SMALL_WRITER_COUNT, change), lastPath);
   }
 
@@ -198,12 +204,12 @@ final class LandScenarios {
         .toList();
   }
 
-  private ChangesetId landFiles(Latencies latencies, List<FileEdit> files)
+  private ChangesetId landFiles(LatencyRecorder latencies, List<FileEdit> files)
       throws IOException, InterruptedException {
     return landFiles(latencies, target.readMain().changeset(), files);
   }
 
-  private ChangesetId landFiles(Latencies latencies, ChangesetId base, List<FileEdit> files)
+  private ChangesetId landFiles(LatencyRecorder latencies, ChangesetId base, List<FileEdit> files)
       throws IOException, InterruptedException {
     Change change = createChange(base, createKey(), files);
     long startNanos = System.nanoTime();

@@ -2,6 +2,7 @@ package dev.piton.sim.bench;
 
 import dev.piton.api.Repository;
 import dev.piton.model.PitonException;
+import dev.piton.sim.report.LatencyRecorder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ final class ReplicaSampler implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofMillis(50);
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final Latencies reads = new Latencies();
+  private final LatencyRecorder reads = new LatencyRecorder();
   private final LongAdder failedReadCount = new LongAdder();
   private final AtomicLong highestSequence = new AtomicLong();
   private final AtomicLong maxStoreLag = new AtomicLong();

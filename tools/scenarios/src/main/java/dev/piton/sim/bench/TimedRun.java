@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
+import dev.piton.sim.report.LatencyRecorder;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,9 +26,9 @@ interface TimedRun {
   static Comparison compareRuns(
       String name, Map<String, TimedRun> runs, int sampleCount, long itemCount)
       throws IOException, InterruptedException {
-    Map<String, Latencies> latencies = new LinkedHashMap<>();
+    Map<String, LatencyRecorder> latencies = new LinkedHashMap<>();
     for (Map.Entry<String, TimedRun> run : runs.entrySet()) {
-      latencies.put(run.getKey(), new Latencies());
+      latencies.put(run.getKey(), new LatencyRecorder());
       int warmUpCount =
           Set.of("git", "tar").contains(run.getKey()) ? 1 : WARM_UP_RUNS_PER_SAMPLE * sampleCount;
       for (int index = 0; index < warmUpCount; index++) {
@@ -41,7 +42,7 @@ interface TimedRun {
     }
     List<Figure> figures =
         latencies.entrySet().stream()
-            .map(entry -> entry.getValue().toFigure(entry.getKey()))
+            .map(entry -> Figure.ofMedian(entry.getValue(), entry.getKey()))
             .toList();
     figures.getFirst().details().put("items", (double) itemCount);
     return Comparison.of(name, "p50 ms", figures.getFirst(), figures.subList(1, figures.size()));

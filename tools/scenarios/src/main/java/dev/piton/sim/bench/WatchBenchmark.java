@@ -8,15 +8,15 @@ import dev.piton.api.query.LogEntry;
 import dev.piton.api.query.WatchListener;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.LocalCluster;
-import dev.piton.cluster.LocalNode;
 import dev.piton.config.HostPort;
 import dev.piton.config.Role;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.sim.bench.BenchmarkReport.Comparison;
 import dev.piton.sim.bench.BenchmarkReport.Figure;
+import dev.piton.sim.local.ClusterFixture;
 import dev.piton.sim.network.SimulatedNetwork;
-import dev.piton.sim.run.NodeMonitor;
+import dev.piton.sim.report.LatencyRecorder;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -50,62 +50,83 @@ final class WatchBenchmark {
 
   private record Delivery(int watcherIndex, LogEntry entry, long atNanos) {}
 
-  private final LocalCluster cluster;
+  private final ClusterFixture fixture;
   private final PitonClient stores;
   private final int landCount;
   private final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
   private int nextLandIndex;
 
-  private WatchBenchmark(LocalCluster cluster, PitonClient stores, int landCount) {
-    this.cluster = cluster;
+  private WatchBenchmark(ClusterFixture fixture, PitonClient stores, int landCount) {
+    this.fixture = fixture;
     this.stores = stores;
     this.landCount = landCount;
   }
 
   /** Restarts the region cache behind a delayed link, and afterwards restarts it without. */
-  static List<Comparison> compareWatches(
-      BenchmarkCluster benchmarkCluster, BenchmarkOptions options)
+  static List<Comparison> compareWatches(ClusterFixture fixture, BenchmarkOptions options)
       throws IOException, InterruptedException {
-    LocalCluster cluster = benchmarkCluster.openCluster();
+    LocalCluster cluster = fixture.getCluster();
     String region = cluster.getNodes(Role.REGION).getFirst().name();
     URI upstream = cluster.getNodes(Role.CENTRAL).getFirst().tlsUrl();
-    try (SimulatedNetwork network = new SimulatedNetwork();
-        PitonClient stores =
-            PitonClient.connect(benchmarkCluster.listStoreUrls(), cluster.getToken())) {
+    try (PitonClient stores =
+        PitonClient.connect(fixture.listStoreUrlsFromLeader(), cluster.getToken())) {
       int port =
-          network.openLink(
-              new SimulatedNetwork.Endpoint(region, 1),
-              new SimulatedNetwork.Endpoint("central", 0),
-              upstream.getPort());
-      benchmarkCluster.replaceUpstream(
-          region, new HostPort(upstream.getHost(), port).toUrl(upstream.getScheme()));
-      benchmarkCluster.waitUntilIdle();
-      network.setRoundTrip(ROUND_TRIP);
+          fixture
+              .getNetwork()
+              .openLink(
+                  new SimulatedNetwork.Endpoint(region, 1),
+                  new SimulatedNetwork.Endpoint("central", 0),
+                  upstream.getPort());
+      replaceUpstream(
+          cluster,
+          options,
+          region,
+          new HostPort(upstream.getHost(), port).toUrl(upstream.getScheme()));
+      fixture.waitUntilIdle(Benchmark.IDLE_TIMEOUT);
+      fixture.getNetwork().setRoundTrip(ROUND_TRIP);
       List<Comparison> comparisons =
-          new WatchBenchmark(cluster, stores, options.sampleCount())
-              .measureLands(benchmarkCluster.getHostUrl());
-      benchmarkCluster.replaceUpstream(region, upstream);
+          new WatchBenchmark(fixture, stores, options.sampleCount())
+              .measureLands(fixture.getUrl(Role.HOST));
+      replaceUpstream(cluster, options, region, upstream);
       return comparisons;
     }
+  }
+
+  /** Restarts the cache {@code name}, by the executable under test, with one upstream. */
+  private static void replaceUpstream(
+      LocalCluster cluster, BenchmarkOptions options, String name, URI upstream)
+      throws IOException, InterruptedException {
+    cluster.stopNode(name);
+    cluster.updateConfig(name, config -> config.withUpstreams(List.of(upstream)));
+    new Commands(options.workDirectory(), Map.of())
+        .runCommand(
+            options.workDirectory(),
+            List.of(
+                options.executable().toString(),
+                "cluster",
+                "start",
+                cluster.getDirectory().toString(),
+                name));
+    cluster.waitUntilReady(name, Benchmark.IDLE_TIMEOUT);
   }
 
   private List<Comparison> measureLands(String hostUrl) throws IOException, InterruptedException {
     Figure unwatched = countStoreRequests("no_watchers", readStoreRequests(), landChanges(0));
     double startCount = readStoreRequests();
     List<PitonClient> clients =
-        Stream.generate(() -> PitonClient.connect(hostUrl, cluster.getToken()))
+        Stream.generate(() -> PitonClient.connect(hostUrl, fixture.getCluster().getToken()))
             .limit(CLIENT_COUNT)
             .toList();
     try (ExecutorService watchers = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         startWatchers(clients, watchers);
-        Latencies latencies = landChanges(WATCHER_COUNT / DIRECTORY_COUNT);
+        LatencyRecorder latencies = landChanges(WATCHER_COUNT / DIRECTORY_COUNT);
         Figure watched = countStoreRequests("piton", startCount, latencies);
         return List.of(
             Comparison.of(
                 "watch_delay",
                 "p50 ms",
-                latencies.toFigure("piton"),
+                Figure.ofMedian(latencies, "piton"),
                 List.of(Figure.of("round_trip", (double) ROUND_TRIP.toMillis(), Map.of()))),
             Comparison.of("watch_store_load", "requests per land", watched, List.of(unwatched)));
       } finally {
@@ -148,8 +169,8 @@ final class WatchBenchmark {
   }
 
   /** Lands changes, and expects each one at {@code deliveryCount} watchers of its directory. */
-  private Latencies landChanges(int deliveryCount) throws IOException, InterruptedException {
-    Latencies latencies = new Latencies();
+  private LatencyRecorder landChanges(int deliveryCount) throws IOException, InterruptedException {
+    LatencyRecorder latencies = new LatencyRecorder();
     ChangesetId base = stores.readMain().changeset();
     for (int remainingCount = landCount; remainingCount > 0; remainingCount--) {
       String directory = getDirectory(nextLandIndex);
@@ -188,7 +209,7 @@ final class WatchBenchmark {
     return latencies;
   }
 
-  private Figure countStoreRequests(String method, double startCount, Latencies latencies)
+  private Figure countStoreRequests(String method, double startCount, LatencyRecorder latencies)
       throws IOException {
     double requestCount = readStoreRequests() - startCount;
     return Figure.of(
@@ -198,14 +219,7 @@ final class WatchBenchmark {
   }
 
   private double readStoreRequests() throws IOException {
-    double requestCount = 0;
-    for (LocalNode store : cluster.getNodes(Role.STORE)) {
-      requestCount +=
-          new NodeMonitor(store.url(), cluster.getToken())
-              .readCounters()
-              .getOrDefault("requests", 0.0);
-    }
-    return requestCount;
+    return fixture.readStoreCounters().getOrDefault("requests", 0.0);
   }
 
   private static String getDirectory(int index) {

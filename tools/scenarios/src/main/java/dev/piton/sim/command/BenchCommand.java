@@ -3,7 +3,6 @@ package dev.piton.sim.command;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
-import dev.piton.cli.framework.TerminalText;
 import dev.piton.git.JgitEnvironment;
 import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.Benchmark;
@@ -114,13 +113,7 @@ final class BenchCommand implements Subcommand {
     Consumer<String> steps = ReportOptions.createStepPrinter(invocation);
     BenchmarkReport report =
         isDeployment ? measureDeployment(invocation, steps) : measureOwnCluster(invocation, steps);
-    if (json.isEnabled()) {
-      invocation.getStdout().printJson(report);
-    } else {
-      report
-          .formatLines()
-          .forEach(line -> invocation.getStdout().printLine(TerminalText.escapeLine(line)));
-    }
+    ReportOptions.printReport(invocation, json, report);
   }
 
   private BenchmarkReport measureDeployment(Invocation invocation, Consumer<String> steps)

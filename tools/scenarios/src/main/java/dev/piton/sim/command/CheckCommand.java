@@ -9,7 +9,6 @@ import dev.piton.sim.OptionRanges;
 import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
-import dev.piton.sim.report.ReportText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,6 +89,6 @@ final class CheckCommand implements Subcommand {
     Report report =
         ReportBuilder.buildReport(
             repository, List.copyOf(histories), new ClockBounds(clockError, clockDriftPpm));
-    output.publishReport(invocation, report, ReportText.formatSummary(report));
+    output.publishReport(invocation, report, report.formatLines());
   }
 }

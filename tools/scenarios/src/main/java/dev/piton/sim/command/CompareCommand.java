@@ -3,7 +3,6 @@ package dev.piton.sim.command;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
-import dev.piton.sim.SimJson;
 import dev.piton.sim.naive.Comparison;
 import dev.piton.sim.naive.ComparisonRunner;
 import java.io.IOException;
@@ -50,11 +49,7 @@ final class CompareCommand implements Subcommand {
               invocation.getExecutable(),
               work.path().resolve("cluster"),
               ReportOptions.createStepPrinter(invocation));
-      if (json.isEnabled()) {
-        invocation.getStdout().printLine(SimJson.MAPPER.writeValueAsString(comparison));
-      } else {
-        comparison.formatTable().forEach(invocation.getStdout()::printLine);
-      }
+      ReportOptions.printReport(invocation, json, comparison);
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.sim.SimJson;
 import dev.piton.sim.html.ReportPage;
+import dev.piton.sim.report.PrintableReport;
 import dev.piton.sim.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,11 +53,7 @@ final class ReportOptions {
         Files.writeString(pageFile, ReportPage.renderPage(report));
       }
     }
-    if (json.isEnabled()) {
-      invocation.getStdout().printLine(SimJson.MAPPER.writeValueAsString(report));
-    } else {
-      summary.forEach(line -> invocation.getStdout().printLine(TerminalText.escapeLine(line)));
-    }
+    printReport(invocation, json, report, summary);
     if (!report.passed()) {
       throw new CommandException(
           ExitCode.ERROR,
@@ -65,6 +62,19 @@ final class ReportOptions {
               + report.failures().stream()
                   .map(failure -> "; " + failure)
                   .collect(Collectors.joining()));
+    }
+  }
+
+  static void printReport(Invocation invocation, JsonOption json, PrintableReport report) {
+    printReport(invocation, json, report, report.formatLines());
+  }
+
+  private static void printReport(
+      Invocation invocation, JsonOption json, PrintableReport report, List<String> lines) {
+    if (json.isEnabled()) {
+      invocation.getStdout().printLine(SimJson.MAPPER.writeValueAsString(report));
+    } else {
+      lines.forEach(line -> invocation.getStdout().printLine(TerminalText.escapeLine(line)));
     }
   }
 

@@ -11,7 +11,6 @@ import dev.piton.sim.network.RegionDelays;
 import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
-import dev.piton.sim.report.ReportText;
 import dev.piton.sim.run.JobMode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -171,7 +170,7 @@ final class RunCommand implements Subcommand {
       steps.accept("Checking the history");
       Report report =
           ReportBuilder.buildReport(repository, List.of(historyFile), ClockBounds.SINGLE_CLOCK);
-      output.publishReport(invocation, report, ReportText.formatSummary(report));
+      output.publishReport(invocation, report, report.formatLines());
     }
   }
 

@@ -6,7 +6,6 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.git.JgitEnvironment;
-import dev.piton.sim.SimJson;
 import dev.piton.sim.generate.RepositoryShape;
 import dev.piton.sim.scale.ScaleComparison;
 import dev.piton.sim.scale.ScaleOptions;
@@ -97,11 +96,7 @@ final class ScaleCommand implements Subcommand {
                 roundCount,
                 Duration.ofSeconds(idleTimeoutSeconds)),
             ReportOptions.createStepPrinter(invocation));
-    if (json.isEnabled()) {
-      invocation.getStdout().printLine(SimJson.MAPPER.writeValueAsString(report));
-    } else {
-      report.formatLines().forEach(invocation.getStdout()::printLine);
-    }
+    ReportOptions.printReport(invocation, json, report);
   }
 
   private RepositoryShape createShape(double repositoryScale) {

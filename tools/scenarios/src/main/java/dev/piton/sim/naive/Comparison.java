@@ -1,5 +1,6 @@
 package dev.piton.sim.naive;
 
+import dev.piton.sim.report.PrintableReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -7,14 +8,15 @@ import java.util.Locale;
 /**
  * The result of {@link ComparisonRunner}: each measure's value in every round, for both designs.
  */
-public record Comparison(List<Row> rows) {
+public record Comparison(List<Row> rows) implements PrintableReport {
   private static final String ROW_FORMAT = "| %-16s | %-24s | %-26s | %-22s |";
 
   /** One measure of one failure. */
   public record Row(String failure, String measure, List<Double> naive, List<Double> piton) {}
 
   /** Returns a Markdown table of medians, each followed by the range if the rounds differ. */
-  public List<String> formatTable() {
+  @Override
+  public List<String> formatLines() {
     List<String> lines = new ArrayList<>();
     lines.add(ROW_FORMAT.formatted("Failure", "Measure", "Naive", "Piton"));
     lines.add(ROW_FORMAT.formatted("", "", "", "").replace(' ', '-'));

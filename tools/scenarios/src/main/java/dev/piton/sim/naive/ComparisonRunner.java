@@ -1,7 +1,8 @@
 package dev.piton.sim.naive;
 
+import dev.piton.cluster.ClusterShape;
 import dev.piton.sim.OptionRanges;
-import dev.piton.sim.local.EmptyCluster;
+import dev.piton.sim.local.ClusterFixture;
 import dev.piton.sim.naive.Comparison.Row;
 import dev.piton.sim.naive.Experiment.Design;
 import dev.piton.sim.trace.TraceEvent;
@@ -31,24 +32,26 @@ public record ComparisonRunner(
   public Comparison runComparison(Path executable, Path directory, Consumer<String> progress)
       throws IOException, InterruptedException {
     progress.accept("Starting the cluster");
-    return EmptyCluster.runWorkload(
-        executable,
-        directory,
-        TraceEvent.REGION_COUNT
-            * Math.min(
-                MAX_HOSTS_PER_REGION,
-                Math.ceilDiv(Math.max(jobCount, writerCount), TraceEvent.REGION_COUNT)),
-        Duration.ofMillis(roundTripMillis),
-        cluster -> {
-          List<Row> rows = new ArrayList<>();
-          rows.addAll(runRounds(new TipStampede(cluster, jobCount), progress));
-          rows.addAll(
-              runRounds(
-                  new MergeContention(cluster, writerCount, Duration.ofSeconds(writeSeconds)),
-                  progress));
-          rows.addAll(runRounds(new DeepWalks(cluster), progress));
-          return new Comparison(rows);
-        });
+    try (ClusterFixture fixture = new ClusterFixture(executable, directory)) {
+      fixture.createIfAbsent(ClusterShape.of(3, 1, TraceEvent.REGION_COUNT, 1, 0));
+      fixture.routeLinks();
+      fixture.startNodes();
+      fixture.getNetwork().setRoundTrip(Duration.ofMillis(roundTripMillis));
+      int hostsPerRegion =
+          Math.min(
+              MAX_HOSTS_PER_REGION,
+              Math.ceilDiv(Math.max(jobCount, writerCount), TraceEvent.REGION_COUNT));
+      ExperimentClients clients =
+          ExperimentClients.open(fixture, TraceEvent.REGION_COUNT * hostsPerRegion);
+      List<Row> rows = new ArrayList<>();
+      rows.addAll(runRounds(new TipStampede(clients, jobCount), progress));
+      rows.addAll(
+          runRounds(
+              new MergeContention(clients, writerCount, Duration.ofSeconds(writeSeconds)),
+              progress));
+      rows.addAll(runRounds(new DeepWalks(clients), progress));
+      return new Comparison(rows);
+    }
   }
 
   /** Alternates the designs, after an unreported round of each that warms up the JVMs. */

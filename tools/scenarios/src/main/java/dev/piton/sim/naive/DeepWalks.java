@@ -5,7 +5,6 @@ import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.HostCache;
 import dev.piton.model.ChangesetId;
-import dev.piton.sim.local.EmptyCluster;
 import dev.piton.sim.run.RunClock;
 import dev.piton.sim.run.Tasks;
 import java.util.LinkedHashMap;
@@ -26,11 +25,11 @@ final class DeepWalks implements Experiment {
   private final Map<Integer, ExpectedFiles> filesByDepth = new TreeMap<>();
   private final ChangesetId changeset;
 
-  DeepWalks(EmptyCluster cluster) throws InterruptedException {
-    remoteStores = cluster.storeClients().getLast();
+  DeepWalks(ExperimentClients clients) throws InterruptedException {
+    remoteStores = clients.storeClients().getLast();
     for (int depth : DEPTHS) {
       ExpectedFiles files =
-          new ExpectedFiles(cluster.caller(), "depth" + depth + "/directory".repeat(depth - 1));
+          new ExpectedFiles(clients.caller(), "depth" + depth + "/directory".repeat(depth - 1));
       files.landFiles(remoteStores, List.of("File.java"), List.of());
       filesByDepth.put(depth, files);
     }

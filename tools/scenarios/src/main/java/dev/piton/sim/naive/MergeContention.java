@@ -3,15 +3,13 @@ package dev.piton.sim.naive;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.model.RepositoryPath;
-import dev.piton.sim.local.EmptyCluster;
-import dev.piton.sim.run.RunClock;
+import dev.piton.sim.run.LoadDriver;
 import dev.piton.sim.run.Tasks;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -20,16 +18,16 @@ import java.util.stream.LongStream;
  * the tip, and retries at once if it lost.
  */
 final class MergeContention implements Experiment {
-  private final EmptyCluster cluster;
+  private final ExperimentClients clients;
   private final int writerCount;
   private final Duration duration;
   private final ExpectedFiles files;
 
-  MergeContention(EmptyCluster cluster, int writerCount, Duration duration) {
+  MergeContention(ExperimentClients clients, int writerCount, Duration duration) {
     this.duration = duration;
-    this.cluster = cluster;
+    this.clients = clients;
     this.writerCount = writerCount;
-    files = new ExpectedFiles(cluster.caller(), "writers");
+    files = new ExpectedFiles(clients.caller(), "writers");
   }
 
   @Override
@@ -38,27 +36,24 @@ final class MergeContention implements Experiment {
   }
 
   @Override
-  public SequencedMap<String, Double> runRound(Design design) throws InterruptedException {
-    Repository stores = cluster.storeClients().getFirst();
+  public SequencedMap<String, Double> runRound(Design design)
+      throws IOException, InterruptedException {
+    Repository stores = clients.storeClients().getFirst();
     long firstSequence = Tasks.retryTransient(stores::readMain).sequence();
     List<RepositoryPath> requireUnchanged =
         design == Design.NAIVE ? List.of(RepositoryPath.ROOT) : List.of();
-    LongAdder attemptCount = new LongAdder();
     long[] landCounts = new long[writerCount];
-    long startMicros = RunClock.readMicros();
-    Tasks.runAll(
-        IntStream.range(0, writerCount).boxed().toList(),
-        writerCount,
-        writer -> {
-          Repository host = cluster.hosts().get(writer % cluster.hosts().size());
-          do {
-            attemptCount.increment();
-            if (files.landFiles(host, List.of("writer" + writer), requireUnchanged)) {
-              landCounts[writer]++;
-            }
-          } while (RunClock.readMicros() - startMicros < duration.toNanos() / 1000);
-        });
-    double elapsedSeconds = (RunClock.readMicros() - startMicros) / 1e6;
+    LoadDriver.Result attempts =
+        LoadDriver.runClosedLoop(
+            writerCount,
+            duration,
+            (writer, _) -> {
+              Repository host = clients.hosts().get(writer % clients.hosts().size());
+              if (files.landFiles(host, List.of("writer" + writer), requireUnchanged)) {
+                landCounts[writer]++;
+              }
+              return true;
+            });
     long landCount = LongStream.of(landCounts).sum();
     Tip tip = Tasks.retryTransient(stores::readMain);
     if (landCount == 0 || tip.sequence() != firstSequence + landCount) {
@@ -68,8 +63,8 @@ final class MergeContention implements Experiment {
     }
     files.checkContents(stores::fetch, tip.changeset());
     SequencedMap<String, Double> measures = new LinkedHashMap<>();
-    measures.put("lands/s", landCount / elapsedSeconds);
-    measures.put("attempts per land", attemptCount.doubleValue() / landCount);
+    measures.put("lands/s", landCount / attempts.seconds());
+    measures.put("attempts per land", (double) attempts.latencies().getCount() / landCount);
     measures.put(
         "writers with no land",
         (double) LongStream.of(landCounts).filter(count -> count == 0).count());

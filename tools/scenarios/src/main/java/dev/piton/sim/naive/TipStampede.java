@@ -2,11 +2,10 @@ package dev.piton.sim.naive;
 
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
-import dev.piton.sim.local.EmptyCluster;
-import dev.piton.sim.run.RunClock;
+import dev.piton.sim.run.LoadDriver;
 import dev.piton.sim.run.Tasks;
 import java.io.IOException;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +22,8 @@ final class TipStampede implements Experiment {
   private static final String DIRECTORY = "services/search/index/src/main/java/com/example";
   private static final int FILE_COUNT = 20;
   private static final int CHANGED_FILE_COUNT = 3;
-  private static final long DURATION_MICROS = 1_000_000;
 
-  private final EmptyCluster cluster;
+  private final ExperimentClients clients;
   private final int jobCount;
   private final ExpectedFiles files;
   private final List<NaiveCache> naiveCaches;
@@ -33,12 +31,12 @@ final class TipStampede implements Experiment {
 
   private record StoreLoad(double requestCount, double objectCount) {}
 
-  TipStampede(EmptyCluster cluster, int jobCount) throws InterruptedException {
-    this.cluster = cluster;
+  TipStampede(ExperimentClients clients, int jobCount) throws InterruptedException {
+    this.clients = clients;
     this.jobCount = jobCount;
-    files = new ExpectedFiles(cluster.caller(), DIRECTORY);
+    files = new ExpectedFiles(clients.caller(), DIRECTORY);
     naiveCaches =
-        cluster.storeClients().stream().map(stores -> new NaiveCache(stores::readObject)).toList();
+        clients.storeClients().stream().map(stores -> new NaiveCache(stores::readObject)).toList();
     landFiles(FILE_COUNT);
   }
 
@@ -51,38 +49,35 @@ final class TipStampede implements Experiment {
   public SequencedMap<String, Double> runRound(Design design)
       throws IOException, InterruptedException {
     // Every cache first loads the previous tip, so that only what the merge creates can miss.
-    Tasks.runAll(listIndexes(cluster.hosts().size()), index -> runJob(design, index));
+    Tasks.runAll(listIndexes(clients.hosts().size()), index -> runJob(design, index));
     StoreLoad before = readStoreLoad(design);
     landFiles(CHANGED_FILE_COUNT);
-    long startMicros = RunClock.readMicros();
-    long[] latenciesMicros = new long[jobCount];
-    Tasks.runAll(
-        listIndexes(jobCount),
-        jobCount,
-        index -> {
-          long dueMicros = startMicros + DURATION_MICROS * index / jobCount;
-          RunClock.sleepUntil(dueMicros);
-          runJob(design, index);
-          latenciesMicros[index] = RunClock.readMicros() - dueMicros;
-        });
+    LoadDriver.Result jobs =
+        LoadDriver.runOpenLoop(
+            jobCount,
+            jobCount,
+            Duration.ofSeconds(1),
+            (index, _) -> {
+              runJob(design, index);
+              return true;
+            });
     StoreLoad after = readStoreLoad(design);
-    Arrays.sort(latenciesMicros);
     SequencedMap<String, Double> measures = new LinkedHashMap<>();
     measures.put("store requests", after.requestCount() - before.requestCount());
     measures.put("objects sent by stores", after.objectCount() - before.objectCount());
-    measures.put("job p99, ms", latenciesMicros[Math.ceilDiv(jobCount * 99, 100) - 1] / 1000.0);
+    measures.put("job p99, ms", jobs.latencies().getPercentileMillis(99));
     return measures;
   }
 
   private void runJob(Design design, int index) throws InterruptedException {
     int region = index % naiveCaches.size();
-    Repository host = cluster.hosts().get(index % cluster.hosts().size());
+    Repository host = clients.hosts().get(index % clients.hosts().size());
     Tasks.retryTransient(() -> {
       if (design == Design.NAIVE) {
         naiveMainReadCount.increment();
         files.checkContents(
             naiveCaches.get(region)::fetch,
-            cluster.storeClients().get(region).readMain().changeset());
+            clients.storeClients().get(region).readMain().changeset());
       } else {
         MainRequest request =
             MainRequest.of(MainRequest.Kind.CONTENT, files.getSelection().toPaths());
@@ -101,7 +96,7 @@ final class TipStampede implements Experiment {
       double missCount = naiveCaches.stream().mapToDouble(NaiveCache::getMissCount).sum();
       return new StoreLoad(naiveMainReadCount.doubleValue() + missCount, missCount);
     }
-    Map<String, Double> counters = cluster.readStoreCounters();
+    Map<String, Double> counters = clients.fixture().readStoreCounters();
     return new StoreLoad(
         Objects.requireNonNull(counters.get("requests")),
         Objects.requireNonNull(counters.get("fetched_objects"))
@@ -110,7 +105,7 @@ final class TipStampede implements Experiment {
 
   private void landFiles(int fileCount) throws InterruptedException {
     files.landFiles(
-        cluster.storeClients().getFirst(),
+        clients.storeClients().getFirst(),
         listIndexes(fileCount).stream().map(index -> "File" + index + ".java").toList(),
         List.of());
   }

@@ -45,7 +45,7 @@ final class JobSampler implements AutoCloseable {
     NO_CACHE
   }
 
-  private final ImportedCluster cluster;
+  private final MeasuredRepository cluster;
   private final List<String> files;
   private final List<String> directories;
   private final LogChecker logChecker;
@@ -54,7 +54,7 @@ final class JobSampler implements AutoCloseable {
   /** Unseeded, so that a later run on the same cluster finds its paths cold too. */
   private final SplittableRandom random = new SplittableRandom();
 
-  JobSampler(ImportedCluster cluster) throws IOException, InterruptedException {
+  JobSampler(MeasuredRepository cluster) throws IOException, InterruptedException {
     this.cluster = cluster;
     PathCatalog catalog = new PathCatalog(cluster.getGitDirectory());
     files = catalog.getFiles();

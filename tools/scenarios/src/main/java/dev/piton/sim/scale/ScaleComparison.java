@@ -1,6 +1,7 @@
 package dev.piton.sim.scale;
 
 import dev.piton.sim.local.MachineResources;
+import dev.piton.sim.report.LatencyRecorder;
 import dev.piton.sim.scale.JobSampler.CacheState;
 import dev.piton.sim.scale.JobSampler.JobKind;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.HdrHistogram.Histogram;
+import java.util.stream.Stream;
 
 /**
  * Compares latencies on a small and a large repository. Both clusters run at once and their jobs
@@ -18,31 +19,33 @@ import org.HdrHistogram.Histogram;
 public final class ScaleComparison {
   private static final int MIN_STORE_COUNT_FOR_REPLACEMENT = 3;
 
-  /** The nanoseconds of one kind of job, for each round. */
-  private record Series(
-      JobKind kind, CacheState state, List<Histogram> small, List<Histogram> large) {
+  /** The latencies of one kind of job on one repository: of each round, and of all rounds. */
+  private record Samples(List<LatencyRecorder> rounds, LatencyRecorder total) {
+    static Samples create(int roundCount) {
+      return new Samples(
+          Stream.generate(LatencyRecorder::new).limit(roundCount).toList(), new LatencyRecorder());
+    }
+
+    void addNanos(int roundIndex, long latencyNanos) {
+      rounds.get(roundIndex).addNanos(latencyNanos);
+      total.addNanos(latencyNanos);
+    }
+  }
+
+  private record Series(JobKind kind, CacheState state, Samples small, Samples large) {
     ScaleReport.Row toRow() {
-      // The first round only gets the code compiled.
-      List<Histogram> smallRounds = small.subList(1, small.size());
-      List<Histogram> largeRounds = large.subList(1, large.size());
       return new ScaleReport.Row(
           kind.name().toLowerCase(Locale.ROOT),
           state.name().toLowerCase(Locale.ROOT),
-          computeMillis(smallRounds, 50),
-          computeMillis(largeRounds, 50),
-          computeMillis(smallRounds, 99),
-          computeMillis(largeRounds, 99),
-          IntStream.range(0, smallRounds.size())
+          small.total().getPercentileMillis(50),
+          large.total().getPercentileMillis(50),
+          small.total().getPercentileMillis(99),
+          large.total().getPercentileMillis(99),
+          IntStream.range(0, small.rounds().size())
               .mapToObj(index ->
-                  (double) largeRounds.get(index).getValueAtPercentile(50)
-                      / smallRounds.get(index).getValueAtPercentile(50))
+                  large.rounds().get(index).getPercentileMillis(50)
+                      / small.rounds().get(index).getPercentileMillis(50))
               .toList());
-    }
-
-    private static double computeMillis(List<Histogram> rounds, int percentile) {
-      Histogram total = new Histogram(3);
-      rounds.forEach(total::add);
-      return total.getValueAtPercentile(percentile) / 1e6;
     }
   }
 
@@ -52,12 +55,12 @@ public final class ScaleComparison {
   public static ScaleReport runComparison(ScaleOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     progress.accept("Generating the repositories that " + options.directory() + " lacks");
-    List<ImportedCluster> clusters;
+    List<MeasuredRepository> clusters;
     List<ScaleReport.Row> rows;
-    try (ImportedCluster small = new ImportedCluster(options, options.smallShape());
-        ImportedCluster large = new ImportedCluster(options, options.largeShape())) {
+    try (MeasuredRepository small = new MeasuredRepository(options, options.smallShape());
+        MeasuredRepository large = new MeasuredRepository(options, options.largeShape())) {
       clusters = List.of(small, large);
-      for (ImportedCluster cluster : clusters) {
+      for (MeasuredRepository cluster : clusters) {
         progress.accept("Importing " + cluster.getGitDirectory());
         cluster.startNodes();
         progress.accept("Waiting for the cluster to become idle");
@@ -76,7 +79,7 @@ public final class ScaleComparison {
       large.finishRun();
     }
     progress.accept("Checking the histories");
-    for (ImportedCluster cluster : clusters) {
+    for (MeasuredRepository cluster : clusters) {
       cluster.checkHistories();
     }
     return new ScaleReport(
@@ -92,23 +95,27 @@ public final class ScaleComparison {
     List<Series> allSeries = new ArrayList<>();
     for (JobKind kind : JobKind.values()) {
       for (CacheState state : CacheState.values()) {
-        allSeries.add(new Series(kind, state, new ArrayList<>(), new ArrayList<>()));
+        allSeries.add(
+            new Series(
+                kind,
+                state,
+                Samples.create(options.roundCount()),
+                Samples.create(options.roundCount())));
       }
     }
     for (int round = 0; round <= options.roundCount(); round++) {
       progress.accept(round == 0 ? "Warming up" : "Measuring round " + round);
-      for (Series series : allSeries) {
-        series.small().add(new Histogram(3));
-        series.large().add(new Histogram(3));
-      }
+
       // The merges among the series keep both tips moving.
       for (int sample = 0; sample < options.sampleCount(); sample++) {
         for (Series series : allSeries) {
           // The job that runs second finds the client's code in the processor's caches.
           for (boolean isSmall : List.of(sample % 2 == 0, sample % 2 != 0)) {
-            (isSmall ? series.small() : series.large())
-                .getLast()
-                .recordValue((isSmall ? small : large).timeJob(series.kind(), series.state()));
+            long latencyNanos = (isSmall ? small : large).timeJob(series.kind(), series.state());
+            // Round 0 only gets the code compiled.
+            if (round > 0) {
+              (isSmall ? series.small() : series.large()).addNanos(round - 1, latencyNanos);
+            }
           }
         }
       }

@@ -1,6 +1,7 @@
 package dev.piton.sim.scale;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.piton.sim.report.PrintableReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param small figures of the small repository's cluster, such as its import rate and disk use
  */
 public record ScaleReport(
-    String machine, Map<String, Double> small, Map<String, Double> large, List<Row> latencies) {
+    String machine, Map<String, Double> small, Map<String, Double> large, List<Row> latencies)
+    implements PrintableReport {
   private static final String LATENCY_ROW = "%-9s %-11s %9s %9s %18s %9s %9s %6s";
   private static final String FIGURE_ROW = "%-32s %12s %12s";
 
@@ -34,6 +36,7 @@ public record ScaleReport(
       @JsonProperty("large_p99_ms") double largeP99Ms,
       List<Double> roundRatios) {}
 
+  @Override
   public List<String> formatLines() {
     List<String> lines =
         new ArrayList<>(List.of(machine, FIGURE_ROW.formatted("", "small", "large")));

@@ -35,7 +35,7 @@ class ComparisonTest {
   @Test
   void showsTheMedianAndTheRange() {
     Row row = new Row("failure", "measure", List.of(9000.0, 1.5, 20.0), List.of(1.0, 1.0, 1.0));
-    assertThat(new Comparison(List.of(row)).formatTable().getLast())
+    assertThat(new Comparison(List.of(row)).formatLines().getLast())
         .matches("\\| failure +\\| measure +\\| 20 \\(1\\.5 to 9,000\\) +\\| 1 +\\|");
   }
 

@@ -5,7 +5,6 @@ import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.LocalNode;
-import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.Role;
 import dev.piton.git.GitImporter;
 import dev.piton.git.ImportProgress;
@@ -18,7 +17,7 @@ import dev.piton.sim.history.HistoryRecord.End;
 import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.history.Outcome;
-import dev.piton.sim.local.ClusterProcesses;
+import dev.piton.sim.local.ClusterFixture;
 import dev.piton.sim.order.ClockBounds;
 import dev.piton.sim.run.FileTrees;
 import dev.piton.sim.run.JobRunner;
@@ -37,17 +36,16 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * A generated repository and a cluster that holds it, in a directory that later runs reuse. Closing
- * kills the nodes and keeps the data. Not thread-safe.
+ * One side of the comparison: a generated repository, its cluster, histories and figures, in a
+ * directory that later runs reuse. Closing kills the nodes and keeps the data. Not thread-safe.
  */
-final class ImportedCluster implements AutoCloseable {
+final class MeasuredRepository implements AutoCloseable {
   private static final long HEAP_BYTES = 4L << 30;
   static final Duration READY_TIMEOUT = Duration.ofHours(2);
 
   private final Path gitDirectory;
   private final Path historyDirectory;
-  private final LocalCluster cluster;
-  private final NodeLauncher launcher;
+  private final ClusterFixture fixture;
   private final PitonClient stores;
   private final PitonClient region;
   private final HistoryWriter history;
@@ -59,7 +57,7 @@ final class ImportedCluster implements AutoCloseable {
   /**
    * Generates the repository and creates the cluster, unless an earlier run did. Starts no node.
    */
-  ImportedCluster(ScaleOptions options, RepositoryShape shape) throws IOException {
+  MeasuredRepository(ScaleOptions options, RepositoryShape shape) throws IOException {
     Path directory =
         options
             .directory()
@@ -72,36 +70,25 @@ final class ImportedCluster implements AutoCloseable {
       RepositoryGenerator.generate(gitDirectory, shape);
     }
     Path clusterDirectory = directory.resolve(options.storeCount() + "-stores");
-    cluster =
-        LocalCluster.exists(clusterDirectory)
-            ? LocalCluster.open(clusterDirectory)
-            : LocalCluster.create(
-                clusterDirectory,
-                new ClusterShape(
-                    options.storeCount(),
-                    1,
-                    1,
-                    1,
-                    0,
-                    ClusterShape.DEFAULT_HOST_HEAP_BYTES,
-                    HEAP_BYTES));
-    launcher = ClusterProcesses.createLauncher(options.executable());
-    stores = PitonClient.connect(ClusterProcesses.listStoreUrls(cluster), cluster.getToken());
-    region =
-        PitonClient.connect(
-            cluster.getNodes(Role.REGION).getFirst().url().toString(), cluster.getToken());
+    fixture = new ClusterFixture(options.executable(), clusterDirectory);
+    fixture.createIfAbsent(
+        new ClusterShape(
+            options.storeCount(), 1, 1, 1, 0, ClusterShape.DEFAULT_HOST_HEAP_BYTES, HEAP_BYTES));
+    stores = fixture.openClient(fixture.listStoreUrls());
+    region = fixture.openClient(fixture.getUrl(Role.REGION));
     historyDirectory = Files.createDirectories(clusterDirectory.resolve("histories"));
     history = new HistoryWriter(historyDirectory.resolve(startMicros + ".jsonl.gz"), "local");
-    runner = new JobRunner(history, new SdkReadExecutor(), cluster.getToken());
+    runner = new JobRunner(history, new SdkReadExecutor(), fixture.getCluster().getToken());
     importedCount = shape.commitCount();
     figures.put("commits", (double) shape.commitCount());
   }
 
   /** Starts the stores, completes the import, and then starts the caches, which load the tip. */
   void startNodes() throws IOException, InterruptedException {
+    LocalCluster cluster = fixture.getCluster();
     long startNanos = System.nanoTime();
     for (LocalNode store : cluster.getNodes(Role.STORE)) {
-      cluster.startNode(store.name(), launcher);
+      cluster.startNode(store.name(), fixture.getLauncher());
     }
     for (LocalNode store : cluster.getNodes(Role.STORE)) {
       cluster.waitUntilReady(store.name(), READY_TIMEOUT);
@@ -114,13 +101,13 @@ final class ImportedCluster implements AutoCloseable {
       figures.put("import_seconds", measureSeconds(startNanos));
       figures.put("import_commits_per_second", result.importedCount() / measureSeconds(startNanos));
     }
-    cluster.start(launcher);
+    fixture.startNodes();
   }
 
   /** Waits for blame derivation, compaction and the loading of the tip. */
   void waitUntilIdle(Duration timeout) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    boolean isIdle = ClusterProcesses.waitUntilIdle(cluster, timeout);
+    boolean isIdle = fixture.waitUntilIdle(timeout);
     figures.put(
         isIdle ? "idle_after_seconds" : "still_busy_after_seconds", measureSeconds(startNanos));
   }
@@ -145,7 +132,7 @@ final class ImportedCluster implements AutoCloseable {
   /** Records the disk and memory use, and reads main back for the checker. */
   void finishRun() throws IOException, InterruptedException {
     for (Role role : List.of(Role.STORE, Role.REGION)) {
-      LocalNode node = cluster.getNodes(role).getFirst();
+      LocalNode node = fixture.getCluster().getNodes(role).getFirst();
       figures.put(
           role.getWireName() + "_disk_mb", FileTrees.measureTree(node.dataDirectory()) / 1e6);
       figures.put(role.getWireName() + "_peak_memory_mb", readPeakMemoryBytes(node) / 1e6);
@@ -185,12 +172,8 @@ final class ImportedCluster implements AutoCloseable {
     return gitDirectory;
   }
 
-  LocalCluster getCluster() {
-    return cluster;
-  }
-
-  NodeLauncher getLauncher() {
-    return launcher;
+  ClusterFixture getFixture() {
+    return fixture;
   }
 
   Repository getStores() {
@@ -209,13 +192,9 @@ final class ImportedCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (history;
-        stores;
-        region) {
+        fixture) {
       // Even a failed run ends its history, since the next run's check needs its merges.
       history.writeRecord(new End(startMicros, RunClock.readMicros() - startMicros, 0, Map.of()));
-      ClusterProcesses.killCluster(cluster);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 }
