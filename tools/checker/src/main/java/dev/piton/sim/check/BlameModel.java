@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.piton.sim.check.FileVersion.Blob;
+import dev.piton.sim.check.ModelFile.Blob;
 import dev.piton.sim.history.ContentDigest;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks blame answers without computing a diff, since correct diffs differ on repeated lines.
+ * Checks blame results without computing a diff, since correct diffs differ on repeated lines.
  *
  * <p>A line may be attributed to a changeset only if that changeset changed the file's content, and
  * the line's text lies between the common prefix and the common suffix of the two versions, or
@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlameModel {
   private static final long MAX_CACHED_LINE_COUNT = 16_000_000;
-  private static final int MAX_CACHED_ANSWER_COUNT = 500_000;
+  private static final int MAX_CACHED_RESULT_COUNT = 500_000;
 
   /** An empty path stands for all files of the changeset. */
   private record Change(String path, long sequence) {}
 
-  private record Answer(String path, long contentHash, int rangesHash) {}
+  private record Result(String path, long contentHash, int rangesHash) {}
 
   private final MainModel model;
   private final GitHistory git;
@@ -39,8 +39,8 @@ final class BlameModel {
           .maximumWeight(MAX_CACHED_LINE_COUNT)
           .weigher((Change _, long[] lines) -> lines.length + 20)
           .build();
-  private final Cache<Answer, Boolean> acceptedAnswers =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_ANSWER_COUNT).build();
+  private final Cache<Result, Boolean> acceptedResults =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_RESULT_COUNT).build();
 
   BlameModel(MainModel model, GitHistory git) {
     this.model = model;
@@ -56,8 +56,8 @@ final class BlameModel {
         return "a range has line_count=%d sequence=%d".formatted(ranges[index], ranges[index + 1]);
       }
     }
-    Answer answer = new Answer(path, file.contentHash(), Arrays.hashCode(ranges));
-    if (acceptedAnswers.getIfPresent(answer) != null) {
+    Result result = new Result(path, file.contentHash(), Arrays.hashCode(ranges));
+    if (acceptedResults.getIfPresent(result) != null) {
       return null;
     }
     long[] lines = hashLines(file);
@@ -76,7 +76,7 @@ final class BlameModel {
         }
       }
     }
-    acceptedAnswers.put(answer, true);
+    acceptedResults.put(result, true);
     return null;
   }
 

@@ -1,6 +1,6 @@
 package dev.piton.sim.check;
 
-import dev.piton.sim.check.FileVersion.Blob;
+import dev.piton.sim.check.ModelFile.Blob;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.trace.ScriptedEdit;
 import java.util.Map;

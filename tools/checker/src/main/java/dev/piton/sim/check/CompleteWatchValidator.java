@@ -57,7 +57,7 @@ record CompleteWatchValidator(
     }
     Outcome outcome = watch.call().outcome();
     boolean isValid = paths.stream().allMatch(path -> path.isEmpty() || PathRules.isValid(path));
-    return outcome != Outcome.OK && outcome.isAnswer() && isValid
+    return outcome != Outcome.OK && outcome.hasResult() && isValid
         ? "a valid watch was rejected: " + watch.call().error()
         : null;
   }

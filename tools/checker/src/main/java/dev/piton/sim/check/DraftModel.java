@@ -1,6 +1,6 @@
 package dev.piton.sim.check;
 
-import dev.piton.sim.check.FileVersion.Blob;
+import dev.piton.sim.check.ModelFile.Blob;
 import dev.piton.sim.history.ContentDigest;
 import dev.piton.sim.history.HistoryRecord.DraftRead;
 import dev.piton.sim.history.HistoryRecord.Merge;
@@ -38,7 +38,7 @@ record DraftModel(HistoryIndex index, MainModel model) {
         expected =
             expected
                 .plus(summarizeEdits(edits.getValue(), base))
-                .minus(FileVersion.summarize(path, model.findFile(path, base)));
+                .minus(ModelFile.summarize(path, model.findFile(path, base)));
       }
     }
     return expected.describeDifference(read.digest(), read.fileCount());

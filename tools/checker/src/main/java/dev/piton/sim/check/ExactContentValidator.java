@@ -9,26 +9,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@link Promise#EXACT_CONTENT}: every checkout, file and blame is that of exactly one changeset,
- * namely the one asked for or named in the answer. A "not found" is an answer too.
+ * namely the one asked for or named in the result. A "not found" is a result too.
  */
 record ExactContentValidator(
     MainModel model, ReadModel reads, DraftModel drafts, Violations violations)
     implements Validator {
   @Override
   public void checkRead(Read read, TipWindow window) {
-    String error = read.call().outcome().isAnswer() ? findError(read, window) : null;
+    String error = read.call().outcome().hasResult() ? findError(read, window) : null;
     if (error != null) {
       violations.add(Promise.EXACT_CONTENT, read, error);
     }
   }
 
   private @Nullable String findError(Read read, TipWindow window) {
-    Position answered = read.position();
+    Position completed = read.position();
     Long pinned = read.pinnedSequence();
-    if (answered != null && pinned != null && answered.sequence() != pinned) {
-      return "got sequence=%d; expected %d".formatted(answered.sequence(), pinned);
+    if (completed != null && pinned != null && completed.sequence() != pinned) {
+      return "got sequence=%d; expected %d".formatted(completed.sequence(), pinned);
     }
-    Long sequence = answered == null ? pinned : Long.valueOf(answered.sequence());
+    Long sequence = completed == null ? pinned : Long.valueOf(completed.sequence());
     if (!model.isKnown(sequence == null ? Math.max(window.min(), window.max()) : sequence)) {
       return null;
     }
@@ -36,9 +36,9 @@ record ExactContentValidator(
       String difference = reads.findError(read, sequence);
       return difference == null ? null : "at sequence=" + sequence + ", " + difference;
     }
-    // An answer that is right only at an older sequence is stale, which breaks another promise.
-    return reads.isRightBetween(read, window.min(), window.max())
-            || reads.isRightBetween(read, model.getImportedCount(), window.min())
+    // A result that is correct only at an older sequence is stale, which breaks another promise.
+    return reads.isCorrectBetween(read, window.min(), window.max())
+            || reads.isCorrectBetween(read, model.getImportedCount(), window.min())
         ? null
         : "it matches no changeset; at sequence=%d, %s"
             .formatted(window.min(), reads.findError(read, window.min()));

@@ -17,9 +17,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * {@link Promise#EXPLICIT_FAILURE}: a job ends with an answer or a defined error, a merge that was
- * refused never lands, and a host can repeat a read of a known id while the tiers above its region
- * fail.
+ * {@link Promise#EXPLICIT_FAILURE}: a job ends with a result or a defined error, a merge that was
+ * rejected never lands, and a host can repeat a read of a known id while the upstream tiers of its
+ * region fail.
  */
 final class ExplicitFailureValidator implements Validator {
   private static final int MAX_REMEMBERED_READ_COUNT = 500_000;
@@ -33,7 +33,7 @@ final class ExplicitFailureValidator implements Validator {
   private final List<Fault> faults;
   private final Violations violations;
   private final Set<String> landedKeys;
-  private final Cache<ReadKey, Long> answerMicrosByRead =
+  private final Cache<ReadKey, Long> resultMicrosByRead =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_REMEMBERED_READ_COUNT).build();
 
   ExplicitFailureValidator(HistoryIndex index, MainModel model, Violations violations) {
@@ -51,12 +51,12 @@ final class ExplicitFailureValidator implements Validator {
       return;
     }
     if (call.outcome() == Outcome.OK && read.position() != null) {
-      answerMicrosByRead.put(new ReadKey(read, read.position().sequence()), call.endMicros());
+      resultMicrosByRead.put(new ReadKey(read, read.position().sequence()), call.endMicros());
     } else if (call.outcome() == Outcome.REFUSED && read.pinnedSequence() != null) {
-      Long answerMicros = answerMicrosByRead.getIfPresent(new ReadKey(read, read.pinnedSequence()));
-      if (answerMicros != null
-          && answerMicros < call.startMicros()
-          && isOnlyUpstreamFaulty(call, answerMicros)) {
+      Long resultMicros = resultMicrosByRead.getIfPresent(new ReadKey(read, read.pinnedSequence()));
+      if (resultMicros != null
+          && resultMicros < call.startMicros()
+          && isOnlyUpstreamFaulty(call, resultMicros)) {
         violations.add(
             Promise.EXPLICIT_FAILURE,
             read,

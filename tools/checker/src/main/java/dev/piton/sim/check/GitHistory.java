@@ -3,7 +3,7 @@ package dev.piton.sim.check;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.sim.GitRepositories;
-import dev.piton.sim.check.FileVersion.Imported;
+import dev.piton.sim.check.ModelFile.Imported;
 import dev.piton.sim.history.ContentDigest;
 import dev.piton.sim.history.ContentDigest.Mode;
 import java.io.IOException;
@@ -74,7 +74,7 @@ final class GitHistory implements AutoCloseable {
     return rootTrees.size();
   }
 
-  @Nullable FileVersion findFile(String path, long sequence) {
+  @Nullable ModelFile findFile(String path, long sequence) {
     return toFileVersion(findEntry(path, sequence));
   }
 
@@ -117,7 +117,7 @@ final class GitHistory implements AutoCloseable {
 
   private PathTotals summarizeEntry(String path, @Nullable Entry entry) {
     if (entry == null || !entry.isTree()) {
-      return FileVersion.summarize(path, toFileVersion(entry));
+      return ModelFile.summarize(path, toFileVersion(entry));
     }
     LocatedTree key = new LocatedTree(path, entry.id());
     PathTotals totals = treeTotals.getIfPresent(key);
@@ -162,12 +162,12 @@ final class GitHistory implements AutoCloseable {
     return entries;
   }
 
-  private static @Nullable FileVersion toFileVersion(@Nullable Entry entry) {
+  private static @Nullable ModelFile toFileVersion(@Nullable Entry entry) {
     if (entry == null || entry.isTree()) {
       return null;
     }
     if (FileMode.GITLINK.equals(entry.modeBits())) {
-      return new FileVersion.Submodule();
+      return new ModelFile.Submodule();
     }
     Mode mode =
         FileMode.SYMLINK.equals(entry.modeBits())

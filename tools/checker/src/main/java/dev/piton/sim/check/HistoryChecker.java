@@ -8,7 +8,7 @@ import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Observation;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Watch;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.order.ClockOffset;
 import dev.piton.sim.order.RealTimeOrder;
 import dev.piton.sim.order.Timeline;
@@ -39,7 +39,7 @@ public final class HistoryChecker {
   /**
    * The outcome of a check.
    *
-   * @param failures evidence that the assumed {@link ClockBounds} are false
+   * @param failures evidence that the assumed {@link ClockAssumptions} are false
    * @param unanchoredCount the histories whose freshness is checked only up to a constant delay
    */
   public record Result(
@@ -56,7 +56,7 @@ public final class HistoryChecker {
   private final Violations violations = new Violations();
   private final List<Validator> validators;
 
-  private HistoryChecker(HistoryIndex index, GitHistory git, ClockBounds bounds) {
+  private HistoryChecker(HistoryIndex index, GitHistory git, ClockAssumptions bounds) {
     this.index = index;
     model = new MainModel(git, index);
     reads = new ReadModel(model, new BlameModel(model, git));
@@ -85,11 +85,11 @@ public final class HistoryChecker {
   public static Result checkHistories(
       Path gitDirectory,
       List<Path> histories,
-      ClockBounds clockBounds,
+      ClockAssumptions clockBounds,
       Consumer<HistoryRecord> firstPassObserver,
       Consumer<HistoryRecord> secondPassObserver)
       throws IOException {
-    ClockBounds bounds = histories.size() == 1 ? ClockBounds.SINGLE_CLOCK : clockBounds;
+    ClockAssumptions bounds = histories.size() == 1 ? ClockAssumptions.SINGLE_CLOCK : clockBounds;
     HistoryIndex index = new HistoryIndex();
     HistoryReader.readHistories(
         histories,
@@ -156,7 +156,7 @@ public final class HistoryChecker {
   }
 
   private static Result checkOrder(
-      List<Timeline> timelines, ClockBounds bounds, Violations violations) {
+      List<Timeline> timelines, ClockAssumptions bounds, Violations violations) {
     long unanchoredCount =
         bounds.maxError() == null ? timelines.stream().filter(Timeline::isUnanchored).count() : 0;
     RealTimeOrder order = RealTimeOrder.solve(timelines, bounds);

@@ -2,9 +2,9 @@ package dev.piton.sim.check;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.piton.sim.check.FileVersion.Blob;
-import dev.piton.sim.check.FileVersion.Edited;
-import dev.piton.sim.check.FileVersion.Imported;
+import dev.piton.sim.check.ModelFile.Blob;
+import dev.piton.sim.check.ModelFile.Edited;
+import dev.piton.sim.check.ModelFile.Imported;
 import dev.piton.sim.history.ContentDigest;
 import dev.piton.sim.history.ContentDigest.Mode;
 import dev.piton.sim.history.HistoryRecord.Audit;
@@ -35,8 +35,7 @@ final class MainModel {
   private final long origin;
   private final long lastKnownSequence;
   private final Map<String, PathTimeline> timelines = new HashMap<>();
-  private final Map<String, NavigableMap<Long, Optional<FileVersion>>> fileVersions =
-      new HashMap<>();
+  private final Map<String, NavigableMap<Long, Optional<ModelFile>>> fileVersions = new HashMap<>();
   private final Map<String, Long> contentDigestByKey = new HashMap<>();
   private final Map<String, Long> sequenceByKey = new HashMap<>();
   private final Cache<String, PathTotals> originTotals =
@@ -98,10 +97,10 @@ final class MainModel {
     sequenceByKey.put(merge.key(), sequence);
   }
 
-  private void putFile(String path, long sequence, @Nullable FileVersion version) {
+  private void putFile(String path, long sequence, @Nullable ModelFile version) {
     PathTotals difference =
-        FileVersion.summarize(path, version)
-            .minus(FileVersion.summarize(path, findFile(path, sequence)));
+        ModelFile.summarize(path, version)
+            .minus(ModelFile.summarize(path, findFile(path, sequence)));
     fileVersions
         .computeIfAbsent(path, _ -> new TreeMap<>())
         .put(sequence, Optional.ofNullable(version));
@@ -145,9 +144,9 @@ final class MainModel {
     return contentDigestByKey.get(merge.key());
   }
 
-  @Nullable FileVersion findFile(String path, long sequence) {
-    NavigableMap<Long, Optional<FileVersion>> versions = fileVersions.get(path);
-    Map.Entry<Long, Optional<FileVersion>> version =
+  @Nullable ModelFile findFile(String path, long sequence) {
+    NavigableMap<Long, Optional<ModelFile>> versions = fileVersions.get(path);
+    Map.Entry<Long, Optional<ModelFile>> version =
         versions == null ? null : versions.floorEntry(sequence);
     return version == null
         ? git.findFile(path, Math.min(sequence, origin))
@@ -183,7 +182,7 @@ final class MainModel {
   long findFirstConflict(String path, long base) {
     long first = findNextTouch(path, base);
     for (String ancestor : PathRules.listAncestors(path)) {
-      NavigableMap<Long, Optional<FileVersion>> versions = fileVersions.get(ancestor);
+      NavigableMap<Long, Optional<ModelFile>> versions = fileVersions.get(ancestor);
       Long touch = versions == null ? null : versions.higherKey(base);
       first = touch == null ? first : Math.min(first, touch);
     }

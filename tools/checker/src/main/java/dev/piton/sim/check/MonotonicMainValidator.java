@@ -18,12 +18,12 @@ record MonotonicMainValidator(MainModel model, ReadModel reads, Violations viola
     }
     if (read.position() != null) {
       checkSequence(read, read.position().sequence(), window.min(), window.max());
-    } else if (read.call().outcome().isAnswer()
+    } else if (read.call().outcome().hasResult()
         && model.isKnown(window.max())
-        && !reads.isRightBetween(read, window.min(), window.max())
-        && reads.isRightBetween(read, model.getImportedCount(), window.min() - 1)) {
+        && !reads.isCorrectBetween(read, window.min(), window.max())
+        && reads.isCorrectBetween(read, model.getImportedCount(), window.min() - 1)) {
       violations.add(
-          Promise.MONOTONIC_MAIN, read, "the answer is older than sequence=" + window.min());
+          Promise.MONOTONIC_MAIN, read, "the result is older than sequence=" + window.min());
     }
   }
 

@@ -2,7 +2,7 @@ package dev.piton.sim.check;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.piton.sim.check.FileVersion.Blob;
+import dev.piton.sim.check.ModelFile.Blob;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.order.SequenceRange;
@@ -11,16 +11,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a read's answer is right at a given sequence. Not thread-safe. */
+/** Decides whether a read's result is correct at a given sequence. Not thread-safe. */
 final class ReadModel {
   private static final int MAX_BLAME_SIZE_BYTES = 16 << 20;
-  private static final int MAX_CACHED_ANSWER_COUNT = 200_000;
+  private static final int MAX_CACHED_RESULT_COUNT = 200_000;
 
-  private record CatAnswer(List<String> paths, Outcome outcome, long digest) {}
+  private record CatResult(List<String> paths, Outcome outcome, long digest) {}
 
   /** Without a bound on the clocks, a window may cover hundreds of versions of a popular file. */
-  private final Cache<CatAnswer, List<SequenceRange>> rangesByAnswer =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_ANSWER_COUNT).build();
+  private final Cache<CatResult, List<SequenceRange>> rangesByResult =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_RESULT_COUNT).build();
 
   private final MainModel model;
   private final BlameModel blame;
@@ -30,29 +30,29 @@ final class ReadModel {
     this.blame = blame;
   }
 
-  /** Whether the answer is right at some sequence from {@code min} to {@code max}. */
-  boolean isRightBetween(Read read, long min, long max) {
-    return !findRightRanges(read, min, max).isEmpty();
+  /** Whether the result is correct at some sequence from {@code min} to {@code max}. */
+  boolean isCorrectBetween(Read read, long min, long max) {
+    return !findCorrectRanges(read, min, max).isEmpty();
   }
 
   /**
-   * Returns the ascending ranges in which the answer is right, as far as they overlap {@code min}
+   * Returns the ascending ranges in which the result is correct, as far as they overlap {@code min}
    * to {@code max}. {@code min} is not below the imported count.
    */
-  List<SequenceRange> findRightRanges(Read read, long min, long max) {
+  List<SequenceRange> findCorrectRanges(Read read, long min, long max) {
     if (read.operation() != Operation.CAT) {
-      return computeRightRanges(read, min, max);
+      return computeCorrectRanges(read, min, max);
     }
-    return rangesByAnswer
+    return rangesByResult
         .get(
-            new CatAnswer(read.paths(), read.call().outcome(), read.digest()),
-            _ -> computeRightRanges(read, model.getImportedCount(), Long.MAX_VALUE))
+            new CatResult(read.paths(), read.call().outcome(), read.digest()),
+            _ -> computeCorrectRanges(read, model.getImportedCount(), Long.MAX_VALUE))
         .stream()
         .filter(range -> Math.max(range.first(), min) <= Math.min(range.end() - 1, max))
         .toList();
   }
 
-  private List<SequenceRange> computeRightRanges(Read read, long min, long max) {
+  private List<SequenceRange> computeCorrectRanges(Read read, long min, long max) {
     List<String> paths = PathRules.removeOverlaps(read.paths());
     List<SequenceRange> ranges = new ArrayList<>();
     for (long next = min; next <= max && next != SequenceRange.NO_END; ) {
@@ -67,7 +67,7 @@ final class ReadModel {
     return ranges;
   }
 
-  /** Returns how the answer differs from main at {@code sequence}, or null if it does not. */
+  /** Returns how the result differs from main at {@code sequence}, or null if it does not. */
   @Nullable String findError(Read read, long sequence) {
     Outcome outcome = read.call().outcome();
     boolean mayBeInvalid = outcome == Outcome.INVALID || outcome == Outcome.REJECTED;

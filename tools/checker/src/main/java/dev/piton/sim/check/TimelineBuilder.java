@@ -36,7 +36,7 @@ record TimelineBuilder(MainModel model, ReadModel reads, Timeline timeline) {
     }
   }
 
-  /** Adds a job that is right for some tip in {@code window}. */
+  /** Adds a job that is correct for some tip in {@code window}. */
   void addJob(Job job, TipWindow window) {
     String operation = job.operation().getWireName();
     Position position = job.position();
@@ -48,8 +48,8 @@ record TimelineBuilder(MainModel model, ReadModel reads, Timeline timeline) {
       case Read read when position != null ->
           timeline.addMiss(operation, read.call().startMicros(), position.sequence() + 1);
       case Read read -> {
-        if (read.call().outcome().isAnswer() && model.isKnown(window.max())) {
-          List<SequenceRange> ranges = reads.findRightRanges(read, window.min(), window.max());
+        if (read.call().outcome().hasResult() && model.isKnown(window.max())) {
+          List<SequenceRange> ranges = reads.findCorrectRanges(read, window.min(), window.max());
           if (!ranges.isEmpty()) {
             timeline.addRead(operation, read.call(), ranges);
           }

@@ -69,7 +69,7 @@ public sealed interface HistoryRecord {
 
     Operation operation();
 
-    /** The changeset that the answer named, if any. */
+    /** The changeset that the result named, if any. */
     @Nullable Position position();
   }
 

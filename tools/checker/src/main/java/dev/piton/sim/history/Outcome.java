@@ -11,13 +11,13 @@ public enum Outcome {
   INVALID,
   /** A job process exited with code 1, which stands for both not found and invalid. */
   REJECTED,
-  /** An explicit unavailable or overloaded error. A refused merge must never land. */
+  /** An explicit unavailable or overloaded error. Such a merge must never land. */
   REFUSED,
   /** A merge that may or may not have landed, even after retries. */
   UNKNOWN,
   /** An error that the API does not define for this situation. */
   FAILED,
-  /** Neither an answer nor an error arrived in time. */
+  /** Neither a result nor an error arrived in time. */
   TIMEOUT,
   /** The job's host was down, or the load generator had too many jobs in flight. */
   NOT_SENT;
@@ -26,8 +26,8 @@ public enum Outcome {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** Whether the job got an answer, which the checker validates. All else has infinite latency. */
-  public boolean isAnswer() {
+  /** Whether the job got a result, which the checker validates. All else has infinite latency. */
+  public boolean hasResult() {
     return this == OK
         || this == CONFLICT
         || this == NOT_FOUND

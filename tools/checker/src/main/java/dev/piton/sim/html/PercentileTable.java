@@ -22,7 +22,7 @@ final class PercentileTable {
     Axis axis =
         Axis.createLogarithmic(
             latenciesByName.values().stream()
-                .flatMap(latency -> Stream.of(latency.p50Ms(), latency.answeredMaxMs()))
+                .flatMap(latency -> Stream.of(latency.p50Ms(), latency.completedMaxMs()))
                 .filter(millis -> millis < Latency.INFINITE_MS)
                 .toList());
     List<List<?>> rows = new ArrayList<>();

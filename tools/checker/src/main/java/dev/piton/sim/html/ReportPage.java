@@ -101,7 +101,8 @@ public final class ReportPage {
           "%s",
           new TimePlot(report, operation + ", ms")
               .addSeries("p50", createLatencyReader(operation, Latency::p50Ms))
-              .addSeries("p99 of answered", createLatencyReader(operation, Latency::answeredP99Ms))
+              .addSeries(
+                  "p99 without errors", createLatencyReader(operation, Latency::completedP99Ms))
               .renderFigure(Axis::createLogarithmic));
       jobs.addSeries(operation, createCountReader(operation, Latency::count));
       errors.addSeries(operation, createCountReader(operation, Latency::errorCount));
@@ -135,7 +136,7 @@ public final class ReportPage {
         rows);
   }
 
-  /** The reader returns null for an interval without an answered job or with an infinite value. */
+  /** The reader returns null for an interval without a completed job or with an infinite value. */
   private static Function<Interval, @Nullable Double> createLatencyReader(
       String operation, ToDoubleFunction<Latency> percentile) {
     return interval -> {

@@ -10,7 +10,7 @@ import java.util.List;
  * round. Not thread-safe.
  */
 final class DifferenceConstraints {
-  /** Above every bounded value, with room to add any weight. */
+  /** Above every bounded value, and adding any weight cannot overflow it. */
   static final long UNBOUNDED = Long.MAX_VALUE / 2;
 
   private static final int NONE = -1;

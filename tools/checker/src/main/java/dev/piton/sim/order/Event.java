@@ -14,7 +14,7 @@ record Event(Timeline timeline, Kind kind, String operation, long micros, long o
     /** Not after the commit of the sequence. */
     SENT("at start_micros=%d was to land as sequence=%d"),
     PROBE_SENT("at send_micros=%d"),
-    PROBE_ANSWERED("at reference_micros=%d"),
+    PROBE_RESPONDED("at reference_micros=%d"),
     PROBE_RECEIVED("at receive_micros=%d"),
     /** The start or end of an {@link Timeline.AmbiguousRead}. */
     UNORDERED("at micros=%d");

@@ -25,7 +25,7 @@ final class EventGraph {
   private static final long NANOS_PER_MICRO = 1000;
 
   private final DifferenceConstraints constraints = new DifferenceConstraints();
-  private final ClockBounds bounds;
+  private final ClockAssumptions bounds;
 
   /** By variable; null for a commit and for the epoch. */
   private final List<@Nullable Event> events = new ArrayList<>();
@@ -43,7 +43,7 @@ final class EventGraph {
 
   private int origin = epoch;
 
-  EventGraph(List<Timeline> histories, ClockBounds bounds) {
+  EventGraph(List<Timeline> histories, ClockAssumptions bounds) {
     this.bounds = bounds;
     List<Timeline> references = createReferences(histories);
     references.forEach(reference -> addTimeline(reference, null));
@@ -73,7 +73,7 @@ final class EventGraph {
         Timeline reference =
             referenceById.computeIfAbsent(probe.clockId(), _ -> new Timeline(probe.reference()));
         addProbeEvent(history, Kind.PROBE_SENT, probe.sendMicros(), index);
-        addProbeEvent(reference, Kind.PROBE_ANSWERED, probe.referenceMicros(), index);
+        addProbeEvent(reference, Kind.PROBE_RESPONDED, probe.referenceMicros(), index);
         addProbeEvent(history, Kind.PROBE_RECEIVED, probe.receiveMicros(), index++);
       }
     }
@@ -123,8 +123,8 @@ final class EventGraph {
     Event event = getEvent(variable);
     switch (event.kind()) {
       case MISSED, SENT -> requireOrder(variable, getCommit(event.operand()));
-      case PROBE_SENT -> requireOrder(variable, getProbeAnswer(event));
-      case PROBE_ANSWERED -> variableByProbe.put(event.operand(), variable);
+      case PROBE_SENT -> requireOrder(variable, getProbeResult(event));
+      case PROBE_RESPONDED -> variableByProbe.put(event.operand(), variable);
       case UNORDERED -> variableByUnorderedEvent.put(event, variable);
       case SAW, PROBE_RECEIVED -> {}
     }
@@ -138,7 +138,7 @@ final class EventGraph {
     if (event.kind() == Kind.SAW) {
       requireOrder(getCommit(event.operand()), variable);
     } else if (event.kind() == Kind.PROBE_RECEIVED) {
-      requireOrder(getProbeAnswer(event), variable);
+      requireOrder(getProbeResult(event), variable);
     }
     if (maxError != null) {
       constraints.addConstraint(variable, epoch, maxError.toNanos() - toNanos(event.micros()));
@@ -158,7 +158,7 @@ final class EventGraph {
     return constraints.addVariable(initialNanos);
   }
 
-  private int getProbeAnswer(Event event) {
+  private int getProbeResult(Event event) {
     return requireNonNull(variableByProbe.get(event.operand()));
   }
 

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Objects;
 
 /**
- * Decides whether any clocks within the {@link ClockBounds} make the timelines linearizable.
+ * Decides whether any clocks within the {@link ClockAssumptions} make the timelines linearizable.
  *
  * @param contradictions the first few; empty if such clocks exist
  * @param offsets what the timelines imply without the contradictory reads; empty for one clock, and
@@ -26,7 +26,7 @@ public record RealTimeOrder(List<Contradiction> contradictions, List<ClockOffset
   public record Contradiction(List<String> operations, String message) {}
 
   /** Consumes {@code histories}. */
-  public static RealTimeOrder solve(List<Timeline> histories, ClockBounds bounds) {
+  public static RealTimeOrder solve(List<Timeline> histories, ClockAssumptions bounds) {
     EventGraph graph = new EventGraph(histories, bounds);
     List<Contradiction> contradictions = new ArrayList<>();
     for (List<Integer> cycle = graph.getConstraints().findNegativeCycle();
@@ -47,7 +47,7 @@ public record RealTimeOrder(List<Contradiction> contradictions, List<ClockOffset
             contradictions.add(
                 new Contradiction(
                     List.of(read.start().operation()),
-                    "%s: the answer is right only in %s, and main was in none of them"
+                    "%s: the result is correct only in %s, and main was in none of them"
                         .formatted(read.start().describe(), read.ranges()))));
     return new RealTimeOrder(contradictions, graph.computeOffsets());
   }

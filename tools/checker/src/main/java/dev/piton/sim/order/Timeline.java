@@ -14,7 +14,7 @@ import java.util.List;
 public final class Timeline {
   private static final int MIN_COMPACTION_SIZE = 1 << 16;
 
-  /** A read whose answer is right in each of several ranges. */
+  /** A read whose result is correct in each of several ranges. */
   record AmbiguousRead(Event start, Event end, List<SequenceRange> ranges) {}
 
   private final String machine;

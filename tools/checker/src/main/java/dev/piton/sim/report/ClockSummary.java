@@ -1,7 +1,7 @@
 package dev.piton.sim.report;
 
 import dev.piton.sim.check.HistoryChecker;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.order.ClockOffset;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ final class ClockSummary {
   /** Adds entries to {@code setup}, and returns the warnings. */
   static List<String> describeClocks(
       int historyCount,
-      ClockBounds bounds,
+      ClockAssumptions bounds,
       HistoryChecker.Result result,
       Map<String, String> setup) {
     List<String> warnings = new ArrayList<>();

@@ -15,7 +15,7 @@ import java.util.Objects;
 
 /** Accumulates one {@link FaultResult}. Not thread-safe. */
 final class FaultImpact {
-  private static final long AFTERMATH_MICROS = 5_000_000;
+  private static final long RECOVERY_WINDOW_MICROS = 5_000_000;
   private static final long SLOW_JOB_MICROS = 1_000_000;
   private static final long SECOND_MICROS = 1_000_000;
 
@@ -42,13 +42,13 @@ final class FaultImpact {
   void addJob(Job job) {
     Call call = job.call();
     if (call.dueMicros() < fault.startMicros()
-        || call.dueMicros() > fault.endMicros() + AFTERMATH_MICROS) {
+        || call.dueMicros() > fault.endMicros() + RECOVERY_WINDOW_MICROS) {
       return;
     }
     latencies.addJob(job);
     long second = (call.dueMicros() - fault.startMicros()) / SECOND_MICROS;
     jobCounts.merge(second, 1L, Long::sum);
-    if (!call.outcome().isAnswer() || call.endMicros() - call.dueMicros() > SLOW_JOB_MICROS) {
+    if (!call.outcome().hasResult() || call.endMicros() - call.dueMicros() > SLOW_JOB_MICROS) {
       disruptedEndMicros.computeIfAbsent(second, _ -> new ArrayList<>()).add(call.endMicros());
     }
     if (job instanceof Read read && read.pinnedSequence() == null) {

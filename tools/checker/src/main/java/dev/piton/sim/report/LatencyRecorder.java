@@ -6,7 +6,7 @@ import org.HdrHistogram.Histogram;
 
 /** Accumulates the latencies of one kind of operation in constant memory. Thread-safe. */
 public final class LatencyRecorder {
-  private final Histogram responses;
+  private final Histogram results;
   private final TimeUnit resolution;
   private long errorCount;
 
@@ -15,7 +15,7 @@ public final class LatencyRecorder {
   }
 
   private LatencyRecorder(int significantDigits, TimeUnit resolution) {
-    responses = new Histogram(significantDigits);
+    results = new Histogram(significantDigits);
     this.resolution = resolution;
   }
 
@@ -25,7 +25,7 @@ public final class LatencyRecorder {
   }
 
   public synchronized void addNanos(long latencyNanos) {
-    responses.recordValue(resolution.convert(Math.max(0, latencyNanos), TimeUnit.NANOSECONDS));
+    results.recordValue(resolution.convert(Math.max(0, latencyNanos), TimeUnit.NANOSECONDS));
   }
 
   void addMicros(long latencyMicros) {
@@ -37,20 +37,18 @@ public final class LatencyRecorder {
   }
 
   public synchronized long getCount() {
-    return responses.getTotalCount() + errorCount;
+    return results.getTotalCount() + errorCount;
   }
 
   /** Uses the nearest rank among all operations, where errors rank last. */
   public synchronized double getPercentileMillis(int percentile) {
-    long responseCount = responses.getTotalCount();
+    long resultCount = results.getTotalCount();
     long rank = Math.ceilDiv(getCount() * percentile, 100);
-    if (rank > responseCount) {
+    if (rank > resultCount) {
       return Latency.INFINITE_MS;
     }
     // Half a rank down, so that rounding in the histogram cannot select the next operation.
-    return rank == 0
-        ? 0
-        : toMillis(responses.getValueAtPercentile(100 * (rank - 0.5) / responseCount));
+    return rank == 0 ? 0 : toMillis(results.getValueAtPercentile(100 * (rank - 0.5) / resultCount));
   }
 
   synchronized Latency toLatency() {
@@ -61,8 +59,8 @@ public final class LatencyRecorder {
         getPercentileMillis(90),
         getPercentileMillis(99),
         getPercentileMillis(100),
-        toMillis(responses.getValueAtPercentile(99)),
-        toMillis(responses.getMaxValue()));
+        toMillis(results.getValueAtPercentile(99)),
+        toMillis(results.getMaxValue()));
   }
 
   private double toMillis(long value) {

@@ -27,7 +27,7 @@ final class OperationLatencies {
 
   void addJob(Job job) {
     Call call = job.call();
-    if (call.outcome().isAnswer()) {
+    if (call.outcome().hasResult()) {
       getRecorder(job.operation()).addMicros(call.endMicros() - call.dueMicros());
     } else {
       getRecorder(job.operation()).addError();

@@ -25,9 +25,9 @@ public final class RateCriterion {
   public static String describeCriterion(Duration maxP99) {
     return String.format(
         Locale.ROOT,
-        "tip checkouts up to 500 files and 5 MB have a p99 of at most %d ms, and %.1f%% of all jobs get an answer",
+        "tip checkouts up to 500 files and 5 MB have a p99 of at most %d ms, and %.1f%% of all jobs get a result",
         maxP99.toMillis(),
-        100 * ReportBuilder.MIN_ANSWERED_FRACTION);
+        100 * ReportBuilder.MIN_RESULT_FRACTION);
   }
 
   public synchronized void addRecord(HistoryRecord record) {
@@ -35,29 +35,29 @@ public final class RateCriterion {
       return;
     }
     jobCount++;
-    boolean isAnswer = job.call().outcome().isAnswer();
-    errorCount += isAnswer ? 0 : 1;
+    boolean hasResult = job.call().outcome().hasResult();
+    errorCount += hasResult ? 0 : 1;
     if (job instanceof Read read && ReportBuilder.isSmallTipCheckout(read)) {
       long latencyMicros = job.call().endMicros() - job.call().dueMicros();
-      if (isAnswer) {
+      if (hasResult) {
         checkouts.addMicros(latencyMicros);
       } else {
         checkouts.addError();
       }
-      slowCheckoutCount += isAnswer && latencyMicros <= maxP99.toNanos() / 1000 ? 0 : 1;
+      slowCheckoutCount += hasResult && latencyMicros <= maxP99.toNanos() / 1000 ? 0 : 1;
     }
   }
 
   /** Whether the trial fails whatever its remaining jobs do. */
   public synchronized boolean isMissedForCertain() {
     return 100 * slowCheckoutCount > maxJobCount
-        || errorCount > (1 - ReportBuilder.MIN_ANSWERED_FRACTION) * maxJobCount;
+        || errorCount > (1 - ReportBuilder.MIN_RESULT_FRACTION) * maxJobCount;
   }
 
   public synchronized boolean isMet() {
     return jobCount > 0
         && 100 * slowCheckoutCount <= checkouts.toLatency().count()
-        && jobCount - errorCount >= ReportBuilder.MIN_ANSWERED_FRACTION * jobCount;
+        && jobCount - errorCount >= ReportBuilder.MIN_RESULT_FRACTION * jobCount;
   }
 
   /** Returns the p99 and the number of errors so far, in words. */

@@ -61,8 +61,8 @@ public record Report(
   public record PromiseResult(long violationCount, List<String> examples) {}
 
   /**
-   * Latency from the time a job was due. A job without an answer counts as {@link #INFINITE_MS};
-   * the {@code answered} figures leave those jobs out.
+   * Latency from the time a job was due. A job without a result counts as {@link #INFINITE_MS}; the
+   * {@code completed} figures leave those jobs out.
    */
   public record Latency(
       long count,
@@ -71,8 +71,8 @@ public record Report(
       @JsonProperty("p90_ms") double p90Ms,
       @JsonProperty("p99_ms") double p99Ms,
       double maxMs,
-      @JsonProperty("answered_p99_ms") double answeredP99Ms,
-      double answeredMaxMs) {
+      @JsonProperty("answered_p99_ms") double completedP99Ms,
+      @JsonProperty("answered_max_ms") double completedMaxMs) {
     /** JSON has no infinity. */
     public static final double INFINITE_MS = 1e9;
   }
@@ -80,7 +80,7 @@ public record Report(
   /**
    * A fault, and the jobs that were due from its start until 5 seconds after its end.
    *
-   * @param readStallMs the longest time for which most reads of main in one region got no answer;
+   * @param readStallMs the longest time for which most reads of main in one region got no result;
    *     see {@link StallMeter}
    * @param landStallMs likewise for the merges of all regions
    * @param recoveryMs until the end of the last second's jobs of which over 1% failed or took over

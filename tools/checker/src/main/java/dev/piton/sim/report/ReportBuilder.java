@@ -19,7 +19,7 @@ import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryRecord.Sample;
 import dev.piton.sim.history.HistoryRecord.Watch;
 import dev.piton.sim.history.Outcome;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report.Latency;
 import dev.piton.sim.report.Report.PromiseResult;
 import dev.piton.sim.trace.Operation;
@@ -39,8 +39,8 @@ public final class ReportBuilder {
   static final String ERRORS = "errors";
   private static final int SMALL_CHECKOUT_FILE_COUNT = 500;
   private static final long SMALL_CHECKOUT_SIZE_BYTES = 5_000_000;
-  private static final double MIN_ANSWERED_FRACTION_WITH_FAULTS = 0.5;
-  static final double MIN_ANSWERED_FRACTION = 0.999;
+  private static final double MIN_RESULT_FRACTION_WITH_FAULTS = 0.5;
+  static final double MIN_RESULT_FRACTION = 0.999;
   private static final double MAX_START_DELAY_MILLIS = 10;
   private static final int MAX_NAME_COUNT = 50;
 
@@ -54,15 +54,15 @@ public final class ReportBuilder {
   private final LatencyRecorder startDelay = LatencyRecorder.ofMicros(3);
   private final Map<String, String> setup = new LinkedHashMap<>();
   private End run = new End(0, 0, 0, Map.of());
-  private Timeline timeline = new Timeline(run);
+  private IntervalSeries timeline = new IntervalSeries(run);
   private long lastAuditMicros;
   private boolean hasLocalReads;
 
   private ReportBuilder() {}
 
   /** See {@link HistoryChecker#checkHistories} for the parameters. */
-  public static Report buildReport(Path gitDirectory, List<Path> histories, ClockBounds clockBounds)
-      throws IOException {
+  public static Report buildReport(
+      Path gitDirectory, List<Path> histories, ClockAssumptions clockBounds) throws IOException {
     ReportBuilder builder = new ReportBuilder();
     HistoryChecker.Result result =
         HistoryChecker.checkHistories(
@@ -76,7 +76,7 @@ public final class ReportBuilder {
       case End end when end.startMicros() > run.startMicros() -> {
         run = end;
         hasLocalReads = end.hasLocalReads();
-        timeline = new Timeline(end);
+        timeline = new IntervalSeries(end);
         setup.clear();
         setup.putAll(end.setup());
       }
@@ -149,7 +149,7 @@ public final class ReportBuilder {
       }
     }
     if (job instanceof Merge merge && merge.attemptCount() > 0) {
-      if (call.outcome().isAnswer()) {
+      if (call.outcome().hasResult()) {
         landRequest.addMicros(merge.requestMicros());
       } else {
         landRequest.addError();
@@ -164,7 +164,7 @@ public final class ReportBuilder {
     faults.forEach(impact -> impact.addJob(job));
     startDelay.addMicros(call.startMicros() - call.dueMicros());
     addCount(job.operation().getWireName(), call.outcome().getWireName());
-    if (!call.outcome().isAnswer() && call.error() != null) {
+    if (!call.outcome().hasResult() && call.error() != null) {
       // Ids, ports and durations would make every message distinct.
       addCount(ERRORS, call.error().replaceAll("[0-9a-f]{16,}|[0-9]+", "N"));
     }
@@ -242,21 +242,20 @@ public final class ReportBuilder {
         mainReads);
   }
 
-  private List<String> listFailures(long jobCount, long answerCount) {
+  private List<String> listFailures(long jobCount, long resultCount) {
     List<String> failures = new ArrayList<>();
     if (jobCount != run.traceJobCount()) {
       failures.add(
           "the histories hold job_count=%d, but the trace has %d"
               .formatted(jobCount, run.traceJobCount()));
     }
-    double minFraction =
-        faults.isEmpty() ? MIN_ANSWERED_FRACTION : MIN_ANSWERED_FRACTION_WITH_FAULTS;
-    if (answerCount == 0 || answerCount < minFraction * jobCount) {
+    double minFraction = faults.isEmpty() ? MIN_RESULT_FRACTION : MIN_RESULT_FRACTION_WITH_FAULTS;
+    if (resultCount == 0 || resultCount < minFraction * jobCount) {
       failures.add(
           String.format(
               Locale.ROOT,
-              "only %d of %d jobs got an answer; a run %s faults needs %.1f%%",
-              answerCount,
+              "only %d of %d jobs got a result; a run %s faults needs %.1f%%",
+              resultCount,
               jobCount,
               faults.isEmpty() ? "without" : "with",
               100 * minFraction));

@@ -10,12 +10,12 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the longest time for which most jobs got no answer. A median ignores both a slow host
+ * Measures the longest time for which most jobs got no result. A median ignores both a slow host
  * and a lucky job, and the result does not depend on when a fault was marked. Not thread-safe.
  */
 final class StallMeter {
   private static final long INTERVAL_MICROS = 200_000;
-  private static final long UNANSWERED = Long.MAX_VALUE;
+  private static final long ALL_FAILED = Long.MAX_VALUE;
 
   /** By the index of the interval in which the jobs were due. */
   private final NavigableMap<Long, List<Long>> latenciesByInterval = new TreeMap<>();
@@ -23,25 +23,25 @@ final class StallMeter {
   void addCall(Call call) {
     latenciesByInterval
         .computeIfAbsent(call.dueMicros() / INTERVAL_MICROS, _ -> new ArrayList<>())
-        .add(call.outcome().isAnswer() ? call.endMicros() - call.dueMicros() : UNANSWERED);
+        .add(call.outcome().hasResult() ? call.endMicros() - call.dueMicros() : ALL_FAILED);
   }
 
   /**
    * Returns the highest median latency of an interval. Where the median job failed, it waits for
-   * that of the next interval that was answered. Null without jobs; infinite if no such interval
+   * that of the next interval that got results. Null without jobs; infinite if no such interval
    * follows.
    */
   @Nullable Double getStallMillis() {
     Double longestMillis = null;
-    long answerMicros = UNANSWERED;
+    long resultMicros = ALL_FAILED;
     for (Map.Entry<Long, List<Long>> interval : latenciesByInterval.descendingMap().entrySet()) {
       long startMicros = interval.getKey() * INTERVAL_MICROS;
       long medianMicros = getMedian(interval.getValue());
-      answerMicros = medianMicros == UNANSWERED ? answerMicros : startMicros + medianMicros;
+      resultMicros = medianMicros == ALL_FAILED ? resultMicros : startMicros + medianMicros;
       double millis =
-          answerMicros == UNANSWERED
+          resultMicros == ALL_FAILED
               ? Report.Latency.INFINITE_MS
-              : (answerMicros - startMicros) / 1000.0;
+              : (resultMicros - startMicros) / 1000.0;
       longestMillis = longestMillis == null ? millis : Math.max(longestMillis, millis);
     }
     return longestMillis;

@@ -63,7 +63,7 @@ class DraftAndWatchCheckerTest {
   void acceptsLandedStackAndReadsOfItsDrafts() throws IOException {
     assertThat(TOP_X).isNotEqualTo(BOTTOM_X);
     assertThat(
-            findBroken(
+            findViolations(
                 4,
                 createStack(Outcome.OK, 3, 4),
                 createDraftRead(0, Outcome.OK, BOTTOM_X, OTHER_TEXT),
@@ -75,15 +75,15 @@ class DraftAndWatchCheckerTest {
 
   @Test
   void acceptsUnknownStackThatLandedWholeOrNotAtAll() throws IOException {
-    assertThat(findBroken(2, createStack(Outcome.UNKNOWN, 3, 4))).isEmpty();
-    assertThat(findBroken(4, createStack(Outcome.UNKNOWN, 3, 4))).isEmpty();
+    assertThat(findViolations(2, createStack(Outcome.UNKNOWN, 3, 4))).isEmpty();
+    assertThat(findViolations(4, createStack(Outcome.UNKNOWN, 3, 4))).isEmpty();
   }
 
   @Test
   void rejectsStackThatLandedPartlyOrInterleaved() throws IOException {
-    assertThat(findBroken(3, createStack(Outcome.UNKNOWN, 3, 4))).containsExactly(ATOMIC_STACK);
+    assertThat(findViolations(3, createStack(Outcome.UNKNOWN, 3, 4))).containsExactly(ATOMIC_STACK);
     assertThat(
-            findBroken(
+            findViolations(
                 5, createStack(Outcome.UNKNOWN, 3, 5), createLanded(20, 2, 4, createAdd("c", 3))))
         .containsExactly(ATOMIC_STACK);
   }
@@ -91,33 +91,34 @@ class DraftAndWatchCheckerTest {
   @Test
   void rejectsStackWhoseTopDraftOverwroteAChange() throws IOException {
     assertThat(
-            findBroken(
+            findViolations(
                 5, createLanded(5, 2, 3, createAdd("b/y", 9)), createStack(Outcome.OK, 4, 5)))
         .containsExactly(ATOMIC_STACK);
   }
 
   @Test
   void rejectsTipInsideStack() throws IOException {
-    assertThat(findBroken(4, createStack(Outcome.OK, 3, 4), createCat(25, "a/x", 3L, BOTTOM_X)))
+    assertThat(findViolations(4, createStack(Outcome.OK, 3, 4), createCat(25, "a/x", 3L, BOTTOM_X)))
         .containsExactly(ATOMIC_STACK);
   }
 
   @Test
-  void rejectsLostStackAndRefusedStackThatLanded() throws IOException {
-    assertThat(findBroken(3, createStack(Outcome.OK, 3, 4))).contains(DURABILITY);
-    assertThat(findBroken(4, createStack(Outcome.REFUSED, 3, 4))).containsExactly(EXPLICIT_FAILURE);
+  void rejectsLostStackAndRejectedStackThatLanded() throws IOException {
+    assertThat(findViolations(3, createStack(Outcome.OK, 3, 4))).contains(DURABILITY);
+    assertThat(findViolations(4, createStack(Outcome.REFUSED, 3, 4)))
+        .containsExactly(EXPLICIT_FAILURE);
   }
 
   @Test
   void rejectsDraftThatIsLostOrHasOtherFiles() throws IOException {
     Merge stack = createStack(Outcome.REFUSED, 3, 4);
-    assertThat(findBroken(2, stack, createDraftRead(0, Outcome.NOT_FOUND, "", "")))
+    assertThat(findViolations(2, stack, createDraftRead(0, Outcome.NOT_FOUND, "", "")))
         .containsExactly(DURABILITY);
-    assertThat(findBroken(2, stack, createDraftRead(0, Outcome.OK, BOTTOM_X, TOP_Y)))
+    assertThat(findViolations(2, stack, createDraftRead(0, Outcome.OK, BOTTOM_X, TOP_Y)))
         .containsExactly(EXACT_CONTENT);
-    assertThat(findBroken(2, stack, createDraftRead(1, Outcome.OK, BOTTOM_X, TOP_Y)))
+    assertThat(findViolations(2, stack, createDraftRead(1, Outcome.OK, BOTTOM_X, TOP_Y)))
         .containsExactly(EXACT_CONTENT);
-    assertThat(findBroken(2, stack, createDraftRead(1, Outcome.FAILED, "", "")))
+    assertThat(findViolations(2, stack, createDraftRead(1, Outcome.FAILED, "", "")))
         .containsExactly(EXPLICIT_FAILURE);
   }
 
@@ -147,7 +148,7 @@ class DraftAndWatchCheckerTest {
               word.startsWith("h") ? null : "id" + word));
     }
     assertThat(
-            findBroken(
+            findViolations(
                 5,
                 createLanded(20, 2, 3, WRITE_X),
                 createLanded(40, 3, 4, WRITE_Y),
@@ -159,10 +160,11 @@ class DraftAndWatchCheckerTest {
   @Test
   void rejectsEventOfAnotherChangesetAndReadOlderThanAnEvent() throws IOException {
     Merge landed = createLanded(20, 2, 3, WRITE_X);
-    assertThat(findBroken(3, landed, createWatch(Outcome.OK, new WatchEvent(22_000, 3, "other"))))
+    assertThat(
+            findViolations(3, landed, createWatch(Outcome.OK, new WatchEvent(22_000, 3, "other"))))
         .containsExactly(COMPLETE_WATCH);
     assertThat(
-            findBroken(
+            findViolations(
                 3,
                 landed,
                 createWatch(Outcome.OK, new WatchEvent(22_000, 3, "id3")),
@@ -172,8 +174,8 @@ class DraftAndWatchCheckerTest {
 
   @Test
   void rejectsWatchThatStallsOrIsRejected() throws IOException {
-    assertThat(findBroken(2, createWatch(Outcome.TIMEOUT))).containsExactly(EXPLICIT_FAILURE);
-    assertThat(findBroken(2, createWatch(Outcome.NOT_FOUND))).containsExactly(COMPLETE_WATCH);
+    assertThat(findViolations(2, createWatch(Outcome.TIMEOUT))).containsExactly(EXPLICIT_FAILURE);
+    assertThat(findViolations(2, createWatch(Outcome.NOT_FOUND))).containsExactly(COMPLETE_WATCH);
   }
 
   private static Watch createWatch(Outcome outcome, WatchEvent... events) {
@@ -212,8 +214,8 @@ class DraftAndWatchCheckerTest {
         checkout.fileCount());
   }
 
-  private List<Promise> findBroken(long tip, HistoryRecord... records) throws IOException {
+  private List<Promise> findViolations(long tip, HistoryRecord... records) throws IOException {
     Path history = ScriptedHistory.writeHistory(directory.resolve("history"), tip, records);
-    return ScriptedHistory.findBrokenPromises(repository, List.of(history), Duration.ZERO);
+    return ScriptedHistory.findViolatedPromises(repository, List.of(history), Duration.ZERO);
   }
 }

@@ -1,6 +1,6 @@
 package dev.piton.sim.check;
 
-import dev.piton.sim.check.FileVersion.Blob;
+import dev.piton.sim.check.ModelFile.Blob;
 import dev.piton.sim.history.HistoryRecord.Audit;
 import dev.piton.sim.history.HistoryRecord.Call;
 import dev.piton.sim.history.HistoryRecord.End;
@@ -26,8 +26,8 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
 /**
- * Writes the histories that a fleet would record if every job of a trace got its answer at once.
- * The answers come from the checker's own model, so they test its cost and not its logic. The
+ * Writes the histories that a fleet would record if every job of a trace got its result at once.
+ * The results come from the checker's own model, so they test its cost and not its logic. The
  * repository has one commit.
  */
 final class FleetHistories {
@@ -74,7 +74,7 @@ final class FleetHistories {
               .getFirst()
               .writeRecord(new MainEntry(tip, "id" + tip, "id" + (tip - 1), "key" + tip));
         } else if (event instanceof TraceEvent.Read read) {
-          writers.get(read.host()).writeRecord(fleet.answerRead(read, tip));
+          writers.get(read.host()).writeRecord(fleet.createRead(read, tip));
         }
       }
       writers
@@ -131,7 +131,7 @@ final class FleetHistories {
         0);
   }
 
-  private Read answerRead(TraceEvent.Read read, long tip) {
+  private Read createRead(TraceEvent.Read read, long tip) {
     PathTotals totals =
         PathRules.removeOverlaps(read.paths()).stream()
             .map(path -> model.summarize(path, tip))

@@ -9,7 +9,7 @@ import dev.piton.sim.generate.RepositoryShape;
 import dev.piton.sim.generate.TraceGenerator;
 import dev.piton.sim.generate.TraceShape;
 import dev.piton.sim.generate.Workload;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import java.io.IOException;
@@ -41,7 +41,8 @@ class FleetHistoryTest {
         new TraceShape(1, HOST_COUNT, Integer.getInteger("piton.fleet.seconds", 4), 1, null));
 
     List<Path> histories = FleetHistories.writeHistories(repository, trace, HOST_COUNT, directory);
-    Report report = ReportBuilder.buildReport(repository, histories, ClockBounds.UNKNOWN_OFFSETS);
+    Report report =
+        ReportBuilder.buildReport(repository, histories, ClockAssumptions.UNKNOWN_OFFSETS);
 
     assertThat(report.promises().values())
         .allSatisfy(result -> assertThat(result.examples()).isEmpty());

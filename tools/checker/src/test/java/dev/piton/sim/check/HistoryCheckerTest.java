@@ -29,7 +29,7 @@ import dev.piton.sim.history.HistoryRecord.NodeExit;
 import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.Outcome;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.Report.Latency;
 import dev.piton.sim.report.ReportBuilder;
@@ -60,7 +60,7 @@ class HistoryCheckerTest {
   @Test
   void acceptsCorrectHistory() throws IOException {
     assertThat(
-            findBroken(
+            findViolations(
                 4,
                 createCat(10, "a/x", 2L, SECOND_TEXT),
                 createBlame(10, "a/x", 2, 1, 1, 1, 2, 1, 1),
@@ -83,9 +83,9 @@ class HistoryCheckerTest {
   @Test
   void acceptsUnknownOutcomeWhetherOrNotItLanded() throws IOException {
     Merge unknown = createUnlanded(20, 2, 3, Outcome.UNKNOWN, WRITE_X);
-    assertThat(findBroken(2, unknown, createCat(50, "a/x", 2L, SECOND_TEXT))).isEmpty();
+    assertThat(findViolations(2, unknown, createCat(50, "a/x", 2L, SECOND_TEXT))).isEmpty();
     assertThat(
-            findBroken(
+            findViolations(
                 3,
                 unknown,
                 createCat(50, "a/x", 2L, SECOND_TEXT),
@@ -104,11 +104,11 @@ class HistoryCheckerTest {
       createCat(80, "a/x", 4L, getAddedText(WRITE_X))
     };
     Path unaudited = writeHistory(directory.resolve("unaudited"), null, records);
-    assertThat(findBroken(List.of(unaudited), Duration.ZERO)).isEmpty();
+    assertThat(findViolations(List.of(unaudited), Duration.ZERO)).isEmpty();
 
     Path wrong =
         writeHistory(directory.resolve("wrong"), null, createCat(90, "a/x", 2L, "corrupt"));
-    assertThat(findBroken(List.of(unaudited, wrong), Duration.ZERO))
+    assertThat(findViolations(List.of(unaudited, wrong), Duration.ZERO))
         .containsExactly(EXACT_CONTENT, MONOTONIC_MAIN);
   }
 
@@ -119,14 +119,14 @@ class HistoryCheckerTest {
       createLanded(60, 3, 4, WRITE_Y),
       createCat(80, "a/x", 4L, getAddedText(WRITE_X))
     };
-    assertThat(findBroken(4, records)).containsExactly(LINEAR_HISTORY);
+    assertThat(findViolations(4, records)).containsExactly(LINEAR_HISTORY);
     Path withoutAuditor = writeHistory(directory.resolve("no-auditor"), null, records[0]);
-    assertThat(findBroken(List.of(withoutAuditor), Duration.ZERO)).isEmpty();
+    assertThat(findViolations(List.of(withoutAuditor), Duration.ZERO)).isEmpty();
   }
 
   @Test
   void rejectsAcknowledgedMergeThatIsLost() throws IOException {
-    assertThat(findBroken(2, createLanded(20, 2, 3, WRITE_X))).containsExactly(DURABILITY);
+    assertThat(findViolations(2, createLanded(20, 2, 3, WRITE_X))).containsExactly(DURABILITY);
   }
 
   @Test
@@ -143,39 +143,39 @@ class HistoryCheckerTest {
             List.of(),
             List.of(),
             0);
-    assertThat(findBroken(3, replaced, createUnlanded(15, 2, 3, Outcome.UNKNOWN, WRITE_X)))
+    assertThat(findViolations(3, replaced, createUnlanded(15, 2, 3, Outcome.UNKNOWN, WRITE_X)))
         .containsExactly(DURABILITY);
   }
 
   @Test
   void rejectsMergeThatOverwritesChangeSinceItsBase() throws IOException {
     assertThat(
-            findBroken(
+            findViolations(
                 4, createLanded(20, 2, 3, WRITE_X), createLanded(40, 2, 4, createAdd("a/x", 5))))
         .containsExactly(LINEAR_HISTORY);
   }
 
   @Test
   void rejectsMergeThatOverwritesImportedCommit() throws IOException {
-    assertThat(findBroken(3, createLanded(20, 1, 3, WRITE_X))).containsExactly(LINEAR_HISTORY);
+    assertThat(findViolations(3, createLanded(20, 1, 3, WRITE_X))).containsExactly(LINEAR_HISTORY);
   }
 
   @Test
   void requiresConflictBetweenFileAndDirectoryInEitherOrder() throws IOException {
     assertThat(
-            findBroken(
+            findViolations(
                 4,
                 createLanded(20, 2, 3, createAdd("e", 1)),
                 createLanded(40, 2, 4, createAdd("e/c", 1))))
         .containsExactly(LINEAR_HISTORY);
     assertThat(
-            findBroken(
+            findViolations(
                 4,
                 createLanded(20, 2, 3, createAdd("e/c", 1)),
                 createLanded(40, 2, 4, createAdd("e", 1))))
         .containsExactly(LINEAR_HISTORY);
     assertThat(
-            findBroken(
+            findViolations(
                 4,
                 createLanded(20, 2, 3, createAdd("e", 1)),
                 createLanded(40, 2, 4, createAdd("e-x", 1))))
@@ -185,7 +185,7 @@ class HistoryCheckerTest {
   @Test
   void rejectsConflictWithoutCause() throws IOException {
     assertThat(
-            findBroken(
+            findViolations(
                 3,
                 createLanded(20, 2, 3, WRITE_X),
                 createUnlanded(40, 2, 9, Outcome.CONFLICT, WRITE_Y)))
@@ -195,7 +195,7 @@ class HistoryCheckerTest {
   @Test
   void rejectsConflictWhoseCauseWasSentLater() throws IOException {
     assertThat(
-            findBroken(
+            findViolations(
                 3,
                 createUnlanded(20, 2, 9, Outcome.CONFLICT, createAdd("a/x", 5)),
                 createLanded(40, 2, 3, WRITE_X)))
@@ -205,7 +205,7 @@ class HistoryCheckerTest {
   @Test
   void acceptsRejectionOnlyOfInvalidChange() throws IOException {
     assertThat(
-            findBroken(
+            findViolations(
                 2,
                 createUnlanded(
                     20,
@@ -216,19 +216,19 @@ class HistoryCheckerTest {
                 createUnlanded(20, 2, 8, Outcome.INVALID, createAdd("a", 1)),
                 createUnlanded(20, 2, 7, Outcome.INVALID, createAdd("../x", 1))))
         .isEmpty();
-    assertThat(findBroken(2, createUnlanded(20, 2, 9, Outcome.INVALID, WRITE_X)))
+    assertThat(findViolations(2, createUnlanded(20, 2, 9, Outcome.INVALID, WRITE_X)))
         .containsExactly(LINEAR_HISTORY);
   }
 
   @Test
   void rejectsChangesetThatNoClientSent() throws IOException {
-    assertThat(findBroken(3)).containsExactly(LINEAR_HISTORY);
+    assertThat(findViolations(3)).containsExactly(LINEAR_HISTORY);
   }
 
   @Test
   void rejectsCheckoutThatMixesTwoChangesets() throws IOException {
     assertThat(
-            findBroken(
+            findViolations(
                 4,
                 createLanded(20, 2, 3, WRITE_X),
                 createLanded(40, 3, 4, WRITE_Y),
@@ -242,42 +242,45 @@ class HistoryCheckerTest {
 
   @Test
   void rejectsCheckoutThatLacksFile() throws IOException {
-    assertThat(findBroken(2, createCheckout(10, List.of(), 2, Map.of("a/x", SECOND_TEXT))))
+    assertThat(findViolations(2, createCheckout(10, List.of(), 2, Map.of("a/x", SECOND_TEXT))))
         .containsExactly(EXACT_CONTENT);
   }
 
   @Test
   void rejectsWrongBytesWithOrWithoutNamedChangeset() throws IOException {
-    assertThat(findBroken(2, createCat(10, "a/x", 2L, FIRST_TEXT))).containsExactly(EXACT_CONTENT);
-    assertThat(findBroken(2, createCat(10, "a/x", null, "corrupt"))).containsExactly(EXACT_CONTENT);
+    assertThat(findViolations(2, createCat(10, "a/x", 2L, FIRST_TEXT)))
+        .containsExactly(EXACT_CONTENT);
+    assertThat(findViolations(2, createCat(10, "a/x", null, "corrupt")))
+        .containsExactly(EXACT_CONTENT);
   }
 
   @Test
   void rejectsNotFoundForExistingFile() throws IOException {
-    assertThat(findBroken(2, createFailedCat(10, "a/x", 2L, Outcome.NOT_FOUND)))
+    assertThat(findViolations(2, createFailedCat(10, "a/x", 2L, Outcome.NOT_FOUND)))
         .containsExactly(EXACT_CONTENT);
   }
 
   @Test
   void rejectsBlameThatIsTooOldTooNewOrTooShort() throws IOException {
     for (long[] ranges : new long[][] {{3, 1}, {3, 2}, {1, 1, 1, 2}}) {
-      assertThat(findBroken(2, createBlame(10, "a/x", 2, ranges))).containsExactly(EXACT_CONTENT);
+      assertThat(findViolations(2, createBlame(10, "a/x", 2, ranges)))
+          .containsExactly(EXACT_CONTENT);
     }
   }
 
   @Test
   void rejectsReadOfMainThatMissesAcknowledgedMerge() throws IOException {
     Merge landed = createLanded(20, 2, 3, createAdd("c", 1));
-    assertThat(findBroken(3, landed, createCat(31, "a/x", 2L, SECOND_TEXT)))
+    assertThat(findViolations(3, landed, createCat(31, "a/x", 2L, SECOND_TEXT)))
         .containsExactly(MONOTONIC_MAIN);
-    assertThat(findBroken(3, landed, createFailedCat(31, "c", null, Outcome.NOT_FOUND)))
+    assertThat(findViolations(3, landed, createFailedCat(31, "c", null, Outcome.NOT_FOUND)))
         .containsExactly(MONOTONIC_MAIN);
   }
 
   @Test
   void rejectsMainThatMovesBackward() throws IOException {
     assertThat(
-            findBroken(
+            findViolations(
                 3,
                 createUnlanded(20, 2, 3, Outcome.UNKNOWN, WRITE_Y),
                 createCat(40, "a/x", 3L, SECOND_TEXT),
@@ -293,24 +296,24 @@ class HistoryCheckerTest {
         List.of(
             writeHistory(directory.resolve("one"), 3L, landed),
             writeHistory(directory.resolve("two"), null, staleRead));
-    assertThat(findBroken(twoMachines, Duration.ofMillis(100))).isEmpty();
-    assertThat(findBroken(twoMachines, Duration.ofMillis(10))).containsExactly(MONOTONIC_MAIN);
+    assertThat(findViolations(twoMachines, Duration.ofMillis(100))).isEmpty();
+    assertThat(findViolations(twoMachines, Duration.ofMillis(10))).containsExactly(MONOTONIC_MAIN);
     assertThat(
-            findBroken(
+            findViolations(
                 List.of(writeHistory(directory.resolve("both"), 3L, landed, staleRead)),
                 Duration.ofMillis(100)))
         .containsExactly(MONOTONIC_MAIN);
   }
 
   @Test
-  void rejectsRefusedMergeThatLanded() throws IOException {
-    assertThat(findBroken(3, createUnlanded(20, 2, 3, Outcome.REFUSED, WRITE_X)))
+  void rejectsRejectedMergeThatLanded() throws IOException {
+    assertThat(findViolations(3, createUnlanded(20, 2, 3, Outcome.REFUSED, WRITE_X)))
         .containsExactly(EXPLICIT_FAILURE);
   }
 
   @Test
   void rejectsJobThatNeverEnds() throws IOException {
-    assertThat(findBroken(2, createFailedCat(10, "a/x", null, Outcome.TIMEOUT)))
+    assertThat(findViolations(2, createFailedCat(10, "a/x", null, Outcome.TIMEOUT)))
         .containsExactly(EXPLICIT_FAILURE);
   }
 
@@ -319,34 +322,34 @@ class HistoryCheckerTest {
     Read first = createCat(10, "a/x", 2L, SECOND_TEXT);
     Read repeated = createFailedCat(50, "a/x", 2L, Outcome.REFUSED);
     assertThat(
-            findBroken(
+            findViolations(
                 2,
                 first,
                 repeated,
                 new Fault(30_000, 90_000, "partition", "region:0", List.of(), null)))
         .containsExactly(EXPLICIT_FAILURE);
     assertThat(
-            findBroken(
+            findViolations(
                 2, first, repeated, new Fault(30_000, 90_000, "kill", "region:0", List.of(), null)))
         .isEmpty();
   }
 
   @Test
-  void reportCountsErrorsAsInfiniteAndFailsRunWithTooFewAnswers() throws IOException {
-    Read refused = createFailedCat(10, "a/x", null, Outcome.REFUSED);
+  void reportCountsErrorsAsInfiniteAndFailsRunWithTooFewResults() throws IOException {
+    Read rejected = createFailedCat(10, "a/x", null, Outcome.REFUSED);
     Path history =
         writeHistory(
             directory.resolve("history"),
             2L,
-            refused,
-            refused,
+            rejected,
+            rejected,
             createCat(10, "a/x", 2L, SECOND_TEXT));
     Report report =
-        ReportBuilder.buildReport(repository, List.of(history), ClockBounds.SINGLE_CLOCK);
+        ReportBuilder.buildReport(repository, List.of(history), ClockAssumptions.SINGLE_CLOCK);
     Latency cat = report.operations().get("cat");
     assertThat(cat.errorCount()).isEqualTo(2);
     assertThat(cat.p50Ms()).isEqualTo(Latency.INFINITE_MS);
-    assertThat(cat.answeredMaxMs()).isBetween(10.0, 10.02);
+    assertThat(cat.completedMaxMs()).isBetween(10.0, 10.02);
     assertThat(report.violationCount()).isZero();
     assertThat(report.passed()).isFalse();
     assertThat(SimJson.MAPPER.valueToTree(report).at("/operations/merge").propertyNames())
@@ -363,7 +366,7 @@ class HistoryCheckerTest {
             new NodeExit(500_001, "store-2", "store-2.log"));
 
     Report report =
-        ReportBuilder.buildReport(repository, List.of(history), ClockBounds.SINGLE_CLOCK);
+        ReportBuilder.buildReport(repository, List.of(history), ClockAssumptions.SINGLE_CLOCK);
 
     assertThat(report.passed()).isFalse();
     assertThat(report.failures())
@@ -373,21 +376,21 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void refusesTruncatedHistory() throws IOException {
+  void rejectsTruncatedHistory() throws IOException {
     Path history = writeHistory(directory.resolve("history"), 2L);
     byte[] bytes = Files.readAllBytes(history);
     Files.write(history, Arrays.copyOf(bytes, bytes.length / 2));
-    assertThatThrownBy(() -> findBroken(List.of(history), Duration.ZERO))
+    assertThatThrownBy(() -> findViolations(List.of(history), Duration.ZERO))
         .hasMessageContaining("is truncated");
   }
 
-  private List<Promise> findBroken(long tip, HistoryRecord... records) throws IOException {
-    return findBroken(
+  private List<Promise> findViolations(long tip, HistoryRecord... records) throws IOException {
+    return findViolations(
         List.of(writeHistory(directory.resolve("history"), tip, records)), Duration.ZERO);
   }
 
-  private static List<Promise> findBroken(List<Path> histories, Duration clockError)
+  private static List<Promise> findViolations(List<Path> histories, Duration clockError)
       throws IOException {
-    return ScriptedHistory.findBrokenPromises(repository, histories, clockError);
+    return ScriptedHistory.findViolatedPromises(repository, histories, clockError);
   }
 }

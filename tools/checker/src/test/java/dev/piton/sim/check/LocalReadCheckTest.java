@@ -5,7 +5,7 @@ import static dev.piton.sim.check.ScriptedHistory.createAdd;
 import static dev.piton.sim.check.ScriptedHistory.createCat;
 import static dev.piton.sim.check.ScriptedHistory.createRepository;
 import static dev.piton.sim.check.ScriptedHistory.createUnlanded;
-import static dev.piton.sim.check.ScriptedHistory.findBrokenPromises;
+import static dev.piton.sim.check.ScriptedHistory.findViolatedPromises;
 import static dev.piton.sim.check.ScriptedHistory.writeHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +15,7 @@ import dev.piton.sim.history.HistoryRecord.Observation;
 import dev.piton.sim.history.HistoryRecord.Observation.Source;
 import dev.piton.sim.history.HistoryRecord.Sample;
 import dev.piton.sim.history.Outcome;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import java.io.IOException;
@@ -49,9 +49,8 @@ class LocalReadCheckTest {
   @ParameterizedTest
   @EnumSource(Source.class)
   void readMustIncludeAnEarlierObservation(Source source) throws IOException {
-    assertThat(findViolatedPromises(LAND, observeSequence(source, 95, 3), READ_OF_SEQUENCE_2))
-        .isEmpty();
-    assertThat(findViolatedPromises(LAND, observeSequence(source, 50, 3), READ_OF_SEQUENCE_2))
+    assertThat(findViolations(LAND, observeSequence(source, 95, 3), READ_OF_SEQUENCE_2)).isEmpty();
+    assertThat(findViolations(LAND, observeSequence(source, 50, 3), READ_OF_SEQUENCE_2))
         .containsExactly(Promise.MONOTONIC_MAIN);
   }
 
@@ -59,7 +58,7 @@ class LocalReadCheckTest {
   @EnumSource(Source.class)
   void onlyAReadOfMainMustBeCurrent(Source source) throws IOException {
     assertThat(
-            findViolatedPromises(
+            findViolations(
                 LAND, observeSequence(Source.STATUS, 50, 3), observeSequence(source, 100, 2)))
         .hasSize(source == Source.MAIN || source == Source.REBASE ? 1 : 0);
   }
@@ -67,7 +66,7 @@ class LocalReadCheckTest {
   @Test
   void readMustIncludeTheCauseOfAnEarlierConflict() throws IOException {
     assertThat(
-            findViolatedPromises(
+            findViolations(
                 LAND,
                 createUnlanded(50, 2, 9, Outcome.CONFLICT, createAdd("a/x", 5)),
                 READ_OF_SEQUENCE_2))
@@ -88,7 +87,7 @@ class LocalReadCheckTest {
             createSample(900, "host-1", 1, 0, 500));
 
     assertThat(
-            ReportBuilder.buildReport(repository, List.of(history), ClockBounds.SINGLE_CLOCK)
+            ReportBuilder.buildReport(repository, List.of(history), ClockAssumptions.SINGLE_CLOCK)
                 .localReads())
         .isEqualTo(
             new Report.LocalReads(
@@ -112,8 +111,8 @@ class LocalReadCheckTest {
         "region-1", source, startMillis * 1000, (startMillis + 10) * 1000, sequence);
   }
 
-  private List<Promise> findViolatedPromises(HistoryRecord... records) throws IOException {
-    return findBrokenPromises(
+  private List<Promise> findViolations(HistoryRecord... records) throws IOException {
+    return findViolatedPromises(
         repository,
         List.of(writeHistory(directory.resolve("history"), 3L, records)),
         Duration.ZERO);

@@ -17,7 +17,7 @@ import dev.piton.sim.history.HistoryRecord.Position;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.history.Outcome;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.ScriptedEdit;
 import java.io.IOException;
@@ -188,11 +188,11 @@ final class ScriptedHistory {
     return file;
   }
 
-  static List<Promise> findBrokenPromises(
+  static List<Promise> findViolatedPromises(
       Path repository, List<Path> histories, Duration clockError) throws IOException {
     Violations violations =
         HistoryChecker.checkHistories(
-                repository, histories, new ClockBounds(clockError, 0), _ -> {}, _ -> {})
+                repository, histories, new ClockAssumptions(clockError, 0), _ -> {}, _ -> {})
             .violations();
     return Stream.of(Promise.values()).filter(promise -> violations.getCount(promise) > 0).toList();
   }

@@ -20,7 +20,7 @@ import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Merge;
 import dev.piton.sim.history.HistoryRecord.Read;
 import dev.piton.sim.history.Outcome;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import dev.piton.sim.trace.ScriptedEdit;
@@ -54,10 +54,11 @@ class UnknownOffsetTest {
 
   @Test
   void judgesCatWithoutSequenceByItsContent() throws IOException {
-    assertThat(findBroken(4, MERGES, ANCHOR, createOldCat(225))).isEmpty();
-    assertThat(findBroken(4, MERGES, ANCHOR, createOldCat(235))).containsExactly(MONOTONIC_MAIN);
+    assertThat(findViolations(4, MERGES, ANCHOR, createOldCat(225))).isEmpty();
+    assertThat(findViolations(4, MERGES, ANCHOR, createOldCat(235)))
+        .containsExactly(MONOTONIC_MAIN);
     // The stale cat by itself is a fresh one on a clock that is further ahead.
-    assertThat(findBroken(4, MERGES, createOldCat(235))).isEmpty();
+    assertThat(findViolations(4, MERGES, createOldCat(235))).isEmpty();
   }
 
   @Test
@@ -70,12 +71,12 @@ class UnknownOffsetTest {
             createCat(40, "a/x", null, getAddedText(WRITE_X)),
             createCat(51, "b/y", 2L, OTHER_TEXT));
 
-    assertThat(ScriptedHistory.findBrokenPromises(repository, List.of(history), Duration.ZERO))
+    assertThat(ScriptedHistory.findViolatedPromises(repository, List.of(history), Duration.ZERO))
         .containsExactly(MONOTONIC_MAIN);
   }
 
   @Test
-  void judgesAnswerThatIsRightBeforeAndAfterButNotBetween() throws IOException {
+  void judgesResultThatIsCorrectBeforeAndAfterButNotBetween() throws IOException {
     ScriptedEdit delete = new ScriptedEdit("d", ScriptedEdit.Action.DELETE, 0, 0);
     Merge[] merges = {
       MERGES[0],
@@ -96,7 +97,7 @@ class UnknownOffsetTest {
 
     for (long millis : new long[] {100, 225, 400, 580, 700}) {
       Read absent = createFailedCat(OFFSET_MILLIS + millis, "d", null, Outcome.NOT_FOUND);
-      assertThat(findBroken(5, merges, ANCHOR, laterAnchor, absent))
+      assertThat(findViolations(5, merges, ANCHOR, laterAnchor, absent))
           .as("at %d ms", millis)
           .isEqualTo(millis == 400 ? List.of(MONOTONIC_MAIN) : List.of());
     }
@@ -107,8 +108,9 @@ class UnknownOffsetTest {
     ScriptedEdit edit = createAdd("a/x", 5);
     Merge conflict = createUnlanded(OFFSET_MILLIS + 100, 2, 9, Outcome.CONFLICT, edit);
 
-    assertThat(findBroken(4, MERGES, conflict)).isEmpty();
-    assertThat(findBroken(4, MERGES, conflict, createOldCat(120))).containsExactly(MONOTONIC_MAIN);
+    assertThat(findViolations(4, MERGES, conflict)).isEmpty();
+    assertThat(findViolations(4, MERGES, conflict, createOldCat(120)))
+        .containsExactly(MONOTONIC_MAIN);
   }
 
   @Test
@@ -116,7 +118,7 @@ class UnknownOffsetTest {
     Read beforeCommit = createCat(OFFSET_MILLIS + 10, "b/y", 2L, OTHER_TEXT);
     Merge lost = createLanded(OFFSET_MILLIS + 400, 4, 5, createAdd("e", 4));
 
-    assertThat(findBroken(4, MERGES, beforeCommit, lost)).containsExactly(DURABILITY);
+    assertThat(findViolations(4, MERGES, beforeCommit, lost)).containsExactly(DURABILITY);
   }
 
   @Test
@@ -125,7 +127,7 @@ class UnknownOffsetTest {
         ReportBuilder.buildReport(
             repository,
             writeHistories(4, MERGES, ANCHOR, createOldCat(200)),
-            ClockBounds.UNKNOWN_OFFSETS);
+            ClockAssumptions.UNKNOWN_OFFSETS);
 
     assertThat(report.clockOffsets().getLast().minMs())
         .isCloseTo(OFFSET_MILLIS - 10.0, within(1.0));
@@ -139,9 +141,9 @@ class UnknownOffsetTest {
     return createCat(OFFSET_MILLIS + startMillis, "a/x", null, SECOND_TEXT);
   }
 
-  private List<Promise> findBroken(long tip, Merge[] merges, HistoryRecord... others)
+  private List<Promise> findViolations(long tip, Merge[] merges, HistoryRecord... others)
       throws IOException {
-    return ScriptedHistory.findBrokenPromises(
+    return ScriptedHistory.findViolatedPromises(
         repository, writeHistories(tip, merges, others), null);
   }
 

@@ -16,13 +16,14 @@ import org.junit.jupiter.api.Test;
 
 class ReportPageTest {
   private static final double INFINITE = Latency.INFINITE_MS;
-  private static final Latency ANSWERED = new Latency(10, 0, 2, 5, 9, 12, 9, 12);
+  private static final Latency COMPLETED = new Latency(10, 0, 2, 5, 9, 12, 9, 12);
   private static final Latency FAILED =
       new Latency(4, 4, INFINITE, INFINITE, INFINITE, INFINITE, 0, 0);
 
   @Test
   void escapesTextInEveryField() {
-    String page = ReportPage.renderPage(createReport("<b>'\"&%s\ud800\u202e", ANSWERED, ANSWERED));
+    String page =
+        ReportPage.renderPage(createReport("<b>'\"&%s\ud800\u202e", COMPLETED, COMPLETED));
     assertThat(page)
         .contains("&#60;b&#62;&#39;&#34;&#38;%s\ufffd\ufffd")
         .doesNotContain("<b>", "\ud800", "\u202e");
@@ -30,20 +31,20 @@ class ReportPageTest {
 
   @Test
   void plotsFaultsAndTiersWithoutScriptsOrLinks() {
-    assertThat(ReportPage.renderPage(createReport("cat", ANSWERED, ANSWERED)))
+    assertThat(ReportPage.renderPage(createReport("cat", COMPLETED, COMPLETED)))
         .contains(
             "<rect class='fault'", "Hit rate", "Store load", "CPU, cores", "cat in region cat")
         .doesNotContain("<script", "href", "src=", "url(");
   }
 
   @Test
-  void leavesAGapWhereNoJobWasAnswered() {
-    assertThat(ReportPage.renderPage(createReport("cat", ANSWERED, FAILED)))
+  void leavesAGapWhereNoJobCompleted() {
+    assertThat(ReportPage.renderPage(createReport("cat", COMPLETED, FAILED)))
         .containsPattern("class='series color0' d='M[0-9. ]+h0\nM[0-9. ]+h0\n'");
   }
 
   @Test
-  void rendersARunWithoutAnyAnswer() {
+  void rendersARunWithoutAnyResult() {
     assertThat(ReportPage.renderPage(createReport("cat", FAILED, FAILED)))
         .contains("<td>infinite</td>")
         .doesNotContain("NaN", "Infinity", "1000000000");
@@ -79,8 +80,8 @@ class ReportPageTest {
         operations,
         Map.of(text, operations),
         Map.of(text, operations),
-        ANSWERED,
-        ANSWERED,
+        COMPLETED,
+        COMPLETED,
         Map.of(text, Map.of(text, 1L)),
         new Report.LocalReads(false, Map.of()),
         List.of(new FaultResult(1000, 9000, text, text, List.of(text), null, 5.0, 7, operations)),

@@ -23,7 +23,8 @@ class RealTimeOrderTest {
   @Property(seed = "1", tries = 200)
   void acceptsLinearizableFleetAndBoundsItsOffsets(@ForAll long seed, @ForAll boolean hasProbes) {
     Fleet fleet = new Fleet(seed, HOUR_MICROS, 0).addMerges(0).addReads(0);
-    RealTimeOrder order = (hasProbes ? fleet.addProbes() : fleet).solve(new ClockBounds(null, 0));
+    RealTimeOrder order =
+        (hasProbes ? fleet.addProbes() : fleet).solve(new ClockAssumptions(null, 0));
 
     assertThat(order.contradictions()).isEmpty();
     ClockOffset origin =
@@ -46,7 +47,7 @@ class RealTimeOrderTest {
     Fleet fleet = new Fleet(seed, 100_000, 50_000).addMerges(0).addReads(0).addProbes();
     Duration maxError = statesError ? Duration.ofMillis(510) : null;
 
-    assertThat(fleet.solve(new ClockBounds(maxError, 50_100)).contradictions()).isEmpty();
+    assertThat(fleet.solve(new ClockAssumptions(maxError, 50_100)).contradictions()).isEmpty();
   }
 
   @Property(seed = "3", tries = 200)
@@ -57,7 +58,7 @@ class RealTimeOrderTest {
     long startMicros = fleet.readClock(0, (tip + 1) * COMMIT_PERIOD_MICROS);
     fleet.timelines.getFirst().addMiss("planted", startMicros, tip);
 
-    assertThat(fleet.solve(ClockBounds.UNKNOWN_OFFSETS).contradictions())
+    assertThat(fleet.solve(ClockAssumptions.UNKNOWN_OFFSETS).contradictions())
         .singleElement()
         .satisfies(contradiction ->
             assertThat(contradiction.message())
@@ -67,7 +68,7 @@ class RealTimeOrderTest {
 
   @Property(seed = "4", tries = 50)
   void reportsAlwaysStaleMachineOnlyIfItIsAnchored(@ForAll long seed) {
-    ClockBounds unknown = ClockBounds.UNKNOWN_OFFSETS;
+    ClockAssumptions unknown = ClockAssumptions.UNKNOWN_OFFSETS;
     Fleet unanchored = new Fleet(seed, 1000, 0).addMerges(1).addReads(100_000);
     assertThat(unanchored.timelines).filteredOn(Timeline::isUnanchored).hasSize(1);
     assertThat(unanchored.solve(unknown).contradictions()).isEmpty();
@@ -79,7 +80,7 @@ class RealTimeOrderTest {
         .isNotEmpty()
         .allMatch(contradiction -> contradiction.message().contains("clock_probe"));
     Fleet bounded = new Fleet(seed, 1000, 0).addMerges(1).addReads(100_000);
-    assertThat(bounded.solve(new ClockBounds(Duration.ofMillis(50), 500)).contradictions())
+    assertThat(bounded.solve(new ClockAssumptions(Duration.ofMillis(50), 500)).contradictions())
         .isNotEmpty();
   }
 
@@ -89,7 +90,9 @@ class RealTimeOrderTest {
     timeline.addProbe(new ClockProbe("reference", 1, 0, 500, 1000));
     timeline.addProbe(new ClockProbe("reference", 1, 1_000_000, 1_100_500, 1_001_000));
 
-    assertThat(RealTimeOrder.solve(List.of(timeline), ClockBounds.UNKNOWN_OFFSETS).contradictions())
+    assertThat(
+            RealTimeOrder.solve(List.of(timeline), ClockAssumptions.UNKNOWN_OFFSETS)
+                .contradictions())
         .singleElement()
         .matches(contradiction -> contradiction.operations().isEmpty());
   }
@@ -161,7 +164,7 @@ class RealTimeOrderTest {
       return this;
     }
 
-    RealTimeOrder solve(ClockBounds bounds) {
+    RealTimeOrder solve(ClockAssumptions bounds) {
       return RealTimeOrder.solve(timelines, bounds);
     }
   }

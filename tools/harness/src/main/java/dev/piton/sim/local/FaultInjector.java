@@ -45,7 +45,7 @@ final class FaultInjector implements AutoCloseable {
   private final Map<Integer, Duration> minRoundTrips;
   private final HostFleet fleet;
   private final HistoryWriter history;
-  private final Set<String> busyNames = ConcurrentHashMap.newKeySet();
+  private final Set<String> faultedNames = ConcurrentHashMap.newKeySet();
   private final ExecutorService executor =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("fault").factory());
 
@@ -133,7 +133,7 @@ final class FaultInjector implements AutoCloseable {
       error = Objects.requireNonNullElse(e.getMessage(), e.toString());
     }
     List<String> names = subjects.stream().map(FaultSubject::getName).toList();
-    names.forEach(busyNames::remove);
+    names.forEach(faultedNames::remove);
     history.writeRecord(
         new Fault(
             startMicros,
@@ -149,7 +149,7 @@ final class FaultInjector implements AutoCloseable {
     List<NodeProcess> otherVoters =
         membership.getInitialVoters().stream().filter(voter -> !voter.equals(absentVoter)).toList();
     List<String> claimedNames =
-        otherVoters.stream().map(NodeProcess::getName).filter(busyNames::add).toList();
+        otherVoters.stream().map(NodeProcess::getName).filter(faultedNames::add).toList();
     try {
       if (claimedNames.size() < otherVoters.size()) {
         throw new IOException("skipped, since another fault held a store");
@@ -161,7 +161,7 @@ final class FaultInjector implements AutoCloseable {
               membership, wiring.network(), absentVoter, change, Duration.ofMillis(durationMillis))
           .runFault();
     } finally {
-      claimedNames.forEach(busyNames::remove);
+      claimedNames.forEach(faultedNames::remove);
     }
   }
 
@@ -172,7 +172,7 @@ final class FaultInjector implements AutoCloseable {
         config -> config.withMinRoundTrips(change.isEnabled() ? minRoundTrips : Map.of());
     boolean restarts = change.method() == LocalReadSwitch.Method.RESTART;
     for (NodeProcess store : membership.getInitialVoters()) {
-      while (!busyNames.add(store.getName())) {
+      while (!faultedNames.add(store.getName())) {
         Thread.sleep(CLAIM_POLL_INTERVAL);
       }
       try {
@@ -184,7 +184,7 @@ final class FaultInjector implements AutoCloseable {
         store.startIfStopped();
         store.waitUntilReady();
       } finally {
-        busyNames.remove(store.getName());
+        faultedNames.remove(store.getName());
       }
       Thread.sleep(intervalMillis);
     }
@@ -282,7 +282,7 @@ final class FaultInjector implements AutoCloseable {
     List<FaultSubject> candidates = new ArrayList<>(listNodes(target));
     FaultTarget.Kind kind = target.kind();
     if (kind.isStore()) {
-      candidates.removeIf(store -> busyNames.contains(store.getName()));
+      candidates.removeIf(store -> faultedNames.contains(store.getName()));
       FaultSubject leader =
           StoreMembership.findLeader(nodes.stream().filter(candidates::contains).toList());
       candidates.removeIf(store -> store.equals(leader) != (kind == FaultTarget.Kind.STORE_LEADER));
@@ -298,7 +298,7 @@ final class FaultInjector implements AutoCloseable {
     List<FaultSubject> claimed = new ArrayList<>();
     for (FaultSubject candidate : candidates) {
       if ((claimed.isEmpty() || kind == FaultTarget.Kind.REGION)
-          && busyNames.add(candidate.getName())) {
+          && faultedNames.add(candidate.getName())) {
         claimed.add(candidate);
       }
     }

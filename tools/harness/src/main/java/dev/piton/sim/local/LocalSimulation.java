@@ -53,7 +53,7 @@ public final class LocalSimulation {
 
   private static final int MAX_PROCESS_HOST_COUNT = 192;
 
-  private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(8);
 
   /** Across regions a host runs 12 jobs/s, and C2 compiles a method only after 5,000 calls. */
@@ -226,10 +226,10 @@ public final class LocalSimulation {
                 options.workDirectory().resolve("jobs"))) {
       long importedCount = importRepository(stores, branch);
       progress.accept("Waiting for the cluster to become idle");
-      if (!fixture.waitUntilIdle(SETTLE_TIMEOUT)) {
+      if (!fixture.waitUntilIdle(IDLE_TIMEOUT)) {
         setup.put(
             "background",
-            "the cluster was still busy " + SETTLE_TIMEOUT.toSeconds() + " s after the import");
+            "the cluster was still busy " + IDLE_TIMEOUT.toSeconds() + " s after the import");
       }
       faults.prepareRollbacks();
       addHosts(fleet, stores);

@@ -97,7 +97,7 @@ record NodeProcess(
     cluster.waitUntilReady(node.name(), START_TIMEOUT);
   }
 
-  /** Returns once the node answers or has exited, or after a timeout. */
+  /** Returns once the node responds or has exited, or after a timeout. */
   void waitUntilListening() throws IOException, InterruptedException {
     Deadline deadline = Deadline.after(START_TIMEOUT);
     while (isRunning() && !getMonitor().isListening() && !deadline.isExpired()) {

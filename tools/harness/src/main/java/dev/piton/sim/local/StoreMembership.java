@@ -125,8 +125,8 @@ final class StoreMembership {
             .map(voter -> voter.node().url().toString())
             .collect(Collectors.joining(","));
     try (PitonClient client = PitonClient.connect(urls, cluster.getToken())) {
-      // A command is refused until the stores have reloaded their files and report being ready.
-      Tasks.retryRefused(() -> {
+      // A command is rejected until the stores have reloaded their files and report being ready.
+      Tasks.retryRejected(() -> {
         if (operation.equals("remove") && store.getMonitor().isLeader()) {
           client.postJson(client.getCaller(), "/v1/stores/handover", Map.of(), Map.class);
         }

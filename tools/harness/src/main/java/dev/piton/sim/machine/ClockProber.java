@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 
 /**
  * Reads each {@link ClockReference} in turn, on a thread of its own. The reading was taken between
- * the probe's sending and its answer, which bounds this clock's offset without any assumption about
- * the network, and without Piton. A slow or lost probe only makes that bound wider.
+ * the probe's sending and its response, which bounds this clock's offset without any assumption
+ * about the network, and without Piton. A slow or lost probe only makes that bound wider.
  */
 final class ClockProber implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 1000;
@@ -57,7 +57,7 @@ final class ClockProber implements AutoCloseable {
   private void probeReference(HostPort reference, InetSocketAddress address) {
     byte[] bytes = new byte[ClockReference.PACKET_BYTES];
     ByteBuffer fields = ByteBuffer.wrap(bytes);
-    // Not connected, since a reference with several addresses may answer from another.
+    // Not connected, since a reference with several addresses may respond from another.
     try (DatagramSocket socket = new DatagramSocket()) {
       socket.setSoTimeout(TIMEOUT_MILLIS);
       long sendMicros = RunClock.readMicros();
@@ -67,7 +67,7 @@ final class ClockProber implements AutoCloseable {
       socket.receive(packet);
       long receiveMicros = RunClock.readMicros();
       if (packet.getLength() == bytes.length
-          && fields.getLong() == ClockReference.ANSWER_TYPE
+          && fields.getLong() == ClockReference.RESPONSE_TYPE
           && fields.getLong() == sendMicros) {
         long clockId = fields.getLong();
         recorder.accept(

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start time 0 of the trace, equal on every machine
  * @param workDirectory an empty directory for the jobs' files
- * @param clockListener where this machine answers clock probes
+ * @param clockListener where this machine responds to clock probes
  * @param clockReferences the listeners that this machine probes, if it runs jobs
  */
 public record MachineOptions(

@@ -46,7 +46,7 @@ public final class MachineReplay {
   /**
    * The warm-up ends at least this long before the start, so that its files are inspected by then.
    */
-  private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
+  private static final Duration IDLE_PERIOD = Duration.ofSeconds(3);
 
   /** At the default drift, a bound on an offset widens by about 1 ms between two probes. */
   private static final Duration CLOCK_PROBE_PERIOD = Duration.ofSeconds(5);
@@ -149,10 +149,10 @@ public final class MachineReplay {
       jobs.forEach(job ->
           hosts.computeIfAbsent(job.host(), number -> new SimulatedHost(number, client, url)));
       long firstSequence = Tasks.retryTransient(client::readMain).sequence();
-      long quietMicros = startMicros - TimeUnit.MICROSECONDS.convert(QUIET_PERIOD);
+      long idleStartMicros = startMicros - TimeUnit.MICROSECONDS.convert(IDLE_PERIOD);
       long warmUpMicros =
           Math.clamp(
-              quietMicros - RunClock.readMicros(),
+              idleStartMicros - RunClock.readMicros(),
               0,
               TimeUnit.MICROSECONDS.convert(options.warmUp()));
       // Two jobs at a time keep a core busy while one of them waits for main.

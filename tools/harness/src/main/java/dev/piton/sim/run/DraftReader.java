@@ -52,11 +52,12 @@ final class DraftReader {
     TraceEvent.Read read =
         new TraceEvent.Read(0, host.getNumber(), Operation.CHECKOUT, draft.paths(), null, null);
     JobAttempt attempt = new JobAttempt(host, read, phase, RunClock.readMicros());
-    ReadExecutor.Answer answer = new ReadExecutor.Answer(null, 0, 0, 0, null);
+    ReadExecutor.Response response = new ReadExecutor.Response(null, 0, 0, 0, null);
     Call call;
     try {
       host.waitUntilResumed();
-      answer = new SdkReadExecutor().runRead(host, repository, read, draft.id()).inspectAnswer();
+      response =
+          new SdkReadExecutor().runRead(host, repository, read, draft.id()).inspectResponse();
       call = attempt.finishCall(Outcome.OK, null);
     } catch (IOException | InterruptedException | RuntimeException e) {
       call = attempt.failCall(repository, e, false);
@@ -67,7 +68,7 @@ final class DraftReader {
             draft.key(),
             draft.draftIndex(),
             draft.paths(),
-            answer.digest(),
-            answer.fileCount()));
+            response.digest(),
+            response.fileCount()));
   }
 }

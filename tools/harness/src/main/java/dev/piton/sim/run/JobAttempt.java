@@ -63,7 +63,7 @@ final class JobAttempt {
 
   Call classifyFailure(Exception failure) {
     if (failure instanceof InterruptedException || Thread.currentThread().isInterrupted()) {
-      return finishCall(Outcome.TIMEOUT, "no answer and no error long after the load ended");
+      return finishCall(Outcome.TIMEOUT, "no response and no error long after the load ended");
     }
     if (failure instanceof ProcessReadExecutor.RejectedException) {
       return finishCall(Outcome.REJECTED, failure.getMessage());

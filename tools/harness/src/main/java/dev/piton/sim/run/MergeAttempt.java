@@ -39,7 +39,7 @@ final class MergeAttempt {
   private static final int MAX_INLINE_FILE_BYTES = 1 << 20;
   private static final int MAX_INLINE_TOTAL_BYTES = 16 << 20;
   private static final int UPLOAD_BATCH_BYTES = 8 << 20;
-  private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final Repository repository;
@@ -72,7 +72,7 @@ final class MergeAttempt {
   }
 
   /**
-   * Lands the change, and repeats it under its key while the outcome is unknown. A refusal is not
+   * Lands the change, and repeats it under its key while the outcome is unknown. A rejection is not
    * retried, so that the checker can hold Piton to "this request never lands".
    */
   LandResult landChange(ChangesetId base, List<ScriptedEdit> edits) throws InterruptedException {
@@ -107,7 +107,7 @@ final class MergeAttempt {
 
   private LandResult sendRequest(LandRequest request) throws InterruptedException {
     long startNanos = System.nanoTime();
-    long deadlineNanos = startNanos + SETTLE_TIMEOUT.toNanos();
+    long deadlineNanos = startNanos + OUTCOME_TIMEOUT.toNanos();
     attemptCount++;
     LandResult result = repository.land(caller, request);
     while (result instanceof LandResult.Unknown && System.nanoTime() - deadlineNanos < 0) {
@@ -116,7 +116,7 @@ final class MergeAttempt {
       try {
         result = repository.land(caller, request);
       } catch (PitonException e) {
-        // A refusal of this attempt says nothing about the earlier ones.
+        // A rejection of this attempt says nothing about the earlier ones.
         if (!e.getCode().isTransient()) {
           throw e;
         }

@@ -14,7 +14,7 @@ public final class NativeTools {
     return executable.toRealPath().resolve("../..").normalize();
   }
 
-  /** Returns {@code libexec/NAME}, or refuses the simulation if it was not built. */
+  /** Returns {@code libexec/NAME}, or rejects the simulation if it was not built. */
   public static Path findTool(Path executable, String name) throws IOException {
     Path tool = findHome(executable).resolve("libexec").resolve(name);
     if (!Files.exists(tool)) {

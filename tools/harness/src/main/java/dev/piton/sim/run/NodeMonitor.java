@@ -50,7 +50,7 @@ public record NodeMonitor(URI url, String token) {
     }
   }
 
-  /** Whether the node answers, ready or not. */
+  /** Whether the node responds, ready or not. */
   public boolean isListening() {
     try {
       return !readBody("/v1/status").isEmpty();

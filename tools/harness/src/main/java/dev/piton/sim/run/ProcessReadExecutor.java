@@ -152,7 +152,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
       case EXIT_UNAVAILABLE -> throw PitonException.unavailable(message);
       case EXIT_ERROR -> throw new RejectedException(message);
       default -> {
-        // A malformed path is a usage error, which is an answer; anything else is a failure.
+        // A malformed path is a usage error, which is a result; anything else is a failure.
         read.paths().forEach(RepositoryPath::of);
         throw new IOException("exit_code=" + exitCode + ": " + message);
       }
@@ -166,7 +166,7 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
   }
 
-  private Answer inspectAtLowPriority(Operation operation, Path jobDirectory)
+  private Response inspectAtLowPriority(Operation operation, Path jobDirectory)
       throws IOException, InterruptedException {
     long deadlineMicros = RunClock.readMicros() + MAX_INSPECTION_DELAY_MICROS;
     Runnable yieldToJobs = () -> waitUntilIdle(deadlineMicros);
@@ -186,11 +186,11 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
     }
   }
 
-  private static Answer inspectJob(Operation operation, Path jobDirectory, Runnable yieldToJobs)
+  private static Response inspectJob(Operation operation, Path jobDirectory, Runnable yieldToJobs)
       throws IOException {
     Path output = jobDirectory.resolve(ProcessSpawner.OUTPUT_FILE);
     if (operation == Operation.CAT) {
-      return new Answer(null, hashFile(output, Files.size(output)), 1, Files.size(output), null);
+      return new Response(null, hashFile(output, Files.size(output)), 1, Files.size(output), null);
     }
     JsonNode json = SimJson.MAPPER.readTree(output);
     Position position =
@@ -205,11 +205,11 @@ public final class ProcessReadExecutor implements ReadExecutor, AutoCloseable {
                       range.required("line_count").longValue(),
                       range.required("sequence").longValue()))
               .toArray();
-      return new Answer(position, 0, 0, 0, ranges);
+      return new Response(position, 0, 0, 0, ranges);
     }
     ContentDigest digest =
         CheckoutInspector.consumeDirectory(jobDirectory.resolve("files"), yieldToJobs);
-    return new Answer(
+    return new Response(
         position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
   }
 

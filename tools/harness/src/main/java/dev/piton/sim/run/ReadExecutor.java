@@ -13,9 +13,9 @@ public interface ReadExecutor {
   /**
    * What a read returned; see {@link HistoryRecord.Read}.
    *
-   * @param tip the changeset that the answer named for a read of main, if it named one
+   * @param tip the changeset that the response named for a read of main, if it named one
    */
-  record Answer(
+  record Response(
       @Nullable Position tip,
       long digest,
       long fileCount,
@@ -24,14 +24,14 @@ public interface ReadExecutor {
 
   /** The part of a read that is not timed, such as hashing the files that it wrote. */
   interface Inspection {
-    Answer inspectAnswer() throws IOException, InterruptedException;
+    Response inspectResponse() throws IOException, InterruptedException;
   }
 
   /**
    * Runs the timed part of a read.
    *
    * @param pinned null to read main
-   * @throws PitonException if Piton answered with an error
+   * @throws PitonException if Piton responded with an error
    */
   Inspection runRead(
       SimulatedHost host, Repository repository, TraceEvent.Read read, @Nullable ChangesetId pinned)

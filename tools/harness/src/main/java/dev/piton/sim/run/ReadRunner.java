@@ -24,10 +24,10 @@ record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
       if (read.operation() == Operation.CHECKOUT) {
         attempt.getHost().markWarm();
       }
-      ReadExecutor.Answer answer = inspection.inspectAnswer();
+      ReadExecutor.Response response = inspection.inspectResponse();
       Position position =
-          pinned == null || answer.tip() != null
-              ? answer.tip()
+          pinned == null || response.tip() != null
+              ? response.tip()
               : new Position(pinned, String.valueOf(pinnedId));
       return new Read(
           call,
@@ -35,10 +35,10 @@ record ReadRunner(ReadExecutor reads, KnownChangesets knownChangesets) {
           read.paths(),
           pinned,
           position,
-          answer.digest(),
-          answer.fileCount(),
-          answer.sizeBytes(),
-          answer.blameRanges());
+          response.digest(),
+          response.fileCount(),
+          response.sizeBytes(),
+          response.blameRanges());
     } catch (IOException | InterruptedException | RuntimeException e) {
       return createFailedRead(attempt.failCall(repository, e, false), read, pinned);
     }

@@ -48,7 +48,7 @@ public final class SdkReadExecutor implements ReadExecutor {
           Download.downloadFiles(
               repository, pinned == null ? Revision.main() : new Revision.Id(pinned), paths, sink);
       return () ->
-          sink.toAnswer(
+          sink.toResponse(
               base.sequence() == null
                   ? null
                   : new Position(base.sequence(), base.changeset().toString()));
@@ -62,7 +62,7 @@ public final class SdkReadExecutor implements ReadExecutor {
     if (isBlame) {
       Blame blame = repository.readBlame(changeset, path);
       return () ->
-          new Answer(
+          new Response(
               position,
               0,
               0,
@@ -74,7 +74,7 @@ public final class SdkReadExecutor implements ReadExecutor {
                   .toArray());
     }
     HashedFile file = readFile(repository, changeset, path);
-    return () -> new Answer(position, file.finishHash(), 1, file.sizeBytes, null);
+    return () -> new Response(position, file.finishHash(), 1, file.sizeBytes, null);
   }
 
   private static HashedFile readFile(
@@ -140,11 +140,11 @@ public final class SdkReadExecutor implements ReadExecutor {
       files.clear();
     }
 
-    Answer toAnswer(@Nullable Position position) {
+    Response toResponse(@Nullable Position position) {
       ContentDigest digest = new ContentDigest();
       files.forEach((path, file) ->
           digest.addFile(path.toString(), file.mode, file.finishHash(), file.sizeBytes));
-      return new Answer(
+      return new Response(
           position, digest.getSum(), digest.getFileCount(), digest.getSizeBytes(), null);
     }
   }

@@ -37,8 +37,8 @@ public final class Tasks {
     return retryStep(step, ErrorCode::isTransient);
   }
 
-  /** As {@link #retryTransient}, but also while the request is refused as invalid. */
-  public static <T> T retryRefused(Step<T> step) throws InterruptedException {
+  /** As {@link #retryTransient}, but also while the request is rejected as invalid. */
+  public static <T> T retryRejected(Step<T> step) throws InterruptedException {
     return retryStep(step, code -> code.isTransient() || code == ErrorCode.INVALID_REQUEST);
   }
 

@@ -15,16 +15,16 @@ import org.junit.jupiter.api.Test;
 
 class ClockProberTest {
   @Test
-  void recordsReadingWithinRoundTripDespiteSilentReference() throws Exception {
+  void recordsReadingWithinRoundTripDespiteUnresponsiveReference() throws Exception {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     BlockingQueue<ClockProbe> probes = new LinkedBlockingQueue<>();
-    try (DatagramSocket silent = new DatagramSocket(0, loopback)) {
+    try (DatagramSocket unresponsive = new DatagramSocket(0, loopback)) {
       HostPort address;
       try (DatagramSocket unused = new DatagramSocket(0, loopback)) {
         address = new HostPort(loopback.getHostAddress(), unused.getLocalPort());
       }
       List<HostPort> references =
-          List.of(new HostPort(address.host(), silent.getLocalPort()), address);
+          List.of(new HostPort(address.host(), unresponsive.getLocalPort()), address);
       try (ClockReference _ = new ClockReference(address);
           ClockProber _ = new ClockProber(references, Duration.ofMillis(10), probes::add)) {
         ClockProbe probe = probes.poll(30, TimeUnit.SECONDS);

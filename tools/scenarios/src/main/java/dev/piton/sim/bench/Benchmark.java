@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** Measures Piton, Git and the floors on one machine, one after another. */
+/** Measures Piton, Git and the lower bounds on one machine, one after another. */
 public final class Benchmark {
   private static final String CLUSTER_DESCRIPTION =
       "3 stores, 1 central cache, 1 region cache and 1 host; no added delay; TLS between nodes and fsync on";
@@ -37,7 +37,7 @@ public final class Benchmark {
           "--hosts=1",
           "--heap=2GiB");
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
-  private static final Duration MAX_FLOOR_DURATION = Duration.ofSeconds(2);
+  private static final Duration MAX_LOWER_BOUND_DURATION = Duration.ofSeconds(2);
 
   private final BenchmarkOptions options;
   private final Consumer<String> progress;
@@ -57,7 +57,7 @@ public final class Benchmark {
     this.cluster = cluster;
   }
 
-  /** Throws at the first wrong answer. No node is running when this returns or throws. */
+  /** Throws at the first wrong response. No node is running when this returns or throws. */
   public static BenchmarkReport runBenchmark(BenchmarkOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     GitOrigin origin = GitOrigin.create(options.repository(), options.workDirectory());
@@ -120,7 +120,7 @@ public final class Benchmark {
       comparisons.addAll(WatchBenchmark.compareWatches(cluster, options));
     }
     if (sections.contains(Section.FLOORS)) {
-      compareFloors();
+      compareLowerBounds();
     }
     if (!Collections.disjoint(sections, LandSections.SCENARIOS)) {
       startSection("land_scenarios");
@@ -180,9 +180,9 @@ public final class Benchmark {
     }
   }
 
-  private void compareFloors() throws IOException, InterruptedException {
+  private void compareLowerBounds() throws IOException, InterruptedException {
     startSection("land_latency");
-    Duration duration = Collections.min(List.of(options.duration(), MAX_FLOOR_DURATION));
+    Duration duration = Collections.min(List.of(options.duration(), MAX_LOWER_BOUND_DURATION));
     Figure piton;
     String directory = "benchmark-latency";
     try (StoreClients stores = openStoreClients();
@@ -197,7 +197,9 @@ public final class Benchmark {
             "land_latency",
             "p50 ms",
             piton,
-            List.of(Floors.measureFsync(options.workDirectory()), Floors.measureRoundTrip())));
+            List.of(
+                LowerBounds.measureFsync(options.workDirectory()),
+                LowerBounds.measureRoundTrip())));
   }
 
   private void compareLands() throws IOException, InterruptedException {

@@ -12,10 +12,10 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The results of a run in which every answer was right. */
+/** The results of a run in which every response was correct. */
 public record BenchmarkReport(Map<String, String> setup, List<Comparison> comparisons)
     implements PrintableReport {
-  /** One measure, with Piton's figure first and then those of its peers and floors. */
+  /** One measure, with Piton's figure first and then those of its peers and lower bounds. */
   public record Comparison(String name, String unit, List<Figure> figures) {
     static Comparison of(String name, String unit, Figure piton, List<Figure> peers) {
       List<Figure> figures = new ArrayList<>(List.of(piton));

@@ -135,7 +135,7 @@ final class ColdHostBenchmark {
     TraceEvent.Read read = new TraceEvent.Read(0, 0, Operation.CHECKOUT, paths, null, null);
     return new SdkReadExecutor()
         .runRead(new SimulatedHost(0, repository, null), repository, read, pinned)
-        .inspectAnswer()
+        .inspectResponse()
         .digest();
   }
 }

@@ -118,7 +118,7 @@ final class ContainerBenchmark {
     return () -> checkouts.timeCheckout(method, jobs.get(runCount.getAndIncrement() % jobs.size()));
   }
 
-  /** With a {@code field}, both answers are JSON and must agree in it. */
+  /** With a {@code field}, both responses are JSON and must agree in it. */
   private Comparison compareReads(
       String command, String endpoint, String path, @Nullable String field)
       throws IOException, InterruptedException {
@@ -135,16 +135,16 @@ final class ContainerBenchmark {
         field == null
             ? List.of(executable, command, "--", path)
             : List.of(executable, command, "--json", "--", path);
-    Function<Commands.Result, Object> answer =
+    Function<Commands.Result, Object> response =
         result -> field == null ? result.output() : readField(result, field);
-    Object expected = answer.apply(runInContainer(curl));
+    Object expected = response.apply(runInContainer(curl));
     Map<String, TimedRun> runs = new LinkedHashMap<>();
     for (List<String> arguments : List.of(piton, curl)) {
       runs.put(
           runs.isEmpty() ? "piton" : "curl",
           () -> {
             Commands.Result result = runInContainer(arguments);
-            if (!answer.apply(result).equals(expected)) {
+            if (!response.apply(result).equals(expected)) {
               throw new IOException("piton " + command + " and curl disagree for path=" + path);
             }
             return result.durationNanos();

@@ -22,7 +22,7 @@ final class LandLoad {
   private final LandTarget target;
   private final String directory;
   private final long[] editCounts;
-  private final LandLedger ledger = new LandLedger();
+  private final AcknowledgedLands acknowledgedLands = new AcknowledgedLands();
   private final Map<String, Long> fileHashes = new ConcurrentHashMap<>();
 
   /** {@code directory} is a top-level directory that main does not have yet. */
@@ -32,8 +32,8 @@ final class LandLoad {
     editCounts = new long[writerCount];
   }
 
-  LandLedger getLedger() {
-    return ledger;
+  AcknowledgedLands getAcknowledgedLands() {
+    return acknowledgedLands;
   }
 
   LoadDriver.Result runLoop(Duration duration) throws IOException, InterruptedException {
@@ -87,7 +87,7 @@ final class LandLoad {
     if (receipt == null) {
       return false;
     }
-    ledger.addReceipt(receipt);
+    acknowledgedLands.addReceipt(receipt);
     fileHashes.put(
         path,
         ContentDigest.hashFile(path, ContentDigest.Mode.FILE, ContentDigest.hashContent(content)));
@@ -96,7 +96,7 @@ final class LandLoad {
 
   /** Checks every land so far against main. */
   void checkMain() throws IOException, InterruptedException {
-    ledger.checkMain(target);
+    acknowledgedLands.checkMain(target);
     long expectedDigest = fileHashes.values().stream().mapToLong(Long::longValue).sum();
     if (!fileHashes.isEmpty() && target.digestDirectory(directory) != expectedDigest) {
       throw new IOException(

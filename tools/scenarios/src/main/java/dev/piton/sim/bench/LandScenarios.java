@@ -102,7 +102,7 @@ final class LandScenarios {
     IntFunction<String> paths = index -> "a/b/c/d/e/f/g/p" + index % 40 + "/File" + index;
     ChangesetId oldBase =
         landFiles(new LatencyRecorder(), createFiles(2 * OLD_BASE_SAMPLE_COUNT, paths));
-    while (load.getLedger().getReceiptCount() <= BASE_AGE) {
+    while (load.getAcknowledgedLands().getReceiptCount() <= BASE_AGE) {
       load.runLoop(Duration.ofSeconds(1));
     }
     List<FileEdit> files = new ArrayList<>(createFiles(4 * OLD_BASE_SAMPLE_COUNT, paths));
@@ -173,7 +173,7 @@ final class LandScenarios {
     if (receipts.size() != 1) {
       throw new IOException("base=" + base + " has winner_count=" + receipts.size() + ", not 1");
     }
-    load.getLedger().addReceipt(receipts.remove());
+    load.getAcknowledgedLands().addReceipt(receipts.remove());
     Thread.sleep(RACE_INTERVAL);
   }
 
@@ -215,7 +215,7 @@ final class LandScenarios {
     long startNanos = System.nanoTime();
     LandResult.Landed landed = target.landWithoutConflict(SMALL_WRITER_COUNT, change);
     latencies.addNanos(System.nanoTime() - startNanos);
-    load.getLedger().addReceipt(PitonLandTarget.formatReceipt(change, landed));
+    load.getAcknowledgedLands().addReceipt(PitonLandTarget.formatReceipt(change, landed));
     return landed.changeset();
   }
 

@@ -95,7 +95,7 @@ public final class LandSections {
         sampler.addDetails(figure.details());
       }
       addStoreDetails(figure.details(), target.readMain().sequence());
-      long landCount = load.getLedger().getReceiptCount();
+      long landCount = load.getAcknowledgedLands().getReceiptCount();
       progress.accept(
           "Checking %d lands, which landed at %.0f a second".formatted(landCount, figure.value()));
       load.checkMain();

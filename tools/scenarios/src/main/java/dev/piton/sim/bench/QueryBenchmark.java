@@ -165,7 +165,7 @@ final class QueryBenchmark {
           long durationNanos = System.nanoTime() - startNanos;
           if (items.size() != expected.size() || !expectedItems.equals(new HashSet<>(items))) {
             throw new IOException(
-                "query=%s differs from Git's answer: item_count=%d, expected_count=%d"
+                "query=%s differs from Git's result: item_count=%d, expected_count=%d"
                     .formatted(name, items.size(), expected.size()));
           }
           return durationNanos;

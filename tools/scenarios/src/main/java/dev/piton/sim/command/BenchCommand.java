@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description =
-        "Measure Piton beside Git and the floors on this machine, and check every answer.")
+        "Measure Piton beside Git and the lower bounds on this machine, and check every response.")
 final class BenchCommand implements Subcommand {
   private static final long SEED = 1;
 

@@ -6,7 +6,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.git.JgitEnvironment;
 import dev.piton.sim.OptionRanges;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import java.io.IOException;
@@ -56,9 +56,9 @@ final class CheckCommand implements Subcommand {
       paramLabel = "PPM",
       description =
           "The largest difference between the rates of two clocks (default: "
-              + ClockBounds.DEFAULT_DRIFT_PPM
+              + ClockAssumptions.DEFAULT_DRIFT_PPM
               + ").")
-  int clockDriftPpm = ClockBounds.DEFAULT_DRIFT_PPM;
+  int clockDriftPpm = ClockAssumptions.DEFAULT_DRIFT_PPM;
 
   @Mixin ReportOptions output;
 
@@ -69,7 +69,7 @@ final class CheckCommand implements Subcommand {
       throw new CommandException(
           ExitCode.USAGE, "--clock-error=" + clockErrorMillis + " is negative");
     }
-    OptionRanges.checkRange("--clock-drift", clockDriftPpm, 0, ClockBounds.MAX_DRIFT_PPM);
+    OptionRanges.checkRange("--clock-drift", clockDriftPpm, 0, ClockAssumptions.MAX_DRIFT_PPM);
     Duration clockError = clockErrorMillis == null ? null : Duration.ofMillis(clockErrorMillis);
     Set<Path> histories = new TreeSet<>();
     for (Path location : locations) {
@@ -88,7 +88,7 @@ final class CheckCommand implements Subcommand {
     output.prepareOutput();
     Report report =
         ReportBuilder.buildReport(
-            repository, List.copyOf(histories), new ClockBounds(clockError, clockDriftPpm));
+            repository, List.copyOf(histories), new ClockAssumptions(clockError, clockDriftPpm));
     output.publishReport(invocation, report, report.formatLines());
   }
 }

@@ -3,8 +3,8 @@ package dev.piton.sim.command;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
-import dev.piton.sim.naive.Comparison;
 import dev.piton.sim.naive.ComparisonRunner;
+import dev.piton.sim.naive.DesignComparison;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
     name = "compare",
     description =
         "Measure tip stampede, merge contention and deep walks with naive designs and with Piton's.",
-    footer = "%nThe cluster is temporary, in TMPDIR. A wrong answer fails the command.")
+    footer = "%nThe cluster is temporary, in TMPDIR. A wrong response fails the command.")
 final class CompareCommand implements Subcommand {
   @Option(
       names = "--stampede-jobs",
@@ -44,7 +44,7 @@ final class CompareCommand implements Subcommand {
     ComparisonRunner runner =
         new ComparisonRunner(jobCount, writerCount, writeSeconds, roundCount, roundTripMillis);
     try (WorkDirectory work = WorkDirectory.create(invocation, null, false)) {
-      Comparison comparison =
+      DesignComparison comparison =
           runner.runComparison(
               invocation.getExecutable(),
               work.path().resolve("cluster"),

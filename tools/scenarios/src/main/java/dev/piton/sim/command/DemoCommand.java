@@ -13,7 +13,7 @@ import dev.piton.sim.local.LocalReadOptions;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
 import dev.piton.sim.network.RegionDelays;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import dev.piton.sim.report.ReportText;
@@ -77,7 +77,7 @@ public final class DemoCommand implements Subcommand {
               null),
           steps);
       Report report =
-          ReportBuilder.buildReport(repository, List.of(history), ClockBounds.SINGLE_CLOCK);
+          ReportBuilder.buildReport(repository, List.of(history), ClockAssumptions.SINGLE_CLOCK);
       output.publishReport(invocation, report, formatResults(report));
     }
   }
@@ -92,7 +92,7 @@ public final class DemoCommand implements Subcommand {
         "A job in another region waits one round trip, %d ms, to learn main's true tip."
             .formatted(ROUND_TRIP.toMillis()));
     lines.add("");
-    lines.add("Every answer was checked against a model built from Git and the recorded merges:");
+    lines.add("Every response was checked against a model built from Git and the recorded merges:");
     lines.addAll(ReportText.formatVerdict(report));
     return lines;
   }

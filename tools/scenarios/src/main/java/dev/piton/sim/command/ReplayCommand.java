@@ -83,7 +83,7 @@ final class ReplayCommand implements Subcommand {
       names = "--clock-listen",
       paramLabel = "HOST:PORT",
       converter = AddressConverter.class,
-      description = "Answer other machines' clock probes on this UDP address.")
+      description = "Respond to other machines' clock probes on this UDP address.")
   @Nullable HostPort clockListener;
 
   @Option(

@@ -8,7 +8,7 @@ import dev.piton.sim.local.LocalReadOptions;
 import dev.piton.sim.local.LocalSimulation;
 import dev.piton.sim.local.SimulationOptions;
 import dev.piton.sim.network.RegionDelays;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
 import dev.piton.sim.run.JobMode;
@@ -30,8 +30,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "run",
     description =
-        "Start a cluster on this machine, import a repository, replay a trace and check every answer.",
-    footer = "%nThe exit code is 0 only if no promise was broken and enough jobs got an answer.")
+        "Start a cluster on this machine, import a repository, replay a trace and check every response.",
+    footer = "%nThe exit code is 0 only if no promise was broken and enough jobs got a result.")
 final class RunCommand implements Subcommand {
   private static final boolean IS_LARGE_MACHINE = Runtime.getRuntime().availableProcessors() >= 8;
   private static final Pattern ONE_WAY_DELAYS = Pattern.compile("([0-9]{1,4})/([0-9]{1,4})");
@@ -169,7 +169,8 @@ final class RunCommand implements Subcommand {
           steps);
       steps.accept("Checking the history");
       Report report =
-          ReportBuilder.buildReport(repository, List.of(historyFile), ClockBounds.SINGLE_CLOCK);
+          ReportBuilder.buildReport(
+              repository, List.of(historyFile), ClockAssumptions.SINGLE_CLOCK);
       output.publishReport(invocation, report, report.formatLines());
     }
   }

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Compare latencies on a small and a large generated repository, and time the replacement of a store.",
     footer =
-        "%nDIR keeps the repositories and clusters, so a second run skips the import. A wrong answer fails the command.")
+        "%nDIR keeps the repositories and clusters, so a second run skips the import. A wrong response fails the command.")
 final class ScaleCommand implements Subcommand {
   private static final long SEED = 1;
 

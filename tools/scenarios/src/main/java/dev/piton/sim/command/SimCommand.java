@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** The group of simulator commands. */
 @Command(
     name = "sim",
-    description = "Generate load, replay it against a cluster, and check every answer.",
+    description = "Generate load, replay it against a cluster, and check every response.",
     subcommands = {
       GenerateCommand.class,
       RunCommand.class,

@@ -3,7 +3,7 @@ package dev.piton.sim.naive;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.sim.OptionRanges;
 import dev.piton.sim.local.ClusterFixture;
-import dev.piton.sim.naive.Comparison.Row;
+import dev.piton.sim.naive.DesignComparison.Row;
 import dev.piton.sim.naive.Experiment.Design;
 import dev.piton.sim.trace.TraceEvent;
 import java.io.IOException;
@@ -29,7 +29,7 @@ public record ComparisonRunner(
   }
 
   /** Starts a cluster in {@code directory}, and stops it before returning. */
-  public Comparison runComparison(Path executable, Path directory, Consumer<String> progress)
+  public DesignComparison runComparison(Path executable, Path directory, Consumer<String> progress)
       throws IOException, InterruptedException {
     progress.accept("Starting the cluster");
     try (ClusterFixture fixture = new ClusterFixture(executable, directory)) {
@@ -50,7 +50,7 @@ public record ComparisonRunner(
               new MergeContention(clients, writerCount, Duration.ofSeconds(writeSeconds)),
               progress));
       rows.addAll(runRounds(new DeepWalks(clients), progress));
-      return new Comparison(rows);
+      return new DesignComparison(rows);
     }
   }
 

@@ -3,7 +3,7 @@ package dev.piton.sim.naive;
 import java.io.IOException;
 import java.util.SequencedMap;
 
-/** One workload that both designs run. A wrong answer throws. */
+/** One workload that both designs run. A wrong response throws. */
 interface Experiment {
   enum Design {
     NAIVE,

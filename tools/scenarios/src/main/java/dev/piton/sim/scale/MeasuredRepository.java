@@ -18,7 +18,7 @@ import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.history.Outcome;
 import dev.piton.sim.local.ClusterFixture;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.run.FileTrees;
 import dev.piton.sim.run.JobRunner;
 import dev.piton.sim.run.MainAudit;
@@ -148,7 +148,7 @@ final class MeasuredRepository implements AutoCloseable {
     }
     Violations violations =
         HistoryChecker.checkHistories(
-                gitDirectory, histories, ClockBounds.SINGLE_CLOCK, _ -> {}, _ -> {})
+                gitDirectory, histories, ClockAssumptions.SINGLE_CLOCK, _ -> {}, _ -> {})
             .violations();
     if (violations.getTotalCount() > 0) {
       throw new IOException(

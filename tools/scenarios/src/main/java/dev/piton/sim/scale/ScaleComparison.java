@@ -51,7 +51,7 @@ public final class ScaleComparison {
 
   private ScaleComparison() {}
 
-  /** Throws at an error or a wrong answer. No node is running when this returns or throws. */
+  /** Throws at an error or a wrong response. No node is running when this returns or throws. */
   public static ScaleReport runComparison(ScaleOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     progress.accept("Generating the repositories that " + options.directory() + " lacks");

@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The results of a comparison in which every answer was right.
+ * The results of a comparison in which every response was correct.
  *
  * @param small figures of the small repository's cluster, such as its import rate and disk use
  */

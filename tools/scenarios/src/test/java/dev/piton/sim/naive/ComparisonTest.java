@@ -3,7 +3,7 @@ package dev.piton.sim.naive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piton.sim.naive.Comparison.Row;
+import dev.piton.sim.naive.DesignComparison.Row;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,12 +35,12 @@ class ComparisonTest {
   @Test
   void showsTheMedianAndTheRange() {
     Row row = new Row("failure", "measure", List.of(9000.0, 1.5, 20.0), List.of(1.0, 1.0, 1.0));
-    assertThat(new Comparison(List.of(row)).formatLines().getLast())
+    assertThat(new DesignComparison(List.of(row)).formatLines().getLast())
         .matches("\\| failure +\\| measure +\\| 20 \\(1\\.5 to 9,000\\) +\\| 1 +\\|");
   }
 
   @Test
-  void refusesAnOptionOutOfRange() {
+  void rejectsAnOptionOutOfRange() {
     assertThatThrownBy(() -> new ComparisonRunner(1, 0, 1, 1, 0))
         .hasMessage("writers=0 is not between 1 and 1000");
   }

@@ -13,7 +13,7 @@ public final class SourceText {
                   + " buffer build cache channel client cluster codec column config context cursor"
                   + " device domain driver engine entry event export factory field filter format"
                   + " gateway graph handler header image index ingest invoice journal kernel layout"
-                  + " ledger limit loader locale manager media metric model monitor network offset"
+                  + " acknowledgedLands limit loader locale manager media metric model monitor network offset"
                   + " order packet parser payment planner policy pool profile query queue reader"
                   + " record region render report request result route runtime schema search"
                   + " segment server session shard signal socket source state storage stream table"

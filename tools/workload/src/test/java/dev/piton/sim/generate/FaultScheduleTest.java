@@ -17,6 +17,22 @@ class FaultScheduleTest {
   private static final int DURATION_SECONDS = 10_000;
 
   @Test
+  void seedKeepsItsFaults() {
+    FaultSchedule schedule = new FaultSchedule(new SplittableRandom(1), 6);
+    assertThat(
+            IntStream.range(0, 200)
+                .boxed()
+                .flatMap(second -> schedule.drawFault(second, DURATION_SECONDS).stream())
+                .limit(4)
+                .map(fault -> fault.describeAction() + " " + fault.target()))
+        .containsExactly(
+            "corrupt store-leader",
+            "hang-disk store-leader",
+            "hang-disk store-leader",
+            "corrupt store-leader");
+  }
+
+  @Test
   void drawsEveryActionInAFormThatATraceKeeps(@TempDir Path directory) throws IOException {
     FaultSchedule schedule = new FaultSchedule(new SplittableRandom(1), 6);
     List<TraceEvent.Fault> faults =

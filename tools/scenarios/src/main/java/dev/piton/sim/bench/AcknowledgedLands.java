@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A multiset of receipts, as a count and a sum of hashes, in constant memory. Thread-safe. */
-final class LandLedger {
+final class AcknowledgedLands {
   private final LongAdder receiptCount = new LongAdder();
   private final LongAdder hashSum = new LongAdder();
 
@@ -20,9 +20,9 @@ final class LandLedger {
     return receiptCount.sum();
   }
 
-  /** Throws unless main has each receipt of this ledger exactly once, and no other. */
+  /** Throws unless main has each receipt recorded here exactly once, and no other. */
   void checkMain(LandTarget target) throws IOException, InterruptedException {
-    LandLedger found = new LandLedger();
+    AcknowledgedLands found = new AcknowledgedLands();
     target.visitReceipts(found::addReceipt);
     if (found.getReceiptCount() != getReceiptCount() || found.hashSum.sum() != hashSum.sum()) {
       throw new IOException(

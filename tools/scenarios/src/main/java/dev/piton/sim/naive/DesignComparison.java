@@ -8,7 +8,7 @@ import java.util.Locale;
 /**
  * The result of {@link ComparisonRunner}: each measure's value in every round, for both designs.
  */
-public record Comparison(List<Row> rows) implements PrintableReport {
+public record DesignComparison(List<Row> rows) implements PrintableReport {
   private static final String ROW_FORMAT = "| %-16s | %-24s | %-26s | %-22s |";
 
   /** One measure of one failure. */

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Jobs and counters by interval of one run: seconds, or longer for a long run. Not thread-safe. */
-final class Timeline {
+final class IntervalSeries {
   private static final int MAX_INTERVAL_COUNT = 1200;
 
   private record Bucket(OperationLatencies jobs, TierCounters counters) {}
@@ -25,7 +25,7 @@ final class Timeline {
   private final TierCounters totals = new TierCounters();
   private final Map<Integer, TierCounters> totalsByRegion = new TreeMap<>();
 
-  Timeline(End run) {
+  IntervalSeries(End run) {
     startMicros = run.startMicros();
     durationSeconds = run.durationMicros() / 1_000_000 + 1;
     intervalSeconds = Math.ceilDiv(durationSeconds, MAX_INTERVAL_COUNT);

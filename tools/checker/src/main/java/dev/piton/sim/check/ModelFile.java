@@ -7,14 +7,14 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** What a path that is not a directory holds. It tells how to get the content, not the content. */
-sealed interface FileVersion {
+sealed interface ModelFile {
   /** A file or symlink. */
-  sealed interface Blob extends FileVersion {
+  sealed interface Blob extends ModelFile {
     Mode mode();
 
     long contentHash();
 
-    default boolean hasSameState(@Nullable FileVersion other) {
+    default boolean hasSameState(@Nullable ModelFile other) {
       return other instanceof Blob blob
           && blob.mode() == mode()
           && blob.contentHash() == contentHash();
@@ -29,10 +29,10 @@ sealed interface FileVersion {
       implements Blob {}
 
   /** A submodule, which checks out as an empty directory. */
-  record Submodule() implements FileVersion {}
+  record Submodule() implements ModelFile {}
 
   /** Returns what {@code version} at {@code path} adds to each directory above it. */
-  static PathTotals summarize(String path, @Nullable FileVersion version) {
+  static PathTotals summarize(String path, @Nullable ModelFile version) {
     return switch (version) {
       case null -> PathTotals.EMPTY;
       case Submodule _ -> new PathTotals(0, 0, 1);

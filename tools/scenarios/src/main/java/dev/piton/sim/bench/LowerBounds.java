@@ -14,13 +14,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** The costs that no durable, remote write can avoid. */
-final class Floors {
+final class LowerBounds {
   private static final int PAYLOAD_BYTES = 1024;
   private static final int FSYNC_COUNT = 300;
   private static final int ROUND_TRIP_COUNT = 10_000;
   private static final int SOCKET_TIMEOUT_MILLIS = 10_000;
 
-  private Floors() {}
+  private LowerBounds() {}
 
   /** Times appending 1 KB to a file in {@code directory} and flushing it to the device. */
   static Figure measureFsync(Path directory) throws IOException {

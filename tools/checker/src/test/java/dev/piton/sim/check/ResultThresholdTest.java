@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piton.sim.history.HistoryRecord;
 import dev.piton.sim.history.HistoryRecord.Fault;
 import dev.piton.sim.history.Outcome;
-import dev.piton.sim.order.ClockBounds;
+import dev.piton.sim.order.ClockAssumptions;
 import dev.piton.sim.report.RateCriterion;
 import dev.piton.sim.report.Report;
 import dev.piton.sim.report.ReportBuilder;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class AnswerThresholdTest {
+class ResultThresholdTest {
   private static final int JOB_COUNT = 2000;
 
   @TempDir Path directory;
@@ -38,7 +38,7 @@ class AnswerThresholdTest {
         ScriptedHistory.writeHistory(
             directory.resolve("history"), 2L, records.toArray(HistoryRecord[]::new));
     Report report =
-        ReportBuilder.buildReport(repository, List.of(history), ClockBounds.SINGLE_CLOCK);
+        ReportBuilder.buildReport(repository, List.of(history), ClockAssumptions.SINGLE_CLOCK);
     assertThat(report.violationCount()).isZero();
     assertThat(report.passed()).isEqualTo(expectedPass);
   }

@@ -1,0 +1,61 @@
+package dev.piton.systemtests.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.systemtests.harness.CommandResult;
+import dev.piton.systemtests.harness.ScratchDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class LocalReadSimulationTest {
+  private static final String FAULTS =
+      """
+      {"at_ms":500,"op":"fault","action":"switch-local-reads","target":"stores","enabled":true,"method":"reload"}
+      {"at_ms":3000,"op":"fault","action":"freeze","target":"region-cache:1","duration_ms":500}
+      {"at_ms":3000,"op":"fault","action":"step-clock","target":"region:2","offset_ms":-60000,"duration_ms":1000}
+      """;
+
+  @Test
+  void switchesLocalReadsOnAndChecksThemUnderClockFaults() throws IOException {
+    try (ScratchDirectory scratch = ScratchDirectory.create()) {
+      Path directory = scratch.getPath();
+      runSimulator(
+          directory, "generate . --scale 0.005 --hosts 3 --job-rate 20 --duration 7 --traces busy");
+      Path trace = directory.resolve("busy.jsonl");
+      Files.write(
+          trace,
+          Stream.concat(Files.readAllLines(trace).stream(), FAULTS.lines())
+              .sorted(
+                  Comparator.comparingDouble(line -> Double.parseDouble(line.split("[:,]", 3)[1])))
+              .toList());
+
+      JsonNode report =
+          runSimulator(
+                  directory,
+                  "run --repository repo.git --trace busy.jsonl --stores 1 --centrals 1 --region-caches 1 --warm-up 0 --observe-main --json")
+              .parseJson();
+
+      assertThat(report.get("faults")).hasSize(3);
+      assertThat(report.get("warnings").toString()).doesNotContain("fault ");
+      assertThat(report.at("/local_reads/enabled").asBoolean()).isTrue();
+      assertThat(report.at("/local_reads/regions/0/local_count").asLong()).isZero();
+      assertThat(
+              report.at("/local_reads/regions/1/local_count").asLong()
+                  + report.at("/local_reads/regions/2/local_count").asLong())
+          .isPositive();
+      assertThat(report.at("/counts/observation").propertyNames())
+          .contains("main", "rebase", "sequence", "status");
+    }
+  }
+
+  private static CommandResult runSimulator(Path directory, String arguments) {
+    return SimulatorTest.createCommand((Object[]) ("sim " + arguments).split(" ", -1))
+        .inDirectory(directory)
+        .runSuccessfully();
+  }
+}
