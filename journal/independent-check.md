@@ -362,8 +362,8 @@ Nineteen nodes shared the 8 cores with other work, and the load average ended at
 | `b73d281` | A build and its static checks | 5 | 80 s, with no land for 56 s |
 
 Between the two, the launcher stopped starting a JVM for each job whose only host is down. That commit's message overstates its share: the
-fault is as long without those JVMs. **The run still fails,** by 5 watch timeouts and no other violation. After each restart, 12 to 15 s pass between
-open gates and a store's report that it leads. The cause of that is not known, and the trace has not run on more cores.
+fault is as long without those JVMs. The run still failed, by 5 watch timeouts and no other violation. Its causes were
+[found and fixed later](restart-of-every-store.md).
 
 ### Two runs that crashed
 
