@@ -75,6 +75,11 @@ public interface Repository extends ObjectSource {
    */
   Blame readBlame(ChangesetId changeset, RepositoryPath path);
 
+  /** Returns many blames in one round trip. Any may be left out, so absence proves nothing. */
+  default BlameBatch readBlames(BlameBatch.Request request) {
+    return BlameBatch.collectBlames(request.paths(), path -> readBlame(request.changeset(), path));
+  }
+
   /**
    * Streams {@code content} to a quorum of stores. INVALID_REQUEST unless it hashes to {@code id}.
    */

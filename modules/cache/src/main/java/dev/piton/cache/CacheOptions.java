@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The size and the region of a cache.
  *
- * @param memoryBytes the heap for objects; blames, history and transfers use up to two thirds as
+ * @param memoryBytes the heap for objects; blames, history and transfers use up to four fifths as
  *     much again
  * @param diskDirectory null for a cache in memory only
  */

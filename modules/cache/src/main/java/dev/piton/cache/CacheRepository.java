@@ -209,7 +209,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   @Override
   public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
     return blames.getAnswer(
-        new BlameKey(changeset, path), () -> upstream.beginRequest().readBlame(changeset, path));
+        new BlameKey(changeset, path), () -> upstream.readBlame(changeset, path));
   }
 
   @Override
@@ -248,6 +248,8 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
         tips.getNewestTip().sequence(),
         upstream.requestCount.sum(),
         upstream.feedRequestCount.sum(),
+        upstream.blameCount.sum(),
+        upstream.blameBatchCount.sum(),
         upstream.objectCount.sum(),
         upstream.objectBytes.sum(),
         objects.memoryHitCount.sum(),

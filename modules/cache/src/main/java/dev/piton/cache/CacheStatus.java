@@ -5,8 +5,10 @@ package dev.piton.cache;
  *
  * @param isReady false while a central or region cache first warms the tip; it serves meanwhile
  * @param sequence of the newest known tip
- * @param upstreamRequests without {@code feedRequests}
+ * @param upstreamRequests without {@code feedRequests} and {@code blameBatches}
  * @param feedRequests two for each attempt to connect the feed
+ * @param blameMisses blames that were read upstream for a request
+ * @param blameBatches upstream requests that warm blames
  * @param upstreamObjects received by fetch or by the feed
  * @param misses objects and walks requested upstream
  * @param feedLag how many changesets the feed is behind {@code sequence}
@@ -17,6 +19,8 @@ public record CacheStatus(
     long sequence,
     long upstreamRequests,
     long feedRequests,
+    long blameMisses,
+    long blameBatches,
     long upstreamObjects,
     long upstreamBytes,
     long memoryHits,

@@ -1,6 +1,7 @@
 package dev.piton.cache;
 
 import dev.piton.api.Blame;
+import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.Deadline;
@@ -15,6 +16,7 @@ import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.api.visibility.ScheduleTracker;
 import dev.piton.cache.blame.BlameTracker;
+import dev.piton.cache.blame.BlameWarmer;
 import dev.piton.cache.feed.FeedApplier;
 import dev.piton.cache.feed.FeedRelay;
 import dev.piton.cache.feed.FeedSubscription;
@@ -28,12 +30,15 @@ import dev.piton.cache.objects.TinyLfuMemory;
 import dev.piton.cache.tip.LocalReader;
 import dev.piton.cache.tip.SchedulePoller;
 import dev.piton.cache.tip.TipPoller;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A region or central cache. It follows the feed, so it holds the tip as far as that fits, and
@@ -48,6 +53,7 @@ public final class SharedCache extends CacheRepository {
   private final TipPoller poller;
   private final RecentHistory history;
   private final BlameTracker blames;
+  private final long blameBytes;
   private final TipWarmer warmer;
   private final Deadline readyDeadline = Deadline.after(MAX_WARMING_TIME);
   private final List<Thread> threads = new ArrayList<>();
@@ -67,7 +73,9 @@ public final class SharedCache extends CacheRepository {
     this.servedFeed = servedFeed;
     poller = new TipPoller(upstream, tips);
     history = new RecentHistory(options.memoryBytes() / 16);
-    blames = new BlameTracker(this, upstream, history, tips, options.memoryBytes() / 8);
+    blameBytes = options.memoryBytes() / 4;
+    blames = new BlameTracker(objects, upstream, history, tips, blameBytes);
+
     warmer = new TipWarmer(fetcher, tips, options.getCapacityBytes());
   }
 
@@ -111,6 +119,9 @@ public final class SharedCache extends CacheRepository {
     }
     startThread("tip-warmer", warmer);
     startThread("schedule-poller", SchedulePoller.ofSharedCache(follower, tips, mainReader));
+    Supplier<@Nullable Tip> warmTip =
+        () -> warmer.hasWarmedTip() && tips.hasFeed() ? applier.findPosition() : null;
+    startThread("blame-warmer", new BlameWarmer(blames, history, this, warmTip, blameBytes));
   }
 
   /** A platform thread, which a flood of requests on the virtual threads' carriers cannot delay. */
@@ -176,10 +187,18 @@ public final class SharedCache extends CacheRepository {
 
   @Override
   public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
-    Long sequence = readChangeset(changeset).sequence();
-    return sequence != null
-        ? blames.readBlame(changeset, sequence, path)
-        : super.readBlame(changeset, path);
+    Changeset header = readChangeset(changeset);
+    return header.isDraft()
+        ? super.readBlame(changeset, path)
+        : blames.readBlame(Tip.of(changeset, header), path);
+  }
+
+  @Override
+  public BlameBatch readBlames(BlameBatch.Request request) {
+    Changeset header = readChangeset(request.changeset());
+    return header.isDraft()
+        ? super.readBlames(request)
+        : blames.readBlames(Tip.of(request.changeset(), header), request.paths());
   }
 
   @Override

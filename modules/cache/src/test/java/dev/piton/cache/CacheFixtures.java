@@ -2,17 +2,23 @@ package dev.piton.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Blame;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
+import dev.piton.history.blame.BlameService;
+import dev.piton.history.blame.BlameStorage;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -65,6 +71,24 @@ public final class CacheFixtures {
           ids.add(object.id());
         });
     return ids;
+  }
+
+  public static Blame computeBlame(Repository origin, ChangesetId changeset, RepositoryPath path) {
+    Map<String, byte[]> records = new ConcurrentHashMap<>();
+    return new BlameService(
+            origin,
+            new BlameStorage() {
+              @Override
+              public byte[] readRecord(RepositoryPath key, long sequence) {
+                return records.get(sequence + " " + key);
+              }
+
+              @Override
+              public void writeRecord(RepositoryPath key, long sequence, byte[] value) {
+                records.put(sequence + " " + key, value);
+              }
+            })
+        .readBlame(changeset, path);
   }
 
   public static void awaitLatch(CountDownLatch latch) {

@@ -1,6 +1,7 @@
 package dev.piton.client;
 
 import dev.piton.api.Blame;
+import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.Deadline;
@@ -129,6 +130,11 @@ public class HttpRepository implements Repository, FeedSource {
   @Override
   public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
     return callRpc(Rpc.READ_BLAME, null, new Rpc.BlameRequest(changeset, path));
+  }
+
+  @Override
+  public BlameBatch readBlames(BlameBatch.Request request) {
+    return callRpc(Rpc.READ_BLAMES, null, request);
   }
 
   @Override

@@ -147,6 +147,14 @@ final class CacheBackend implements Backend {
         "feed.requests",
         "Requests to the tier above that start or resume the feed",
         () -> (double) cache.getStatus().feedRequests());
+    meters.addCounter(
+        "blame.misses",
+        "Blames for which a request waited for the tier above",
+        () -> (double) cache.getStatus().blameMisses());
+    meters.addCounter(
+        "blame.batches",
+        "Requests to the tier above that warm blames",
+        () -> (double) cache.getStatus().blameBatches());
     meters.addGauge(
         "feed.lag",
         "Changesets between the newest known tip and the feed",

@@ -6,14 +6,17 @@ import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecentHistory {
   private static final int ENTRY_BYTES = 200;
 
-  private record Indexed(HistoryEntry entry, List<RepositoryPath> paths) {}
+  private record Indexed(
+      HistoryEntry entry, List<RepositoryPath> paths, List<RepositoryPath> writtenFiles) {}
 
   private final long maxEntryCount;
   private final Deque<Indexed> changesets = new ArrayDeque<>();
@@ -62,7 +66,14 @@ public final class RecentHistory {
         path = path.getParent();
       }
     }
-    changesets.addLast(new Indexed(entry, paths));
+    changesets.addLast(
+        new Indexed(
+            entry,
+            paths,
+            files.stream()
+                .filter(file -> file.value() instanceof TreeValue.File)
+                .map(FileChange::path)
+                .toList()));
     entryCount += paths.size();
     through = entry.sequence();
     while (entryCount > maxEntryCount) {
@@ -87,6 +98,32 @@ public final class RecentHistory {
     }
     entryCount -= oldest.paths().size();
     floor = oldest.entry().sequence();
+  }
+
+  /** Returns the sequence after which every changeset is indexed. */
+  public synchronized long getFloor() {
+    return floor;
+  }
+
+  /**
+   * Returns the files that the changesets in {@code (afterSequence, throughSequence]} wrote, or
+   * null if some of those are outside the range or the files are more than {@code maxCount}.
+   */
+  public synchronized @Nullable Set<RepositoryPath> findWrittenFiles(
+      long afterSequence, long throughSequence, int maxCount) {
+    if (afterSequence < floor || throughSequence > through) {
+      return null;
+    }
+    Set<RepositoryPath> files = new HashSet<>();
+    for (Indexed changeset : changesets.reversed()) {
+      if (changeset.entry().sequence() <= afterSequence || files.size() > maxCount) {
+        break;
+      }
+      if (changeset.entry().sequence() <= throughSequence) {
+        files.addAll(changeset.writtenFiles());
+      }
+    }
+    return files.size() > maxCount ? null : files;
   }
 
   /** Returns the answer, or null if it depends on changesets outside the range. */

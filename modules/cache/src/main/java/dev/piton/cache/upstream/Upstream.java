@@ -1,7 +1,11 @@
 package dev.piton.cache.upstream;
 
+import dev.piton.api.Blame;
+import dev.piton.api.BlameBatch;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -9,6 +13,8 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Upstream {
   public final LongAdder requestCount = new LongAdder();
   public final LongAdder feedRequestCount = new LongAdder();
+  public final LongAdder blameCount = new LongAdder();
+  public final LongAdder blameBatchCount = new LongAdder();
   public final LongAdder objectCount = new LongAdder();
   public final LongAdder objectBytes = new LongAdder();
   private final Repository repository;
@@ -28,6 +34,18 @@ public final class Upstream {
   public Repository beginFeedRequest() {
     feedRequestCount.increment();
     return repository;
+  }
+
+  public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
+    blameCount.increment();
+    return beginRequest().readBlame(changeset, path);
+  }
+
+  /** Counts one request that warms blames, which no job waits for. */
+  public BlameBatch readBlames(BlameBatch.Request request) {
+    RequestContext.getCurrent().beginUpstreamWork();
+    blameBatchCount.increment();
+    return repository.readBlames(request);
   }
 
   public void recordObject(StoredObject object) {

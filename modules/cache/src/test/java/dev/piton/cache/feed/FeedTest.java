@@ -2,6 +2,7 @@ package dev.piton.cache.feed;
 
 import static dev.piton.cache.CacheFixtures.DEEP_DIRECTORY;
 import static dev.piton.cache.CacheFixtures.MEMORY_BYTES;
+import static dev.piton.cache.CacheFixtures.computeBlame;
 import static dev.piton.cache.CacheFixtures.createFiles;
 import static dev.piton.cache.CacheFixtures.createWalk;
 import static dev.piton.cache.CacheFixtures.fetchIds;
@@ -13,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Blame;
+import dev.piton.api.BlameBatch;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Tip;
@@ -20,8 +22,6 @@ import dev.piton.api.Want;
 import dev.piton.cache.CacheOptions;
 import dev.piton.cache.CacheRepository;
 import dev.piton.cache.SharedCache;
-import dev.piton.history.blame.BlameService;
-import dev.piton.history.blame.BlameStorage;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
@@ -29,10 +29,8 @@ import dev.piton.testing.InMemoryRepository;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +45,13 @@ class FeedTest {
         @Override
         public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
           blameCount.incrementAndGet();
-          return computeBlame(changeset, path);
+          return computeBlame(this, changeset, path);
+        }
+
+        @Override
+        public BlameBatch readBlames(BlameBatch.Request request) {
+          return BlameBatch.collectBlames(
+              request.paths(), path -> computeBlame(this, request.changeset(), path));
         }
       };
   private CacheRepository central;
@@ -83,7 +87,7 @@ class FeedTest {
   }
 
   @Test
-  void derivesBlamesOfAChangingFileWithOneUpstreamRequest() throws InterruptedException {
+  void derivesBlamesOfAChangingFileWithNoUpstreamRequest() throws InterruptedException {
     Random random = new Random(4);
     List<String> lines = new ArrayList<>();
     for (int round = 0; round < 40; round++) {
@@ -95,10 +99,10 @@ class FeedTest {
                   : FileEdit.writeText(FILE.toString(), String.join("", lines)));
       if (round % 4 != 1) {
         assertThat(runConcurrently(20, _ -> region.readBlame(tip.changeset(), FILE)))
-            .containsOnly(computeBlame(tip.changeset(), FILE));
+            .containsOnly(computeBlame(origin, tip.changeset(), FILE));
       }
     }
-    assertThat(blameCount).hasValue(1);
+    assertThat(blameCount).hasValue(0);
   }
 
   @Test
@@ -115,13 +119,22 @@ class FeedTest {
 
     // Each computation creates a new instance.
     for (List<Blame> answers : List.of(hostAnswers, centralAnswers)) {
-      assertThat(answers.getFirst()).isEqualTo(computeBlame(tip, FILE));
+      assertThat(answers.getFirst()).isEqualTo(computeBlame(origin, tip, FILE));
       assertThat(answers).allSatisfy(answer -> assertThat(answer).isSameAs(answers.getFirst()));
     }
     assertThat(hosts).extracting(host -> host.getStatus().upstreamRequests()).containsOnly(1L);
     assertThat(blameCount)
         .as("blames that reached the origin, before the change included")
-        .hasValue(1);
+        .hasValue(0);
+  }
+
+  @Test
+  void bothTiersWarmTheBlamesOfTheTipInBatches() {
+    waitUntil(
+        () -> region.getStatus().blameBatches() > 0 && central.getStatus().blameBatches() > 0);
+
+    assertThat(region.getStatus().blameMisses()).isZero();
+    assertThat(blameCount).hasValue(0);
   }
 
   @Test
@@ -132,9 +145,9 @@ class FeedTest {
     Tip recreated = landAndWait(FileEdit.writeText(FILE.toString(), "a\nb\n"));
 
     assertThat(region.readBlame(recreated.changeset(), FILE))
-        .isEqualTo(computeBlame(recreated.changeset(), FILE));
+        .isEqualTo(computeBlame(origin, recreated.changeset(), FILE));
     assertThat(region.readBlame(first.changeset(), FILE))
-        .isEqualTo(computeBlame(first.changeset(), FILE));
+        .isEqualTo(computeBlame(origin, first.changeset(), FILE));
     assertThatThrownBy(() -> region.readBlame(deleted.changeset(), FILE))
         .hasMessageContaining("does not exist");
   }
@@ -181,23 +194,5 @@ class FeedTest {
     Tip tip = origin.landFiles(edit);
     waitUntil(() -> region.readRecentTip().equals(tip) && region.getStatus().feedLag() == 0);
     return tip;
-  }
-
-  private Blame computeBlame(ChangesetId changeset, RepositoryPath path) {
-    Map<String, byte[]> records = new ConcurrentHashMap<>();
-    return new BlameService(
-            origin,
-            new BlameStorage() {
-              @Override
-              public byte[] readRecord(RepositoryPath key, long sequence) {
-                return records.get(sequence + " " + key);
-              }
-
-              @Override
-              public void writeRecord(RepositoryPath key, long sequence, byte[] value) {
-                records.put(sequence + " " + key, value);
-              }
-            })
-        .readBlame(changeset, path);
   }
 }

@@ -31,7 +31,7 @@ public final class BlameCommand extends FileCommand {
     Revision pinned =
         invocation.pinRevision(
             revision.getRevision(),
-            () -> Revision.main().resolveId(invocation.getRepository(), MainRequest.ofBlame(path)));
+            () -> Revision.main().resolveId(invocation.getRepository(), createMainRequest()));
     RequestContext context = RequestContext.getCurrent();
     BlameResult blame =
         context.computeWithMemory(() -> invocation.getQueries().blameFile(pinned, path));
@@ -48,6 +48,14 @@ public final class BlameCommand extends FileCommand {
           content::writeBytes);
       printLines(invocation.getStdout(), blame.ranges(), content.toString(UTF_8));
     }
+  }
+
+  /** The bundle brings the changeset and the content, so only the blame takes a further request. */
+  private MainRequest createMainRequest() {
+    return new MainRequest(
+        List.of(
+            new MainRequest.Read(MainRequest.Kind.BLAME, List.of(path), null),
+            new MainRequest.Read(MainRequest.Kind.BUNDLE, List.of(path), null)));
   }
 
   private static void printLines(Output output, List<BlameResult.Range> ranges, String content) {

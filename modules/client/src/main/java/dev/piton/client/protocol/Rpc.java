@@ -1,6 +1,7 @@
 package dev.piton.client.protocol;
 
 import dev.piton.api.Blame;
+import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.DraftEvents;
@@ -160,6 +161,14 @@ public record Rpc<Q, A>(
           new Codec<>(Blame::writeTo, Blame::readFrom),
           (repository, _, request) -> repository.readBlame(request.changeset(), request.path()));
 
+  public static final Rpc<BlameBatch.Request, BlameBatch> READ_BLAMES =
+      create(
+          "read-blames",
+          Kind.QUERY,
+          new Codec<>(BlameBatch.Request::writeTo, BlameBatch.Request::readFrom),
+          new Codec<>(BlameBatch::writeTo, BlameBatch::readFrom),
+          (repository, _, request) -> repository.readBlames(request));
+
   public static final Rpc<List<StoredObject>, Boolean> PUT_OBJECTS =
       create(
           "put-objects",
@@ -230,6 +239,7 @@ public record Rpc<Q, A>(
           FIND_BLOB,
           READ_HISTORY,
           READ_BLAME,
+          READ_BLAMES,
           PUT_OBJECTS,
           LAND,
           CREATE_DRAFT,

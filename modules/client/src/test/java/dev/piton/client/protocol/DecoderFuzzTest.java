@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Blame;
+import dev.piton.api.BlameBatch;
 import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
@@ -135,6 +137,12 @@ class DecoderFuzzTest {
         TipBundle.of(tip));
     checkRpc(
         values, Rpc.READ_MAIN_BUNDLE, MainRequest.ofBlame(values.createPath()), TipBundle.of(tip));
+    Blame.HistoryPoint point = new Blame.HistoryPoint(id, sequence);
+    checkRpc(
+        values,
+        Rpc.READ_BLAMES,
+        new BlameBatch.Request(id, List.of(values.createPath())),
+        new BlameBatch(Map.of(values.createPath(), new Blame(point, List.of()))));
     checkRpc(values, Rpc.READ_RECENT_TIP, true, tip);
     checkRpc(values, Rpc.AWAIT_TIP, new Rpc.AwaitRequest(sequence, Duration.ofSeconds(1)), tip);
     checkRpc(values, Rpc.RESOLVE_SEQUENCE, sequence, id);
