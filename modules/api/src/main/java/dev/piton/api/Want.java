@@ -9,6 +9,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** One part of a fetch. A client lists what it wants, and never the objects that it has. */
@@ -45,24 +46,9 @@ public sealed interface Want {
     }
   }
 
-  /**
-   * A hint, which adds nothing to the walk. After the rest of its answer, a cache may send objects
-   * under {@code paths} that {@code changeset} has and {@code base} has not, in any order.
-   */
-  record Changes(ChangesetId changeset, ChangesetId base, List<RepositoryPath> paths)
-      implements Want {
-    private static final int CODE = 5;
-  }
-
   default void writeTo(Encoder encoder) {
     switch (this) {
       case Single single -> encoder.writeObjectId(single.id()).writeByte(0);
-      case Changes changes ->
-          encoder
-              .writeObjectId(changes.changeset())
-              .writeByte(Changes.CODE)
-              .writeDigest(changes.base().digest())
-              .writeList(changes.paths(), (path, output) -> output.writePath(path));
       case Walk walk ->
           encoder
               .writeObjectId(walk.root())
@@ -80,19 +66,26 @@ public sealed interface Want {
   /** Reads the wants of one fetch. Their paths are counted together. */
   static List<Want> readWants(Decoder decoder) {
     ChargedPathReader pathReader = new ChargedPathReader("fetch path count");
-    return decoder.readList(input -> readWant(input, pathReader));
+    return decoder.readList(input -> readWant(input, pathReader)).stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 
-  private static Want readWant(Decoder decoder, Function<Decoder, RepositoryPath> pathReader) {
+  /** Skips the hint that a host of release 0.1.0 adds to its fetches. */
+  private static Optional<Want> readWant(
+      Decoder decoder, Function<Decoder, RepositoryPath> pathReader) {
     ObjectId id = decoder.readObjectId();
     int depthCode = decoder.readByte();
-    if (depthCode == Changes.CODE && id instanceof ChangesetId changeset) {
-      return new Changes(changeset, decoder.readChangesetId(), decoder.readList(pathReader));
+    if (depthCode == 5) {
+      decoder.readChangesetId();
+      decoder.readList(pathReader);
+      return Optional.empty();
     }
     Decoder.check(depthCode <= Depth.values().length, "a want has an unknown depth");
-    return depthCode == 0
-        ? new Single(id)
-        : new Walk(
-            id, PathSelection.of(decoder.readList(pathReader)), Depth.values()[depthCode - 1]);
+    return Optional.of(
+        depthCode == 0
+            ? new Single(id)
+            : new Walk(
+                id, PathSelection.of(decoder.readList(pathReader)), Depth.values()[depthCode - 1]));
   }
 }

@@ -13,7 +13,6 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,23 +46,6 @@ public final class BundleCollector {
       collector.collectObjects(read.base(), read.paths(), tip.changeset());
     }
     return new TipBundle(tip, List.copyOf(collector.objects.values()));
-  }
-
-  /** Returns the objects for the first {@link Want.Changes} among {@code wants}. */
-  public static Collection<StoredObject> collectChanges(ObjectCache cache, List<Want> wants) {
-    BundleCollector collector = new BundleCollector(cache);
-    int requestCount = 0;
-    for (Want want : wants) {
-      if (want instanceof Want.Changes changes && ++requestCount <= MainRequest.MAX_READ_COUNT) {
-        collector.collectObjects(
-            changes.base(),
-            changes
-                .paths()
-                .subList(0, Math.min(changes.paths().size(), MainRequest.MAX_PATH_COUNT)),
-            changes.changeset());
-      }
-    }
-    return collector.objects.values();
   }
 
   private void collectObjects(

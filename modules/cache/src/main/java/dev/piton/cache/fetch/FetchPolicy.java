@@ -9,13 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a kind of cache adds to its fetches. Thread-safe. */
 public interface FetchPolicy {
-  /**
-   * @param coldPaths the paths of which little is expected to be local
-   * @param changes a {@link Want.Changes} for each version at which the other paths are held
-   */
-  record Prediction(PathSelection coldPaths, List<Want> changes) {
-    static final Prediction NONE = new Prediction(PathSelection.of(List.of()), List.of());
-  }
 
   /** The policy's state for one fetch. Not thread-safe. */
   interface FetchState {
@@ -24,9 +17,9 @@ public interface FetchPolicy {
       return null;
     }
 
-    /** Called at the first miss. */
-    default Prediction predictPaths() {
-      return Prediction.NONE;
+    /** Returns the paths of which little is expected to be local. Called at the first miss. */
+    default PathSelection predictColdPaths() {
+      return PathSelection.of(List.of());
     }
 
     default void recordStep(WalkStep.Read step) {}

@@ -47,7 +47,6 @@ public final class Fetcher {
 
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     new Fetch(wants).streamAnswer(sink);
-    BundleCollector.collectChanges(objects, wants).forEach(sink);
   }
 
   /** Loads the first window of {@code want}, which bounds the cost of a wrong guess. */
@@ -128,19 +127,15 @@ public final class Fetcher {
       if (!(nextId instanceof BlobId)) {
         tips.awaitFeed();
       }
-      List<Want> hints = List.of();
       if (coldPaths == null) {
-        FetchPolicy.Prediction prediction = policyState.predictPaths();
-        coldPaths = prediction.coldPaths();
-        hints = prediction.changes();
+        coldPaths = policyState.predictColdPaths();
       }
       List<ObjectLoader.Miss> misses;
       do {
         misses =
             new MissScanner(objects, window, coldPaths, unknownSizeBytes)
                 .scanSteps(walker.iteratePendingSteps());
-        loader.loadMisses(misses, hints, window);
-        hints = List.of();
+        loader.loadMisses(misses, window);
         unknownSizeBytes = window.getMeanObjectBytes(unknownSizeBytes);
       } while (!misses.isEmpty() && !(window.isFull() && window.findObject(nextId) != null));
       return requireNonNull(window.findObject(nextId));

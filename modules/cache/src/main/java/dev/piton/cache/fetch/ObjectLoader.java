@@ -50,10 +50,9 @@ public final class ObjectLoader {
 
   /**
    * Adds {@code misses}, whose ids are distinct, to {@code window}: the first, and the others while
-   * it has capacity. A miss whose load another request cancelled is left for the next call. {@code
-   * hints} go with a request for a tree or a changeset, whose descendants are unknown.
+   * it has capacity. A miss whose load another request cancelled is left for the next call.
    */
-  void loadMisses(List<Miss> misses, List<Want> hints, Window window) {
+  void loadMisses(List<Miss> misses, Window window) {
     if (misses.isEmpty()) {
       return;
     }
@@ -71,7 +70,7 @@ public final class ObjectLoader {
           ownMisses.add(miss);
         }
       }
-      fetchMisses(ownMisses, hints, window, owned);
+      fetchMisses(ownMisses, window, owned);
     } catch (RuntimeException e) {
       owned.values().forEach(load -> SharedLoads.shareFailure(load, e));
       throw e;
@@ -91,12 +90,11 @@ public final class ObjectLoader {
         unresolved.add(miss);
       }
     }
-    fetchMisses(unresolved, List.of(), window, Map.of());
+    fetchMisses(unresolved, window, Map.of());
   }
 
   private void fetchMisses(
       List<Miss> misses,
-      List<Want> hints,
       Window window,
       Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
     if (misses.isEmpty()) {
@@ -104,27 +102,23 @@ public final class ObjectLoader {
     }
     missCount.add(misses.size());
     try {
-      fetchOnce(misses, hints, window, owned);
+      fetchOnce(misses, window, owned);
     } catch (CorruptDataException _) {
       // The upstream verified its copy, so the damage was in transit or in memory.
-      fetchOnce(misses, List.of(), window, owned);
+      fetchOnce(misses, window, owned);
     }
   }
 
   private void fetchOnce(
       List<Miss> misses,
-      List<Want> hints,
       Window window,
       Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
     List<Want> wants = new ArrayList<>(misses.size());
-    boolean hasOnlyBlobs = true;
+
     for (Miss miss : misses) {
       wants.addAll(miss.wants());
-      hasOnlyBlobs &= miss.id() instanceof BlobId;
     }
-    if (!hasOnlyBlobs) {
-      wants.addAll(hints);
-    }
+
     List<CachedObject> received = new ArrayList<>();
     try {
       upstream

@@ -21,6 +21,7 @@ import dev.piton.cache.CacheRepository;
 import dev.piton.cache.CacheStatus;
 import dev.piton.cache.HostCache;
 import dev.piton.model.BlobId;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Digest;
@@ -144,37 +145,18 @@ class FetchTest {
   }
 
   @Test
-  void checkoutAfterChangesTakesOneRequestToARegionForPathsOfDifferentVersions() {
-    origin.landFiles(createFiles(DEEP_DIRECTORY, 300));
-    Tip first = origin.landFiles(createFiles("other", 300));
-    try (CacheRepository region = openRegion(origin)) {
-      CacheRepository host = openHost(region);
-      fetchIds(host, createWalk(first, DEEP_DIRECTORY));
-      Tip second = origin.landFiles(FileEdit.writeText(DEEP_DIRECTORY + "/x0/y0/z0/f0", "new"));
-      fetchIds(host, createWalk(second, "other"));
-      Tip third = origin.landFiles(FileEdit.writeText("other/x1/y1/z1/added", "added"));
-      Want walk = createWalk(third, DEEP_DIRECTORY, "other");
-      fetchIds(region, walk);
-      CacheStatus before = host.getStatus();
+  void hintOfTheEarlierReleaseIsSkipped() {
+    ChangesetId id = Tip.GENESIS.changeset();
+    byte[] encoded =
+        new Encoder()
+            .writeVarint(1)
+            .writeObjectId(id)
+            .writeByte(5)
+            .writeDigest(id.digest())
+            .writeVarint(0)
+            .toByteArray();
 
-      assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(origin, walk));
-
-      assertThat(host.getStatus().upstreamRequests() - before.upstreamRequests()).isEqualTo(1);
-      assertThat(host.getStatus().upstreamObjects() - before.upstreamObjects()).isLessThan(60);
-    }
-  }
-
-  @Test
-  void hintsSurviveTheirEncodingAndAddNothingToTheWalk() {
-    Tip base = origin.landFiles(FileEdit.writeText("a/f", "old"));
-    Tip tip = origin.landFiles(FileEdit.writeText("a/f", "new"));
-    Want hint =
-        new Want.Changes(tip.changeset(), base.changeset(), List.of(RepositoryPath.of("a")));
-    byte[] encoded = new Encoder().writeList(List.of(hint), Want::writeTo).toByteArray();
-
-    assertThat(Decoder.decodeAll(encoded, Want::readWants)).containsExactly(hint);
-    assertThat(fetchIds(origin, hint, createWalk(tip, "a")))
-        .isEqualTo(fetchIds(origin, createWalk(tip, "a")));
+    assertThat(Decoder.decodeAll(encoded, Want::readWants)).isEmpty();
   }
 
   @Test
