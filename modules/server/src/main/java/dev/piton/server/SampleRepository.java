@@ -4,15 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blame;
-import dev.piton.api.Caller;
-import dev.piton.api.Change;
-import dev.piton.api.DraftService;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
-import dev.piton.api.LandRequest;
-import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
-import dev.piton.api.Repository;
+import dev.piton.api.ReadOnlyRepository;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Walker;
@@ -34,7 +29,6 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,7 +43,7 @@ import java.util.function.Consumer;
  * Generated files in memory, with only the reads that the jobs of a {@link HostWarmUp} cause. One
  * thread may add modules while others read.
  */
-final class SampleRepository implements Repository {
+final class SampleRepository implements ReadOnlyRepository {
   private static final int SMALL_FILE_COUNT = 24;
   private static final int LINE_COUNT = 60;
 
@@ -158,31 +152,6 @@ final class SampleRepository implements Repository {
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
-    throw createRefusal();
-  }
-
-  @Override
-  public BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
-    throw createRefusal();
-  }
-
-  @Override
-  public void putObjects(Caller caller, List<StoredObject> batch) {
-    throw createRefusal();
-  }
-
-  @Override
-  public LandResult land(Caller caller, LandRequest request) {
-    throw createRefusal();
-  }
-
-  @Override
-  public ChangesetId createDraft(Caller caller, Change change) {
-    throw createRefusal();
-  }
-
-  @Override
-  public DraftService getDrafts() {
     throw createRefusal();
   }
 

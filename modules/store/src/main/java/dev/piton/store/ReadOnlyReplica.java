@@ -1,18 +1,13 @@
 package dev.piton.store;
 
 import dev.piton.api.Blame;
-import dev.piton.api.Caller;
-import dev.piton.api.Change;
 import dev.piton.api.Deadline;
-import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
-import dev.piton.api.LandRequest;
-import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
-import dev.piton.api.Repository;
+import dev.piton.api.ReadOnlyRepository;
 import dev.piton.api.SmallSubtrees;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
@@ -23,7 +18,6 @@ import dev.piton.history.blame.BlameService;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
@@ -37,7 +31,6 @@ import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reads of the local replica, with no limits and no counting, as blame needs them. Thread-safe.
  */
-final class ReadOnlyReplica implements Repository, FeedSource {
+final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
   private final Storage storage;
   private final AppliedTips tips;
   private final Quorum quorum;
@@ -180,34 +173,5 @@ final class ReadOnlyReplica implements Repository, FeedSource {
   @Override
   public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
     feed.streamFeed(afterSequence, sink);
-  }
-
-  @Override
-  public BlobRef putBlob(Caller caller, BlobId id, InputStream content) {
-    throw createReadOnlyError();
-  }
-
-  @Override
-  public void putObjects(Caller caller, List<StoredObject> objects) {
-    throw createReadOnlyError();
-  }
-
-  @Override
-  public LandResult land(Caller caller, LandRequest request) {
-    throw createReadOnlyError();
-  }
-
-  @Override
-  public ChangesetId createDraft(Caller caller, Change change) {
-    throw createReadOnlyError();
-  }
-
-  @Override
-  public DraftService getDrafts() {
-    throw createReadOnlyError();
-  }
-
-  private static PitonException createReadOnlyError() {
-    return new PitonException(ErrorCode.FORBIDDEN, "this view of the repository is read-only");
   }
 }
