@@ -58,9 +58,19 @@ No node stopped, and that client had no error. Its slowest answers came while it
 | Blames of 200,000 ranges | 30: all 200 | 0.16 s | 28 × 200, 271 × 429, 1 × 503 | 0.6 s |
 | History queries of 4 million paths | 3: all 413 | 0.24 s | all 413 | 0.3 s |
 
+## The sum
+
+The budgets' sizes add up to 17/16 of the heap. A host survived eight of the tenfold floods at once, but uploads and archives were
+not among them. A cache's objects, blames and history take another 5/12 by default, and a store's caches 3/8 of a 1 GiB heap.
+
+| Option | Outcome |
+|---|---|
+| Halve every budget | A 256 MiB host would stream 16 checkouts at once instead of 32, and reuse workspaces of half the size |
+| One budget for everything | A flood of uploads or connections would stop every checkout |
+| **The same sizes, under a common bound of half the heap** | Chosen. Checkouts still fill `response` and `miss` beside 5,000 connections. Below a budget's guaranteed eighth, a reservation takes no further lock |
+
 ## Not charged
 
 - A diff, grep, rebase or revert is bounded by its slot, one for each 100 MiB of heap, and by the limit for one request.
-- The budgets add up to more than the heap. A host survived eight of the tenfold floods at once (headers, watchers, pages, blames and
-  history queries) with no error for the other client, whose slowest answer took 2.4 s. Uploads and archives were not among them.
+- A parsed body is charged at most the whole `request` budget, though one of 64 MiB may need more on a 256 MiB host.
 - The estimates count a character as one byte in paths, and up to two in messages.

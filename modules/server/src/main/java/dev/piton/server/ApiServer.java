@@ -63,7 +63,8 @@ final class ApiServer implements AutoCloseable {
     admission = AdmissionController.start(limits);
     NodeMetrics.addProcessMetrics(registry, meters);
     NodeMetrics.addNodeMetrics(meters, config, backend::getStatus);
-    ConnectionBudget connections = new ConnectionBudget(limits.getConnectionMemoryBytes());
+    ConnectionBudget connections =
+        new ConnectionBudget(limits.getConnectionMemoryBytes(), admission.getConnectionMemory());
     NodeMetrics.addAdmissionMetrics(meters, admission, connections);
     backend.addMetrics(meters);
     handler =

@@ -37,6 +37,8 @@ public final class AdmissionController implements AutoCloseable {
       Thread.ofPlatform().name("query").daemon().factory();
 
   private final AdmissionLimits limits;
+  private final MemoryBudget.Dispatcher budgetDispatcher;
+  private final HeapPool.Share connectionMemory;
   private final MemoryBudget requestMemory;
   private final MemoryBudget responseMemory;
   private final MemoryBudget missMemory;
@@ -59,7 +61,7 @@ public final class AdmissionController implements AutoCloseable {
 
   private AdmissionController(AdmissionLimits limits) {
     this.limits = limits;
-    MemoryBudget.Dispatcher budgetDispatcher =
+    budgetDispatcher =
         new MemoryBudget.Dispatcher() {
           @Override
           public boolean isBusy(RequestClass requestClass) {
@@ -71,18 +73,20 @@ public final class AdmissionController implements AutoCloseable {
             LockSupport.unpark(dispatcher);
           }
         };
-    requestMemory =
-        new MemoryBudget("request", limits.requestMemoryBytes(), limits, budgetDispatcher);
-    responseMemory =
-        new MemoryBudget("response", limits.responseMemoryBytes(), limits, budgetDispatcher);
-    missMemory = new MemoryBudget("miss", limits.responseMemoryBytes(), limits, budgetDispatcher);
-    largeMemory = new MemoryBudget("large", limits.responseMemoryBytes(), limits, budgetDispatcher);
-    resultMemory =
-        new MemoryBudget("result", limits.responseMemoryBytes(), limits, budgetDispatcher);
-    eventMemory =
-        new MemoryBudget("event", limits.responseMemoryBytes() / 2, limits, budgetDispatcher);
+    HeapPool pool = new HeapPool(limits.getPoolBytes());
+    long requestBytes = limits.requestMemoryBytes();
+    long responseBytes = limits.responseMemoryBytes();
+    long resultBytes = limits.getMaxResultBytes();
+    connectionMemory = pool.addShare(limits.getConnectionMemoryBytes());
+    requestMemory = createBudget("request", requestBytes, requestBytes, pool);
+    responseMemory = createBudget("response", responseBytes, responseBytes, pool);
+    missMemory = createBudget("miss", responseBytes, responseBytes, pool);
+    largeMemory = createBudget("large", responseBytes, responseBytes, pool);
+    resultMemory = createBudget("result", responseBytes, resultBytes, pool);
+    eventMemory = createBudget("event", responseBytes / 2, resultBytes, pool);
+    // Compressors are outside the heap.
     compressorMemory =
-        new MemoryBudget("compressor", limits.requestMemoryBytes(), limits, budgetDispatcher);
+        createBudget("compressor", requestBytes, requestBytes, new HeapPool(requestBytes));
     budgets =
         List.of(
             requestMemory,
@@ -96,6 +100,12 @@ public final class AdmissionController implements AutoCloseable {
     for (RequestClass requestClass : RequestClass.values()) {
       queues.put(requestClass, new ClassQueue(requestClass, limits));
     }
+  }
+
+  private MemoryBudget createBudget(
+      String name, long capacityBytes, long aloneBytes, HeapPool pool) {
+    return new MemoryBudget(
+        name, capacityBytes, aloneBytes, pool.addShare(capacityBytes), limits, budgetDispatcher);
   }
 
   public static AdmissionController start(AdmissionLimits limits) {
@@ -151,6 +161,10 @@ public final class AdmissionController implements AutoCloseable {
 
   void releaseSlot(Ticket ticket) {
     updateAndDispatch(() -> getQueue(ticket.getRequestClass()).markFinished(ticket));
+  }
+
+  public HeapPool.Share getConnectionMemory() {
+    return connectionMemory;
   }
 
   MemoryBudget getRequestMemory() {
@@ -326,7 +340,8 @@ public final class AdmissionController implements AutoCloseable {
   private void sweepRequests() {
     List<Ticket> expired = new ArrayList<>();
     Set<Ticket> contended = new HashSet<>();
-    budgets.forEach(budget -> contended.addAll(budget.getContendedRequests()));
+    boolean isPoolContended = budgets.stream().anyMatch(MemoryBudget::isWaitingForPool);
+    budgets.forEach(budget -> contended.addAll(budget.getContendedRequests(isPoolContended)));
     List<Ticket> preempted;
     synchronized (this) {
       preempted = getQueue(RequestClass.QUERY).preemptQueries(System.nanoTime());

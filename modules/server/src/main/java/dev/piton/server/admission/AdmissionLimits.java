@@ -76,6 +76,14 @@ public record AdmissionLimits(
     return requestMemoryBytes;
   }
 
+  /**
+   * Returns the bound on the sum of the budgets in the heap: half of it. Caches, and requests too
+   * small to be charged, have the other half.
+   */
+  long getPoolBytes() {
+    return Math.max(2 * requestMemoryBytes, 4 * responseMemoryBytes);
+  }
+
   /** Returns the most that one request may hold of a result. Above the budget, it runs alone. */
   long getMaxResultBytes() {
     return 2 * responseMemoryBytes;

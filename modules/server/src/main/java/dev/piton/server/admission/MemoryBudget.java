@@ -43,6 +43,8 @@ final class MemoryBudget {
 
   private final String name;
   private final long capacityBytes;
+  private final long aloneBytes;
+  private final HeapPool.Share share;
   private final AdmissionLimits limits;
   private final Dispatcher dispatcher;
   private final SequencedMap<String, Account> accounts = new LinkedHashMap<>();
@@ -51,7 +53,16 @@ final class MemoryBudget {
   private int waiterCount;
   private int wakingCount;
 
-  MemoryBudget(String name, long capacityBytes, AdmissionLimits limits, Dispatcher dispatcher) {
+  /** {@code aloneBytes} is the most that a request holds which exceeds {@code capacityBytes}. */
+  MemoryBudget(
+      String name,
+      long capacityBytes,
+      long aloneBytes,
+      HeapPool.Share share,
+      AdmissionLimits limits,
+      Dispatcher dispatcher) {
+    this.aloneBytes = aloneBytes;
+    this.share = share;
     this.name = name;
     this.capacityBytes = capacityBytes;
     this.limits = limits;
@@ -79,8 +90,10 @@ final class MemoryBudget {
         throw new IllegalStateException("the request already holds " + name + " memory");
       }
       account = accounts.computeIfAbsent(request.getSubject(), _ -> new Account());
-      if (!isBusy && waiterCount == 0 && canGrant(account, waiter)) {
-        recordGrant(account, request, waiter.sizeBytes());
+      if (!isBusy
+          && waiterCount == 0
+          && canGrant(account, waiter)
+          && tryGrant(account, request, waiter.sizeBytes())) {
         return true;
       }
       account.waiters.addLast(waiter);
@@ -102,11 +115,12 @@ final class MemoryBudget {
         sizeBytes <= capacityBytes / SMALL_RESERVATIONS_PER_CAPACITY
             || ((waiterCount == 0 || heldBytes > 0)
                 && (account.reservedBytes == heldBytes || isWithinShare(account, addedBytes)));
-    if (!isAllowed || reservedBytes + addedBytes > capacityBytes) {
+    if (!isAllowed
+        || reservedBytes + addedBytes > capacityBytes
+        || !tryGrant(account, request, addedBytes)) {
       removeIfIdle(request.getSubject(), account);
       return false;
     }
-    recordGrant(account, request, addedBytes);
     return true;
   }
 
@@ -156,6 +170,7 @@ final class MemoryBudget {
       Account account = requireNonNull(accounts.get(request.getSubject()));
       account.reservedBytes -= sizeBytes;
       reservedBytes -= sizeBytes;
+      share.addBytes(reservedBytes - share.getHeldBytes());
       removeIfIdle(request.getSubject(), account);
       if (waiterCount > 0) {
         dispatcher.wakeUp();
@@ -172,23 +187,32 @@ final class MemoryBudget {
   synchronized void grantWaiters() {
     while (waiterCount > 0 && wakingCount < limits.startWindow()) {
       Account account = findNextAccount();
-      if (!canGrant(account, account.waiters.getFirst())) {
+      Waiter waiter = account.waiters.getFirst();
+      if (!canGrant(account, waiter) || !tryGrant(account, waiter.request(), waiter.sizeBytes())) {
         return;
       }
-      Waiter waiter = account.waiters.removeFirst();
+      account.waiters.removeFirst();
       waiterCount--;
       wakingCount++;
-      recordGrant(account, waiter.request(), waiter.sizeBytes());
       waiter.granted().countDown();
     }
   }
 
-  /** Returns the holders if the next waiter needs memory that they hold. */
-  synchronized List<Ticket> getContendedRequests() {
+  /** Returns whether the next waiter needs memory that other budgets hold. */
+  synchronized boolean isWaitingForPool() {
     Account next = waiterCount > 0 ? findNextAccount() : null;
-    return next == null || canGrant(next, next.waiters.getFirst())
-        ? List.of()
-        : List.copyOf(holders.keySet());
+    return next != null
+        && canGrant(next, next.waiters.getFirst())
+        && !share.canHold(computePoolBytes(next.waiters.getFirst().sizeBytes()));
+  }
+
+  /** Returns the holders if the next waiter, or one of another budget, needs what they hold. */
+  synchronized List<Ticket> getContendedRequests(boolean isPoolContended) {
+    Account next = waiterCount > 0 ? findNextAccount() : null;
+    return (isPoolContended && share.exceedsGuarantee())
+            || (next != null && !canGrant(next, next.waiters.getFirst()))
+        ? List.copyOf(holders.keySet())
+        : List.of();
   }
 
   private boolean canGrant(Account account, Waiter waiter) {
@@ -200,12 +224,21 @@ final class MemoryBudget {
     return account.reservedBytes + addedBytes <= AdmissionLimits.getSubjectShare(capacityBytes);
   }
 
-  private void recordGrant(Account account, Ticket request, long addedBytes) {
+  private long computePoolBytes(long addedBytes) {
+    return reservedBytes + addedBytes < capacityBytes ? reservedBytes + addedBytes : aloneBytes;
+  }
+
+  /** Returns false if the pool lacks the memory. */
+  private boolean tryGrant(Account account, Ticket request, long addedBytes) {
+    if (!share.tryHold(computePoolBytes(addedBytes))) {
+      return false;
+    }
     account.reservedBytes += addedBytes;
     reservedBytes += addedBytes;
     holders.merge(request, addedBytes, Long::sum);
     // Among subjects that hold equally much, the one that was served longest ago is next.
     accounts.putLast(request.getSubject(), account);
+    return true;
   }
 
   private void removeIfIdle(String subject, Account account) {

@@ -2,12 +2,12 @@ package dev.piton.server.http;
 
 import dev.piton.api.Deadline;
 import dev.piton.model.PitonException;
+import dev.piton.server.admission.HeapPool;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
@@ -23,17 +23,18 @@ public final class ConnectionBudget {
   private record Candidate(ConnectionAccount account, double score) {}
 
   private final long capacityBytes;
+  private final HeapPool.Share share;
   private final Map<EndPoint, ConnectionAccount> accounts = new ConcurrentHashMap<>();
-  private final AtomicLong chargedBytes = new AtomicLong();
   private final LongAdder evictedCount = new LongAdder();
   private volatile Deadline pressureEnd = Deadline.after(Duration.ZERO);
 
-  public ConnectionBudget(long capacityBytes) {
+  public ConnectionBudget(long capacityBytes, HeapPool.Share share) {
+    this.share = share;
     this.capacityBytes = capacityBytes;
   }
 
   public long getChargedBytes() {
-    return chargedBytes.get();
+    return share.getHeldBytes();
   }
 
   public long getEvictedCount() {
@@ -79,19 +80,28 @@ public final class ConnectionBudget {
 
   PitonException createRefusal() {
     return PitonException.overloaded(
-        "the connection memory of capacity_bytes=" + capacityBytes + " is in use");
+        "the connection memory of capacity_bytes=" + getLimitBytes() + " is in use");
   }
 
   /** A caller that charges holds no account's lock; one that releases may. */
   void addBytes(long sizeBytes) {
-    if (sizeBytes != 0 && chargedBytes.addAndGet(sizeBytes) > capacityBytes && sizeBytes > 0) {
+    if (sizeBytes == 0) {
+      return;
+    }
+    long chargedBytes = share.addBytes(sizeBytes);
+    if (sizeBytes > 0 && (chargedBytes > capacityBytes || !share.canHold(chargedBytes))) {
       evictConnections();
     }
   }
 
-  /** Frees a sixteenth of the capacity, so that one scan serves many charges. */
+  private long getLimitBytes() {
+    return Math.min(capacityBytes, share.getLimitBytes());
+  }
+
+  /** Frees a sixteenth of the limit, so that one scan serves many charges. */
   private synchronized void evictConnections() {
-    if (chargedBytes.get() <= capacityBytes) {
+    long limitBytes = getLimitBytes();
+    if (getChargedBytes() <= limitBytes) {
       return;
     }
     pressureEnd = Deadline.after(PRESSURE_PERIOD);
@@ -103,7 +113,7 @@ public final class ConnectionBudget {
             .sorted(Comparator.comparingDouble(Candidate::score).reversed())
             .toList();
     for (Candidate candidate : candidates) {
-      if (chargedBytes.get() <= capacityBytes - capacityBytes / 16) {
+      if (getChargedBytes() <= limitBytes - limitBytes / 16) {
         return;
       }
       candidate.account().evictConnection();
