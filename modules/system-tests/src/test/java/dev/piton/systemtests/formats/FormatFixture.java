@@ -16,6 +16,7 @@ import dev.piton.server.StoreRestorer;
 import dev.piton.server.backup.BackupDirectory;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
@@ -23,6 +24,7 @@ import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -43,6 +45,7 @@ import tools.jackson.databind.JsonNode;
  *       it
  *   <li>{@code responses.json}: the responses that each of those must give
  *   <li>{@code workspaces}: see {@link WorkspaceFixture}
+ *   <li>{@code review}, since 0.2.0: see {@link ReviewFixture}
  *   <li>{@code deployment}: see {@link DeploymentFixture}
  * </ul>
  */
@@ -81,6 +84,8 @@ final class FormatFixture {
         .runSuccessfully();
     cluster.createCommand("import", source, "--branch", "main").runSuccessfully();
     Path directory = Files.createDirectory(cluster.allocatePath());
+    declareLocalReads(cluster, store);
+    ReviewFixture.writeDrafts(cluster, cluster.getApi(store), directory.resolve("review"));
     writeChanges(cluster.getApi(store)).writeTo(directory.resolve("responses.json"));
     cluster.createCommand("backup", directory.resolve("backup")).runSuccessfully();
     WorkspaceFixture.writeWorkspaces(cluster, directory.resolve("workspaces"));
@@ -90,6 +95,15 @@ final class FormatFixture {
     openAddressBook(directory).putAddress(LEARNED_ADDRESS);
     writeSnapshot(cluster.allocatePath(), directory);
     compressDirectory(directory, archive, cluster.getDirectory().getParent());
+  }
+
+  /** Adds the policy's log entry and record. */
+  private static void declareLocalReads(TestCluster cluster, TestNode store) throws IOException {
+    LocalCluster.open(cluster.getDirectory())
+        .updateConfig(
+            store.name(), config -> config.withMinRoundTrips(Map.of(1, Duration.ofMillis(2))));
+    Polling.waitUntil(
+        "the policy", () -> cluster.getApi(store).readMetric("local_read_regions") == 1);
   }
 
   static AddressBook openAddressBook(Path directory) throws IOException {
@@ -137,8 +151,8 @@ final class FormatFixture {
                     Map.of("path", "src/copy", "content", "1\n2\nnew\n", "copy_from", "src/text"),
                     Map.of("path", "wide/f1", "delete", true)));
     api.postJson("/v1/land", keyedChange);
-    String lowerDraft = createDraft(api, api.readTip(), "lower\n");
-    String upperDraft = createDraft(api, lowerDraft, "lower\nupper\n");
+    String lowerDraft = createDraft(api, api.readTip(), "drafted", "lower\n");
+    String upperDraft = createDraft(api, lowerDraft, "drafted", "lower\nupper\n");
     api.landFiles("Edit one shard", Map.of("wide/f2", "2\nedited\n"));
 
     RecordedResponses responses = new RecordedResponses(upperDraft);
@@ -146,6 +160,10 @@ final class FormatFixture {
     responses.recordContent(api, "/v1/blobs/" + upload);
     responses.recordLand(api, keyedChange);
     responses.recordJson(api, "/v1/main");
+    for (String state : ReviewFixture.STATES) {
+      assertThat(api.getJson("/v1/drafts?state=" + state).get("drafts")).isNotEmpty();
+      responses.recordJson(api, "/v1/drafts?state=" + state);
+    }
     for (JsonNode changeset : api.getJson("/v1/log?rev=main").get("changesets")) {
       recordChangeset(api, responses, changeset.get("changeset").asString());
     }
@@ -176,8 +194,8 @@ final class FormatFixture {
     return id;
   }
 
-  private static String createDraft(HttpApi api, String base, String content) {
-    List<?> files = List.of(Map.of("path", "drafted", "content", content));
+  static String createDraft(HttpApi api, String base, String path, String content) {
+    List<?> files = List.of(Map.of("path", path, "content", content));
     return api.postJson(
             "/v1/drafts",
             Map.of("base", base, "author", HttpApi.AUTHOR, "message", "Draft", "files", files))

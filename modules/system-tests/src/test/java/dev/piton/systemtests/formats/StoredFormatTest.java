@@ -48,11 +48,20 @@ class StoredFormatTest {
         .contains(FormatFixture.LEARNED_ADDRESS);
     assertServesFixture(
         createClusterWithData("data"),
-        api ->
-            WorkspaceFixture.assertResumed(
-                directory.resolve("workspaces"),
-                workspace -> createClientCommand(api, "land").inDirectory(workspace),
-                api));
+        api -> {
+          WorkspaceFixture.assertResumed(
+              directory.resolve("workspaces"),
+              workspace -> createClientCommand(api, "land").inDirectory(workspace),
+              api);
+          if (hasReview()) {
+            ReviewFixture.assertResumed(
+                directory.resolve("review"), arguments -> createClientCommand(api, arguments), api);
+          }
+        });
+  }
+
+  private boolean hasReview() {
+    return Files.exists(directory.resolve("review"));
   }
 
   /** As after a crash before the database's first flush. */
@@ -139,7 +148,7 @@ class StoredFormatTest {
           createClientCommand(api, "verify", "--json").runSuccessfully().parseJson().get("stores");
       assertThat(stores.valueStream().map(store -> store.at("/summary/draft_count").asInt()))
           .hasSameSizeAs(cluster.getNodes(Role.STORE))
-          .containsOnly(2);
+          .containsOnly(hasReview() ? 2 + ReviewFixture.DRAFT_COUNT : 2);
 
       assertThat(api.getJson("/v1/drafts?path=drafted").findValuesAsString("changeset"))
           .hasSize(2)

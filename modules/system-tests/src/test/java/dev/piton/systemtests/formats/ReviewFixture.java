@@ -1,0 +1,84 @@
+package dev.piton.systemtests.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Drafts in every state, and two workspaces of {@code review}: {@code rebasing} shows the conflict
+ * of a rebase, and {@code reviewing} has checked a draft out and added an ignored file.
+ */
+final class ReviewFixture {
+  static final List<String> STATES = List.of("open", "superseded", "landed", "abandoned");
+
+  /** Three sources, a rebase, the draft of {@code rebasing} and its preview. */
+  static final int DRAFT_COUNT = 6;
+
+  private ReviewFixture() {}
+
+  static void writeDrafts(TestCluster cluster, HttpApi api, Path directory) throws IOException {
+    api.landFiles("Start a review", Map.of("review/text", "base\n", "review/.gitignore", "*.o\n"));
+    String superseded = FormatFixture.createDraft(api, api.readTip(), "review/rebased", "1\n");
+    String landed = FormatFixture.createDraft(api, api.readTip(), "review/landed", "1\n");
+    String abandoned = FormatFixture.createDraft(api, api.readTip(), "review/abandoned", "1\n");
+    api.postJson("/v1/land", Map.of("draft", landed, "idempotency_key", "review"));
+    api.postJson("/v1/drafts/abandon", Map.of("draft", abandoned));
+    String open =
+        api.postJson("/v1/rebase", Map.of("draft", superseded)).get("changeset").asString();
+
+    Path reviewing = directory.resolve("reviewing");
+    cluster.createCommand("checkout", reviewing, "review", "--rev", open).runSuccessfully();
+    Files.writeString(reviewing.resolve("review/forced.o"), "forced\n");
+    cluster
+        .createCommand("add", "--force", "review/forced.o")
+        .inDirectory(reviewing)
+        .runSuccessfully();
+
+    Path rebasing = directory.resolve("rebasing");
+    cluster.createCommand("checkout", rebasing, "review").runSuccessfully();
+    Files.writeString(rebasing.resolve("review/text"), "draft\n");
+    cluster
+        .createCommand("commit", "-m", "Rebased", "--author", HttpApi.AUTHOR)
+        .inDirectory(rebasing)
+        .runSuccessfully();
+    api.landFiles("Conflict", Map.of("review/text", "main\n"));
+    cluster.createCommand("rebase", "--merge").inDirectory(rebasing).run();
+    assertThat(rebasing.resolve("review/text")).content().contains("<<<<<<<");
+  }
+
+  /** Moves main by one changeset. {@code createCommand} takes the arguments of {@code piton}. */
+  static void assertResumed(
+      Path directory, Function<Object[], TestCommand> createCommand, HttpApi api) {
+    Path reviewing = directory.resolve("reviewing");
+    TestCommand status = createCommand.apply(new Object[] {"status"}).inDirectory(reviewing);
+    assertThat(status.runSuccessfully().getStdout()).contains("review/forced.o");
+    // A draft that was made here would be the first objection.
+    assertThat(createCommand.apply(new Object[] {"checkout", reviewing}).run().stderr())
+        .contains("has local edits or untracked files");
+
+    Path rebasing = directory.resolve("rebasing");
+    try {
+      Files.writeString(rebasing.resolve("review/text"), "resolved\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    createCommand
+        .apply(new Object[] {"land", "--resolved"})
+        .inDirectory(rebasing)
+        .runSuccessfully();
+    assertThat(api.getJson("/v1/show?rev=main").get("message").asString()).startsWith("Rebased");
+    assertThat(api.sendRequest("GET", "/v1/file?path=review/text", new byte[0]).body())
+        .asString(UTF_8)
+        .isEqualTo("resolved\n");
+  }
+}
