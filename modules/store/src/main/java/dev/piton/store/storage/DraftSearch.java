@@ -35,7 +35,10 @@ public final class DraftSearch {
   private static final int SEEK_STEP_COUNT = 20;
   private static final int OBJECT_STEP_COUNT = 30;
   private static final int FILE_LIST_PAGE_STEP_COUNT = 1000;
-  private static final int POSTING_BATCH_SIZE = 64;
+  private static final int MAX_POSTING_BATCH_SIZE = 64;
+
+  /** The postings that a query's paths read ahead together, so that they leave steps for a page. */
+  private static final int PATH_POSTING_COUNT = 2048;
 
   /** An answer ends with the entry that reaches this size on the heap. */
   private static final int TARGET_ANSWER_BYTES = 1 << 20;
@@ -154,7 +157,11 @@ public final class DraftSearch {
     }
     if (!query.paths().isEmpty()) {
       List<NumberSet> alternatives = new ArrayList<>(List.of(largeDrafts));
-      query.paths().forEach(path -> alternatives.add(new Postings(DraftKeys.encodePathTerm(path))));
+      int batchSize =
+          Math.clamp(PATH_POSTING_COUNT / query.paths().size(), 1, MAX_POSTING_BATCH_SIZE);
+      for (RepositoryPath path : query.paths()) {
+        alternatives.add(new Postings(DraftKeys.encodePathTerm(path), batchSize));
+      }
       conditions.add(number ->
           alternatives.stream().mapToLong(set -> set.findFloor(number)).max().orElseThrow());
     }
@@ -205,19 +212,25 @@ public final class DraftSearch {
   /** The drafts with one term. */
   private final class Postings implements NumberSet {
     private final byte[] term;
-    private final long[] batch = new long[POSTING_BATCH_SIZE];
-    private int position = POSTING_BATCH_SIZE;
+    private final long[] batch;
+    private int position;
 
     Postings(byte[] term) {
+      this(term, MAX_POSTING_BATCH_SIZE);
+    }
+
+    Postings(byte[] term, int batchSize) {
       this.term = term;
+      batch = new long[batchSize];
+      position = batchSize;
     }
 
     @Override
     public long findFloor(long number) {
-      while (position < POSTING_BATCH_SIZE && batch[position] > number) {
+      while (position < batch.length && batch[position] > number) {
         position++;
       }
-      if (position == POSTING_BATCH_SIZE) {
+      if (position == batch.length) {
         stepCount += SEEK_STEP_COUNT + readBatch(number);
         position = 0;
       }
@@ -232,7 +245,7 @@ public final class DraftSearch {
           iterator -> {
             int count = 0;
             for (iterator.seek(DraftKeys.encodePosting(term, number));
-                count < POSTING_BATCH_SIZE && iterator.isValid();
+                count < batch.length && iterator.isValid();
                 iterator.next()) {
               byte[] key = iterator.key();
               if (!DraftKeys.isPosting(key, term)) {

@@ -20,6 +20,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -31,7 +33,8 @@ import tools.jackson.databind.JsonNode;
  * <ul>
  *   <li>{@code changes COUNT}: lands changes
  *   <li>{@code drafts COUNT LANDED_PERCENT}: creates drafts, and lands a share of them
- *   <li>{@code pages}: times pages of the drafts that the previous mode created
+ *   <li>{@code pages}: times pages of the drafts that the previous mode created. For the queries of
+ *       a rare subject, first create a few drafts without PITON_WRITER_TOKENS
  * </ul>
  */
 final class DraftBenchmark {
@@ -46,7 +49,7 @@ final class DraftBenchmark {
       switch (arguments[0]) {
         case "changes" -> runWriters(client, Integer.parseInt(arguments[1]), -1);
         case "drafts" ->
-            runWriters(client, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+            runWriters(client, Integer.parseInt(arguments[1]), Double.parseDouble(arguments[2]));
         default -> measurePages(client);
       }
     }
@@ -55,7 +58,7 @@ final class DraftBenchmark {
   /**
    * Reports the rate after the first quarter. A negative {@code landedPercent} lands plain changes.
    */
-  private static void runWriters(PitonClient client, int count, int landedPercent)
+  private static void runWriters(PitonClient client, int count, double landedPercent)
       throws Exception {
     List<Caller> callers =
         Stream.of(
@@ -92,7 +95,7 @@ final class DraftBenchmark {
                   ? new LandRequest.OfChange(key, change)
                   : new LandRequest.OfDraft(
                       key, sendWithRetries(() -> client.createDraft(caller, change)));
-          if (landedPercent < 0 || random.nextInt(100) < landedPercent) {
+          if (landedPercent < 0 || random.nextDouble(100) < landedPercent) {
             base = sendWithRetries(() -> landRequest(client, request));
           }
         }
@@ -128,27 +131,37 @@ final class DraftBenchmark {
   }
 
   private static void measurePages(PitonClient client) {
+    String allServices =
+        IntStream.range(0, 400)
+            .mapToObj(index -> "&path=team%d/service%d".formatted(index / 20, index % 20))
+            .collect(Collectors.joining());
     for (String query :
         List.of(
             "state=open",
             "state=landed",
             "state=abandoned",
             "subject=agent0",
-            "subject=agent19&state=landed",
-            "subject=absent",
+            "subject=agent0&state=landed",
             "path=team0",
-            "path=team19/service19",
-            "path=team0&state=abandoned",
+            "path=team0&state=landed",
+            "path=team19/service19&state=landed",
+            "path=team0&subject=admin&state=landed",
+            "path=team19&subject=agent19&state=landed",
             "path=team3&path=team7&subject=agent5",
             "path=team0&subject=agent0&state=superseded",
+            "state=landed" + allServices,
+            "state=open" + allServices,
             "state=landed&limit=1000")) {
       long[] nanos = new long[SAMPLE_COUNT];
+      long firstNanos = 0;
       long draftCount = 0;
       String cursor = "";
       for (int index = -SAMPLE_COUNT; index < SAMPLE_COUNT; index++) {
         long start = System.nanoTime();
         JsonNode page = client.getJson("/v1/drafts?" + query + cursor, JsonNode.class);
-        if (index >= 0) {
+        if (index == -SAMPLE_COUNT) {
+          firstNanos = System.nanoTime() - start;
+        } else if (index >= 0) {
           nanos[index] = System.nanoTime() - start;
           draftCount += page.get("drafts").size();
         }
@@ -156,9 +169,10 @@ final class DraftBenchmark {
       }
       Arrays.sort(nanos);
       System.out.printf(
-          "%s: %d drafts a page, p50 %.1f ms, p99 %.1f ms, max %.1f ms%n",
+          "%.45s: %d drafts a page, first %.0f, p50 %.1f, p99 %.1f, max %.1f ms%n",
           query,
           draftCount / SAMPLE_COUNT,
+          firstNanos / 1e6,
           nanos[SAMPLE_COUNT / 2] / 1e6,
           nanos[SAMPLE_COUNT * 99 / 100 - 1] / 1e6,
           nanos[SAMPLE_COUNT - 1] / 1e6);
