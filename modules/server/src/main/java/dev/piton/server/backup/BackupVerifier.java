@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,9 +77,5 @@ final class BackupVerifier implements StorageVerifier.Listener {
   }
 
   @Override
-  public void onProgress(long checkCount) {
-    if (Thread.currentThread().isInterrupted()) {
-      throw new CancellationException("the verification of the backup was interrupted");
-    }
-  }
+  public void onProgress(long checkCount) {}
 }

@@ -3,13 +3,15 @@ package dev.piton.store.storage;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.PitonException;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the failure of each check into a reported problem. Not thread-safe. */
+/** Turns the failure of each check into a reported problem. Thread-safe. */
 final class Findings {
   private final StorageVerifier.Listener listener;
-  private long checkCount;
+  private final AtomicLong checkCount = new AtomicLong();
   private long problemCount;
 
   Findings(StorageVerifier.Listener listener) {
@@ -23,18 +25,28 @@ final class Findings {
     }
   }
 
-  /** Runs {@code check}, which may contain others. Only the listener's failures propagate. */
+  /**
+   * Runs {@code check}, which may contain others. An interrupt or the listener's failure
+   * propagates.
+   */
   void runCheck(Supplier<String> subject, Runnable check) {
     try {
       check.run();
     } catch (PitonException | IndexOutOfBoundsException e) {
-      problemCount++;
-      listener.onProblem(subject.get() + ": " + e.getMessage());
+      reportProblem(subject.get() + ": " + e.getMessage());
     }
-    listener.onProgress(++checkCount);
+    if (Thread.currentThread().isInterrupted()) {
+      throw new CancellationException("the verification was interrupted");
+    }
+    listener.onProgress(checkCount.incrementAndGet());
   }
 
-  long getProblemCount() {
+  private synchronized void reportProblem(String description) {
+    problemCount++;
+    listener.onProblem(description);
+  }
+
+  synchronized long getProblemCount() {
     return problemCount;
   }
 }

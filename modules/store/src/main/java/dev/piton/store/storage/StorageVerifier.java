@@ -18,26 +18,43 @@ import dev.piton.model.FileListId;
 import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
+import dev.piton.model.ObjectKind;
+import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
-import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
+import dev.piton.store.storage.RecordStreams.KeyRange;
 import dev.piton.store.storage.RecordStreams.KeyValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a checkpoint: that every object matches its id, that every changeset and draft has all of
  * its objects, and that the indexes are those that main's changesets produce. The expected indexes
- * are built in a second database, so memory does not grow with the repository. Not thread-safe.
+ * are built in a second database, so memory does not grow with the repository. It also lists the
+ * trees and drafts that must exist, so that a merge of two scans replaces a random read of each.
+ * The tasks of a stage run in parallel. See journal/store-verification.md.
  */
 public final class StorageVerifier {
-  /** Called on the verifying thread. An exception ends the verification. */
+  /** An exception ends the verification. Only {@link #onProgress} is called concurrently. */
   public interface Listener {
     void onProblem(String description);
 
@@ -49,13 +66,22 @@ public final class StorageVerifier {
 
   private static final byte[] NO_BYTES = {};
 
+  /** Leaves most cores to a store that keeps serving. */
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+
+  /** The number of tasks into which a long scan is split. */
+  private static final int RANGE_COUNT = 16;
+
+  private static final int EVENTS_PER_WRITE = 128;
+
   private final Storage actual;
   private final Storage expected;
   private final ObjectTable objects;
   private final Findings findings;
+  private final LongAdder draftCount = new LongAdder();
+  private final LongAdder objectCount = new LongAdder();
   private long tipSequence;
-  private long draftCount;
-  private long objectCount;
 
   private StorageVerifier(Storage actual, Storage expected, Listener listener) {
     this.actual = actual;
@@ -84,45 +110,125 @@ public final class StorageVerifier {
 
   private Summary verifyAll() {
     findings.runCheck(() -> "the history backlog", actual.getHistory()::indexBacklog);
-    findings.runCheck(() -> "main", this::verifyMain);
-    verifyRecords(Column.MAIN, Keys.DRAFT_PREFIX, this::verifyDraft);
-    verifyRecords(Column.OBJECTS, NO_BYTES, this::verifyObject);
-    verifyRecords(Column.LOOKUPS, Keys.UPLOAD_PREFIX, this::verifyUpload);
-    verifyRecords(Column.LOOKUPS, Keys.IDEMPOTENCY_PREFIX, this::verifyIdempotencyKey);
-    compareIndex(Column.MAIN, Keys.SEQUENCE_PREFIX);
-    compareIndex(Column.HISTORY, NO_BYTES);
-    compareIndex(Column.LOOKUPS, Keys.FILE_TOUCH_PREFIX);
-    compareIndex(Column.LOOKUPS, Keys.GIT_COMMIT_PREFIX);
-    compareIndex(Column.LOOKUPS, Keys.CHUNK_LINK_PREFIX);
-    verifyRecords(Column.DRAFTS, DraftKeys.EVENT_PREFIX, this::replayDraftEvent);
-    compareIndex(Column.DRAFTS, NO_BYTES);
-    verifyRecords(Column.BLAME, NO_BYTES, _ -> {}); // Reading verifies RocksDB's checksums.
-    return new Summary(tipSequence, draftCount, objectCount, findings.getProblemCount());
+    findings.runCheck(() -> "main", this::verifyTip);
+    runStage(listReplayTasks());
+    runStage(listComparisonTasks());
+    compareIndex(Column.LOOKUPS, Keys.CHUNK_LINK_PREFIX); // The scan of the objects produces these.
+    return new Summary(
+        tipSequence, draftCount.sum(), objectCount.sum(), findings.getProblemCount());
   }
 
-  private void verifyMain() {
+  /** These fill {@link #expected}. Those that cannot be split come first. */
+  private List<Runnable> listReplayTasks() {
+    List<Runnable> tasks = new ArrayList<>();
+    tasks.add(this::replayDraftEvents);
+    tasks.add(this::rebuildMainIndexes);
+    tasks.add(() -> verifyRecords(Column.LOOKUPS, Keys.UPLOAD_PREFIX, this::verifyUpload));
+    tasks.add(
+        () -> verifyRecords(Column.LOOKUPS, Keys.IDEMPOTENCY_PREFIX, this::verifyIdempotencyKey));
+    // Reading verifies RocksDB's checksums.
+    tasks.add(() -> verifyRecords(Column.BLAME, NO_BYTES, _ -> {}));
+    IntStream.range(0, RANGE_COUNT)
+        .forEach(rangeIndex -> {
+          tasks.add(() -> replayMainRange(rangeIndex));
+          tasks.add(() -> replayDraftRange(rangeIndex));
+        });
+    return tasks;
+  }
+
+  private List<Runnable> listComparisonTasks() {
+    List<Runnable> tasks = new ArrayList<>();
+    tasks.add(() -> compareIndex(Column.DRAFTS, NO_BYTES));
+    tasks.add(() -> compareIndex(Column.HISTORY, NO_BYTES));
+    tasks.add(() -> compareIndex(Column.MAIN, Keys.SEQUENCE_PREFIX));
+    tasks.add(() -> compareIndex(Column.LOOKUPS, Keys.FILE_TOUCH_PREFIX));
+    tasks.add(() -> compareIndex(Column.LOOKUPS, Keys.GIT_COMMIT_PREFIX));
+    // An object's key is its kind and its digest, whose first byte is uniform.
+    List<byte[]> bounds = new ArrayList<>(List.of(NO_BYTES));
+    for (int kindCode = 1; kindCode <= ObjectKind.values().length; kindCode++) {
+      for (int rangeIndex = 0; rangeIndex < RANGE_COUNT; rangeIndex++) {
+        bounds.add(new byte[] {(byte) kindCode, (byte) (256 * rangeIndex / RANGE_COUNT)});
+      }
+    }
+    for (int index = 0; index < bounds.size(); index++) {
+      KeyRange range =
+          new KeyRange(
+              NO_BYTES,
+              bounds.get(index),
+              index + 1 < bounds.size() ? bounds.get(index + 1) : null);
+      tasks.add(() -> joinRecords(Column.OBJECTS, Column.REFERENCES, range, this::verifyObject));
+    }
+    return tasks;
+  }
+
+  /** Returns once every task has ended. A failure or an interrupt cancels the remaining ones. */
+  private static void runStage(List<Runnable> tasks) {
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(
+            THREAD_COUNT, Thread.ofPlatform().name("piton-verifier-", 0).daemon().factory())) {
+      CompletionService<Boolean> completions = new ExecutorCompletionService<>(threads);
+      tasks.forEach(task -> {
+        var _ = completions.submit(task, true);
+      });
+      try {
+        for (int count = 0; count < tasks.size(); count++) {
+          completions.take().get();
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new CancellationException("the verification was interrupted");
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof RuntimeException failure
+            ? failure
+            : new IllegalStateException("a verification task failed", e);
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private void verifyTip() {
     Tip tip = actual.getMain().readTip();
     tipSequence = tip.sequence();
-    long indexedSequence = actual.getReferences().readCursor().sequence();
-    LongStream.rangeClosed(1, tipSequence)
-        .forEach(sequence ->
-            findings.runCheck(
-                () -> "sequence " + sequence,
-                () -> verifyLanded(sequence, sequence <= indexedSequence)));
     ChangesetId id = actual.getMain().readChangesetId(tipSequence);
     requireEqual("tip", tip, Tip.of(id, objects.readChangeset(id)));
   }
 
-  private void verifyLanded(long sequence, boolean isIndexed) {
+  /** In sequence order, because a path's last touch is overwritten. */
+  private void rebuildMainIndexes() {
+    WriteBuffer buffer = expected.createBuffer();
+    verifySequences(
+        0,
+        tipSequence,
+        sequence -> {
+          buffer.spillIfLarge();
+          ChangesetId id = actual.getMain().readChangesetId(sequence);
+          expected.getMain().addSequence(buffer, sequence, id);
+          Changeset changeset = objects.readChangeset(id);
+          expected.getGitCommits().addChangeset(buffer, changeset);
+          expected
+              .getHistory()
+              .addChangeset(buffer, sequence, changeset.files().iterateFiles(objects::readObject));
+        });
+    buffer.writeRecords();
+  }
+
+  private void replayMainRange(int rangeIndex) {
+    runReplay(
+        "main",
+        replay -> {
+          long indexedSequence = actual.getReferences().readCursor().sequence();
+          verifySequences(
+              tipSequence * rangeIndex / RANGE_COUNT,
+              tipSequence * (rangeIndex + 1) / RANGE_COUNT,
+              sequence -> verifyLanded(replay, sequence, sequence <= indexedSequence));
+        });
+  }
+
+  private void verifyLanded(ChangesetReplay replay, long sequence, boolean isIndexed) {
     ChangesetId id = actual.getMain().readChangesetId(sequence);
-    writeExpected(buffer -> expected.getMain().addSequence(buffer, sequence, id));
     Changeset changeset = objects.readChangeset(id);
     requireEqual("sequence", changeset.sequence(), sequence);
-    writeExpected(buffer ->
-        expected
-            .getHistory()
-            .addChangeset(buffer, sequence, changeset.files().iterateFiles(objects::readObject)));
-    writeExpected(buffer -> expected.getGitCommits().addChangeset(buffer, changeset));
     ChangesetId draft = changeset.description().draft();
     if (draft != null) {
       findings.runCheck(
@@ -130,19 +236,63 @@ public final class StorageVerifier {
           () -> requireEqual("landed_as", actual.getDrafts().readRow(draft).landedAs(), id));
     }
     requireEqual("parent", changeset.parent(), actual.getMain().readChangesetId(sequence - 1));
-    verifyContent(id, changeset, isIndexed);
+    replay.verifyContent(id, changeset, isIndexed);
   }
 
-  private void verifyDraft(KeyValue record) {
-    ChangesetId id = new Decoder(record.value()).readChangesetId();
-    writeExpected(buffer -> buffer.addRecord(Column.REFERENCES, id.toKey(), NO_BYTES));
-    boolean isIndexed =
-        Keys.decodeNumber(record.key()) <= actual.getReferences().readCursor().draftIndex();
-    verifyContent(id, objects.readChangeset(id), isIndexed);
+  private void replayDraftRange(int rangeIndex) {
+    runReplay(
+        "the list of drafts",
+        replay -> {
+          long indexedLogIndex = actual.getReferences().readCursor().draftIndex();
+          long rangeSize = actual.getMain().readAppliedIndex() / RANGE_COUNT;
+          KeyRange range =
+              new KeyRange(
+                  Keys.DRAFT_PREFIX,
+                  Keys.encodeDraft(rangeSize * rangeIndex),
+                  rangeIndex + 1 < RANGE_COUNT
+                      ? Keys.encodeDraft(rangeSize * (rangeIndex + 1))
+                      : null);
+          verifyRecords(
+              Column.MAIN,
+              range,
+              record -> {
+                ChangesetId id = new Decoder(record.value()).readChangesetId();
+                replay.requireObject(id);
+                replay.verifyContent(
+                    id,
+                    objects.readChangeset(id),
+                    Keys.decodeNumber(record.key()) <= indexedLogIndex);
+              });
+        });
+  }
+
+  private void runReplay(String subject, Consumer<ChangesetReplay> task) {
+    WriteBuffer buffer = expected.createBuffer();
+    findings.runCheck(
+        () -> subject, () -> task.accept(new ChangesetReplay(actual, buffer, findings)));
+    buffer.writeRecords();
   }
 
   /** The events, with each draft's change id and landed changeset, determine the whole index. */
-  private void replayDraftEvent(KeyValue record) {
+  private void replayDraftEvents() {
+    findings.runCheck(
+        () -> describeColumn(Column.DRAFTS),
+        () ->
+            RecordStreams.streamRecords(actual.getDatabase(), Column.DRAFTS, DraftKeys.EVENT_PREFIX)
+                .gather(Gatherers.windowFixed(EVENTS_PER_WRITE))
+                .forEach(records ->
+                    DraftMigration.writeEntry(
+                        expected,
+                        0,
+                        writer ->
+                            records.forEach(record ->
+                                checkRecord(
+                                    Column.DRAFTS,
+                                    record.key(),
+                                    () -> replayDraftEvent(record, writer))))));
+  }
+
+  private void replayDraftEvent(KeyValue record, DraftIndexWriter writer) {
     DraftIndex.Event event = DraftIndex.Event.decode(record);
     DraftIndex.Row row = actual.getDrafts().readRow(event.number());
     ChangesetId landedAs = event.state() == DraftState.LANDED ? row.landedAs() : null;
@@ -152,71 +302,41 @@ public final class StorageVerifier {
           landedAs == null ? null : objects.readChangeset(landedAs).description().draft(),
           row.id());
     }
-    DraftMigration.writeEntry(
-        expected,
-        0,
-        writer -> {
-          writer.setNextEventId(event.id());
-          if (event.state() == DraftState.OPEN) {
-            writer.addDraft(
-                row.id(), objects.readChangeset(row.id()), row.change(), objects::readObject);
-          } else {
-            writer.setState(row.id(), event.state(), landedAs);
-          }
-        });
-  }
-
-  /** Checks what a changeset adds to its parent. By induction, all of its checkout then exists. */
-  private void verifyContent(ChangesetId id, Changeset changeset, boolean isIndexed) {
-    Consumer<ObjectId> indexCheck =
-        reference ->
-            Decoder.check(
-                !isIndexed || actual.getReferences().isReferenced(reference),
-                "the reference index lacks " + reference.describe());
-    ReferenceIndex.visitReferences(
-        objects,
-        changeset,
-        blob ->
-            findings.runCheck(
-                id::describe,
-                () -> {
-                  verifyBlob(blob);
-                  indexCheck.accept(blob.id());
-                }),
-        indexCheck);
-    TreeId root =
-        TreeEditor.applyChanges(
-            objects,
-            objects.readChangeset(requireNonNull(changeset.parent())).root(),
-            changeset.files().iterateFiles(objects::readObject),
-            (tree, _) -> findings.runCheck(id::describe, () -> objects.readObject(tree.id())));
-    requireEqual("root", changeset.root(), root);
-  }
-
-  private void verifyBlob(BlobRef blob) {
-    StoredObject first = objects.readObject(blob.getFirstObject());
-    long sizeBytes =
-        blob.manifest() == null ? first.getSizeBytes() : Manifest.decode(first).sizeBytes();
-    requireEqual(blob.id().describe() + " has size_bytes", sizeBytes, blob.sizeBytes());
-  }
-
-  /** An unreferenced tree or page may refer to absent objects: nothing leads a reader to it. */
-  private void verifyObject(KeyValue record) {
-    objectCount++;
-    StoredObject object = new StoredObject(ObjectId.fromKey(record.key(), 0), record.value());
-    switch (object.id()) {
-      case BlobId _ -> object.decode();
-      case TreeId _ -> Tree.decode(object);
-      case FileListId _ -> FileList.decode(object);
-      case ManifestId _ -> verifyManifest(object);
-      case ChangesetId id -> verifyListed(id, Changeset.decode(object));
+    writer.setNextEventId(event.id());
+    if (event.state() == DraftState.OPEN) {
+      writer.addDraft(row.id(), objects.readChangeset(row.id()), row.change(), objects::readObject);
+    } else {
+      writer.setState(row.id(), event.state(), landedAs);
     }
   }
 
-  private void verifyListed(ChangesetId id, Changeset changeset) {
+  /**
+   * An unreferenced tree or page may refer to absent objects: nothing leads a reader to it. A tree
+   * that the replay produced is well-formed if it matches its id.
+   */
+  private void verifyObject(byte[] key, byte @Nullable [] value, byte @Nullable [] requirement) {
+    ObjectId id = ObjectId.fromKey(key, 0);
+    if (value == null) {
+      throw PitonException.notFound(id.describe() + " does not exist");
+    }
+    objectCount.increment();
+    StoredObject object = new StoredObject(id, value);
+    boolean isRequired = requirement != null;
+    switch (id) {
+      case BlobId _ -> object.decode();
+      case TreeId _ when isRequired -> object.decode();
+      case TreeId _ -> Tree.decode(object);
+      case FileListId _ -> FileList.decode(object);
+      case ManifestId _ -> verifyManifest(object);
+      case ChangesetId changesetId ->
+          verifyListed(changesetId, Changeset.decode(object), isRequired);
+    }
+  }
+
+  private void verifyListed(ChangesetId id, Changeset changeset, boolean isListedDraft) {
     if (changeset.isDraft()) {
-      draftCount++;
-      Decoder.check(expected.getReferences().isReferenced(id), "the list of drafts lacks it");
+      draftCount.increment();
+      Decoder.check(isListedDraft, "the list of drafts lacks it");
     } else {
       requireEqual(
           "main has changeset",
@@ -227,7 +347,9 @@ public final class StorageVerifier {
 
   private void verifyManifest(StoredObject object) {
     Manifest manifest = Manifest.decode(object);
-    writeExpected(buffer -> UploadTable.addRecords(buffer, object, 0));
+    WriteBuffer buffer = expected.createBuffer();
+    UploadTable.addRecords(buffer, object, 0);
+    buffer.writeRecords();
     MessageDigest hasher = Digest.createHasher();
     for (BlobId chunk : manifest.chunks()) {
       findings.runCheck(
@@ -249,7 +371,7 @@ public final class StorageVerifier {
       objects.readObject(upload.id());
     } else {
       requireEqual("blob", blob.id(), upload.id());
-      verifyBlob(blob);
+      ChangesetReplay.verifyBlob(objects, blob);
     }
   }
 
@@ -260,46 +382,57 @@ public final class StorageVerifier {
         sequence > 0 && sequence <= tipSequence, "sequence=" + sequence + " is not on main");
   }
 
-  /** Reports the records that are wrong or that main does not produce, then the missing ones. */
   private void compareIndex(Column column, byte[] prefix) {
-    verifyRecords(
+    joinRecords(
         column,
-        prefix,
-        record -> {
-          byte[] value = expected.getDatabase().readValue(column, record.key());
-          Decoder.check(value != null, "no changeset or manifest produces this record");
-          Decoder.check(Arrays.equals(value, record.value()), "the record has a wrong value");
+        column,
+        KeyRange.ofPrefix(prefix),
+        (_, actualValue, expectedValue) -> {
+          Decoder.check(actualValue != null, "the record is missing");
+          Decoder.check(expectedValue != null, "no changeset or manifest produces this record");
+          Decoder.check(Arrays.equals(actualValue, expectedValue), "the record has a wrong value");
         });
-    checkRecords(
-        expected,
-        column,
-        prefix,
-        record ->
-            Decoder.check(
-                actual.getDatabase().readValue(column, record.key()) != null,
-                "the record is missing"));
+  }
+
+  private void joinRecords(
+      Column actualColumn, Column expectedColumn, KeyRange range, RecordStreams.Joiner check) {
+    findings.runCheck(
+        () -> describeColumn(actualColumn),
+        () ->
+            RecordStreams.joinRecords(
+                RecordStreams.streamRecords(actual.getDatabase(), actualColumn, range),
+                RecordStreams.streamRecords(expected.getDatabase(), expectedColumn, range),
+                (key, actualValue, expectedValue) ->
+                    checkRecord(
+                        actualColumn,
+                        key,
+                        () -> check.acceptKey(key, actualValue, expectedValue))));
+  }
+
+  private void verifySequences(long afterSequence, long throughSequence, LongConsumer check) {
+    LongStream.rangeClosed(afterSequence + 1, throughSequence)
+        .forEach(sequence ->
+            findings.runCheck(() -> "sequence " + sequence, () -> check.accept(sequence)));
   }
 
   private void verifyRecords(Column column, byte[] prefix, Consumer<KeyValue> check) {
-    checkRecords(actual, column, prefix, check);
+    verifyRecords(column, KeyRange.ofPrefix(prefix), check);
   }
 
-  private void checkRecords(
-      Storage storage, Column column, byte[] prefix, Consumer<KeyValue> check) {
-    String name = "column=" + new String(column.getFamilyName(), UTF_8);
+  private void verifyRecords(Column column, KeyRange range, Consumer<KeyValue> check) {
     findings.runCheck(
-        () -> name,
+        () -> describeColumn(column),
         () ->
-            RecordStreams.streamRecords(storage.getDatabase(), column, prefix)
-                .forEach(record ->
-                    findings.runCheck(
-                        () -> name + " key=" + HexFormat.of().formatHex(record.key()),
-                        () -> check.accept(record))));
+            RecordStreams.streamRecords(actual.getDatabase(), column, range)
+                .forEach(record -> checkRecord(column, record.key(), () -> check.accept(record))));
   }
 
-  private void writeExpected(Consumer<WriteBuffer> filler) {
-    WriteBuffer buffer = expected.createBuffer();
-    filler.accept(buffer);
-    buffer.writeRecords();
+  private void checkRecord(Column column, byte[] key, Runnable check) {
+    findings.runCheck(
+        () -> describeColumn(column) + " key=" + HexFormat.of().formatHex(key), check);
+  }
+
+  private static String describeColumn(Column column) {
+    return "column=" + new String(column.getFamilyName(), UTF_8);
   }
 }
