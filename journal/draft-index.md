@@ -73,11 +73,25 @@ these runs show no loss but do not prove that bound.
 | First release | 3,018 (61), 2,509 (67), 2,768 (70) | 1,065 (78), 854 (89), 1,052 (58) |
 | With the index | 3,056 (78), 3,533 (76), 4,120 (44) | 968 (59), 1,109 (54), 990 (34) |
 
-The rate with a million drafts present is open, and may be a loss. One store of the first release averaged 3,326 drafts a second (90% landed) while it
-grew from 250,000 to a million, at load averages between about 25 and 170. Migrated and restarted, the same store took 2,023 (76) and 1,796 (72).
-Landing every draft, it took 1,504 (103), 1,681 (79) and 1,311 (106), alternating with 2,385 (107), 3,526 (92) and 943 (99) on an empty store of
-the first release. Size, cache state and load all differ, so the index's share is unknown. The comparison needs two copies of one store on an
-idle machine. `verify` of that store was stopped unfinished after 14 minutes.
+A million drafts first looked like a loss: 3,326 a second while one store grew, against 1,796 and 2,023 after its migration. The load
+differed between those runs, and on an idle machine the loss is small. The control has as long a main, so that the size of the tree is not
+charged to the drafts. One store each, on tmpfs, in the order of the runs:
+
+| Per second | A million direct lands, and 33,000 drafts | A million drafts |
+|---|---|---|
+| 100,000 changes | 14,799, 14,320, 13,194 | 14,029, 13,794, 13,920 |
+| 50,000 drafts, each created and landed | 5,848, 5,975, 5,585 | 5,500, 5,266, 5,380 |
+
+The medians differ by 3% and 8%, and the worst pair by 12%. Each run adds 75,000 drafts to its store, warm-up included. While the store grew
+from 400,000 drafts to a million, each 100,000 ran at 5,494 to 5,999 a second, with no decline. No code changed for this.
+
+The same comparison with three stores each on one disk was stopped after 12 minutes, before both had been filled, and gave no figure.
+
+## Pages with many paths
+
+The p99 above 50 ms came from the load too: idle, the worst p99 of 14 queries is 39 ms. One adverse query did find a fault. Every path
+read 64 postings ahead, so 400 busy paths used up the step budget before the first draft, and each page had one draft. The paths now
+share 2,048 postings of read-ahead, and that page has 100 drafts in 13 ms.
 
 ## A queue on a real repository
 

@@ -21,11 +21,32 @@ Each changeset is checked only for what it adds to its parent: its blobs, and th
 By induction every checkout is complete, with no visited set. The indexes are rebuilt by the code that writes them, so the
 verifier needed one line when history indexing moved to the background. For the same reason it cannot find a bug in that code.
 
-The work runs on a platform thread. A virtual thread that never blocks would hold one of a small store's two carriers.
+The work runs on platform threads. A virtual thread that never blocks would hold one of a small store's two carriers.
 
-## Measurement
+## A million drafts
 
-One run, on a shared machine with a load average near 150, and a warm page cache. The repository was Apache Maven's:
+A store with a million drafts had not been verified after 14 minutes. Nothing was quadratic. At 100,000 drafts, 69% of the profile was
+RocksDB's point reads, on one thread. A changeset has about six trees, and each was read three times and parsed twice: for its presence, as
+the next changeset's parent, and in the scan of all objects. Every index record was also looked up in both databases.
+
+- The replay keeps the trees that it has just produced, and only lists their ids in the second database. The scan of the objects merges with
+  that list, and does not parse a tree that the replay produced.
+- Indexes are compared by a merge of two scans, and draft events are replayed 128 to a write.
+- Ranges of changesets, drafts and objects are checked on a quarter of the cores.
+
+| Store | Machine | Time | CPU time |
+|---|---|---|---|
+| 100,000 drafts, 0.8 GB, before | Shared, load average about 50 | Unfinished at a timeout of 200 s | |
+| The same, after, on 3 threads | Shared, load average about 80 | 103 s | 93 s |
+| 1,225,200 drafts, 1,632,472 changesets, 20.8 million objects, 14 GB on tmpfs, after, on 8 threads | Idle, 32 cores | 163 s | 1,429 s, with the store's compaction and blame |
+
+Each is one run, and the three changes were not timed separately. In the last, the store's resident memory rose from 2.0 to at most 3.0 GiB,
+with a heap limit of 1 GiB. Point reads are still 55% of the profile: changesets, index rows, and the parent trees of drafts. Replaying each
+draft directly after its base would remove the last kind, but needs the drafts sorted by base, and was not built.
+
+## The first measurement
+
+One run on one thread, on a shared machine with a load average near 150, and a warm page cache. The repository was Apache Maven's:
 13,316 changesets, 261,666 objects, a 305 MB database.
 
 | Time | The store's CPU time | Growth of its peak resident memory | Problems |
