@@ -14,7 +14,7 @@
 static const char *const DAEMON_COMMANDS[] = {"checkout", "cat",  "blame",  "ls",     "log",
                                               "show",     "grep", "diff",   "watch",  "status",
                                               "commit",   "land", "update", "rebase", "revert",
-                                              "add",      "discard"};
+                                              "add",      "discard", "drafts", "abandon"};
 
 /* Paths whose meaning depends on the process that opens them. */
 static const char *const PROCESS_PATHS[] = {"/dev/fd/", "/dev/std", "/dev/tty", "/proc/"};

@@ -121,8 +121,10 @@ public final class Daemon {
       if (channel.getOption(ExtendedSocketOptions.SO_PEERCRED).user().equals(owner)) {
         LauncherConnection connection = new LauncherConnection(channel);
         LauncherRequest request = connection.readRequest();
-        CommandGroup group =
-            request.arguments().getFirst().equals("watch") ? watches : shortCommands;
+        boolean isWatch =
+            request.arguments().getFirst().equals("watch")
+                || request.arguments().contains("--watch");
+        CommandGroup group = isWatch ? watches : shortCommands;
         // A launcher whose connection is closed here starts a JVM of its own at once.
         if (request.key() == key && group.tryAddCommand()) {
           try {

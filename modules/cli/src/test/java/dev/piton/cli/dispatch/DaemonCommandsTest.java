@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class DaemonCommandsTest {
   /** A command that the launcher does not list starts a JVM each time. */
   @Test
-  void launcherRelaysEveryReadAndWorkspaceCommand() throws IOException {
+  void launcherRelaysEveryReadReviewAndWorkspaceCommand() throws IOException {
     String source = Files.readString(Path.of("../../launcher/main.c"));
     int start = source.indexOf("DAEMON_COMMANDS[]");
     List<String> relayed =
@@ -30,7 +30,7 @@ class DaemonCommandsTest {
                 .get()
                 .getClass()
                 .getPackageName()
-                .matches(".*\\.(read|workspace)"))
+                .matches(".*\\.(read|review|workspace)"))
         .isSubsetOf(relayed);
   }
 }
