@@ -34,7 +34,7 @@ Two things were not merged:
 | Option | Outcome |
 |---|---|
 | A time namespace | Not built. Its offsets cannot change once a process has entered it |
-| Preloading `clock_gettime` | Not sufficient. The default lookup of the foreign function API calls `dlsym` on a library that links libc, which searches that library's dependencies and not the preloaded ones |
+| Preloading `clock_gettime` | Not sufficient: it moved `System.nanoTime` and left `RawClock` unchanged. The default lookup of the foreign function API calls `dlsym` on a library that links libc, which searches that library's dependencies and not the preloaded ones |
 | Preloading `dlsym` as well | Chosen. `FaultyClockTest` reads `RawClock` in a JVM with the library |
 
 The JVM's timed waits have absolute deadlines, so the library converts those too. Otherwise every wait after a freeze would return at once, and its
