@@ -10,6 +10,7 @@ import dev.piton.cache.fetch.BundleCollector;
 import dev.piton.cache.fetch.ColdPathPredictor;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ClockMemory;
+import dev.piton.cache.objects.DecodedBlobs;
 import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.SharedObjectPool;
 import dev.piton.cache.tip.SchedulePoller;
@@ -26,16 +27,22 @@ import java.util.function.Function;
  * main ask the region for the objects that its jobs need next. Thread-safe.
  */
 public final class HostCache extends CacheRepository {
+  private final DecodedBlobs decodedBlobs;
   private final TipPoller poller;
   private final Thread pollThread;
 
-  private HostCache(Repository upstreamRepository, ObjectCache objects, CacheOptions options) {
+  private HostCache(
+      Repository upstreamRepository,
+      ObjectCache objects,
+      DecodedBlobs decodedBlobs,
+      CacheOptions options) {
     super(
         upstreamRepository,
         objects,
         new ColdPathPredictor(objects),
         options.memoryBytes(),
         options.region());
+    this.decodedBlobs = decodedBlobs;
     poller = new TipPoller(upstream, tips);
     pollThread =
         Thread.ofVirtual().name("schedule-poller").start(SchedulePoller.ofHost(follower, tips));
@@ -43,23 +50,27 @@ public final class HostCache extends CacheRepository {
 
   /** Makes no request. Closing the cache does not close {@code upstream}. */
   public static HostCache open(Repository upstream, CacheOptions options) {
-    return create(upstream, options, CachedObject::verify);
+    DecodedBlobs decodedBlobs = new DecodedBlobs();
+    return create(upstream, options, decodedBlobs, decodedBlobs::verifyObject);
   }
 
   /** Opens one of many caches in this process, which share {@code pool}. */
   public static HostCache open(Repository upstream, CacheOptions options, SharedObjectPool pool) {
-    return create(upstream, options, pool::verifyObject);
+    return create(upstream, options, new DecodedBlobs(), pool::verifyObject);
   }
 
   private static HostCache create(
-      Repository upstream, CacheOptions options, Function<StoredObject, CachedObject> verifier) {
+      Repository upstream,
+      CacheOptions options,
+      DecodedBlobs decodedBlobs,
+      Function<StoredObject, CachedObject> verifier) {
     ObjectCache objects =
         new ObjectCache(
             new ClockMemory(options.memoryBytes()),
             options.diskDirectory(),
             options.diskBytes(),
             verifier);
-    return new HostCache(upstream, objects, options);
+    return new HostCache(upstream, objects, decodedBlobs, options);
   }
 
   @Override
@@ -86,6 +97,12 @@ public final class HostCache extends CacheRepository {
       }
     }
     return new MainRequest(reads);
+  }
+
+  @Override
+  public byte[] decodeContent(StoredObject object) {
+    byte[] content = decodedBlobs.takeContent(object.id());
+    return content != null ? content : super.decodeContent(object);
   }
 
   @Override
