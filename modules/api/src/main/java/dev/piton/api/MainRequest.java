@@ -1,6 +1,5 @@
 package dev.piton.api;
 
-import dev.piton.api.visibility.Horizon;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;

@@ -1,6 +1,5 @@
 package dev.piton.api;
 
-import dev.piton.api.visibility.Schedule;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.StoredObject;

@@ -2,7 +2,7 @@ package dev.piton.server;
 
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
-import dev.piton.api.visibility.VisibilityPolicy;
+import dev.piton.api.VisibilityPolicy;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;

@@ -3,7 +3,7 @@ package dev.piton.store;
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
-import dev.piton.api.visibility.VisibilityPolicy;
+import dev.piton.api.VisibilityPolicy;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;

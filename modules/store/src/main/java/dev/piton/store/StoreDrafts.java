@@ -90,7 +90,13 @@ final class StoreDrafts implements DraftService {
       Function<Repository, ChangesetId> remoteWrite) {
     caller.checkCanWrite();
     return router.routeRepeatable(
-        () -> writer.createDraft(caller, change, isListed),
+        () -> {
+          ChangesetId draft = writer.createDraft(caller, change, isListed);
+          if (DraftWriter.dependsOnMain(change)) {
+            visibleMain.awaitStoredStateVisible();
+          }
+          return draft;
+        },
         remoteWrite,
         Deadline.after(DraftWriter.computeTimeout(change)));
   }

@@ -1,6 +1,6 @@
 package dev.piton.store;
 
-import dev.piton.api.visibility.VisibilityPolicy;
+import dev.piton.api.VisibilityPolicy;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 

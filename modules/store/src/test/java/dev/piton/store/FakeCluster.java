@@ -2,7 +2,7 @@ package dev.piton.store;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.visibility.VisibilityPolicy;
+import dev.piton.api.VisibilityPolicy;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.ConsensusException.Reason;

@@ -3,7 +3,7 @@ package dev.piton.store;
 import static dev.piton.testing.Conditions.waitUntil;
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.visibility.VisibilityPolicy;
+import dev.piton.api.VisibilityPolicy;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;

@@ -10,6 +10,7 @@ import static dev.piton.store.Lands.startLand;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Change;
 import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftService;
@@ -20,12 +21,13 @@ import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
-import dev.piton.api.visibility.VisibilityPolicy;
+import dev.piton.api.VisibilityPolicy;
 import dev.piton.io.RawClock;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -44,7 +46,9 @@ class ScheduledVisibilityTest extends ClusterTestBase {
 
   @Test
   void noResponseRevealsABatchBeforeItsVisibilityTime() {
-    ChangesetId draft = store.createDraft(ADMIN, createChange(GENESIS, writeText("f", "1")));
+    ChangesetId draft =
+        store.createDraft(
+            ADMIN, createChange(GENESIS, writeText("f", "1"), writeText("[id]", "1")));
     LandRequest request = new LandRequest.OfDraft("key", draft);
     setPolicy(POLICY);
     Store follower = cluster.getStore(1);
@@ -66,6 +70,14 @@ class ScheduledVisibilityTest extends ClusterTestBase {
                 ErrorCode.INVALID_REQUEST,
                 () -> follower.getDrafts().updateDrafts(ADMIN, new DraftUpdate.Abandon(draft)))));
     Map<String, CompletableFuture<Long>> reads = new HashMap<>();
+    Change guarded =
+        new Change(
+            GENESIS,
+            InMemoryRepository.AUTHOR,
+            "guarded",
+            List.of(writeText("g", "1")),
+            List.of(RepositoryPath.of("[id]")));
+    reads.put("required path", startTimed(() -> follower.getDrafts().stageDraft(ADMIN, guarded)));
     for (Store replica : List.of(store, follower)) {
       DraftService drafts = replica.getDrafts();
       Map.<String, Runnable>of(

@@ -1,5 +1,6 @@
 package dev.piton.api.visibility;
 
+import dev.piton.api.Horizon;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

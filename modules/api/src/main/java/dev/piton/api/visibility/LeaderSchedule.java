@@ -1,6 +1,10 @@
 package dev.piton.api.visibility;
 
+import dev.piton.api.Horizon;
+import dev.piton.api.Schedule;
+import dev.piton.api.TimedTip;
 import dev.piton.api.Tip;
+import dev.piton.api.VisibilityPolicy;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;

@@ -1,5 +1,6 @@
 package dev.piton.api.visibility;
 
+import dev.piton.api.VisibilityPolicy;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 

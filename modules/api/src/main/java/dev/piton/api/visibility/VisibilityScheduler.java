@@ -1,6 +1,9 @@
 package dev.piton.api.visibility;
 
+import dev.piton.api.Horizon;
+import dev.piton.api.Schedule;
 import dev.piton.api.Tip;
+import dev.piton.api.VisibilityPolicy;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

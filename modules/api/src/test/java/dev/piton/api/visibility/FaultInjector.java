@@ -2,6 +2,7 @@ package dev.piton.api.visibility;
 
 import static dev.piton.api.visibility.Fixtures.convertMillis;
 
+import dev.piton.api.VisibilityPolicy;
 import java.util.List;
 
 /** Injects faults at random times. */

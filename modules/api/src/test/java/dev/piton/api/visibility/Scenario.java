@@ -2,6 +2,7 @@ package dev.piton.api.visibility;
 
 import static dev.piton.api.visibility.Fixtures.convertMillis;
 
+import dev.piton.api.VisibilityPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

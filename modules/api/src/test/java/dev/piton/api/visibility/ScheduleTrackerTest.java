@@ -4,6 +4,10 @@ import static dev.piton.api.visibility.Fixtures.convertMillis;
 import static dev.piton.api.visibility.Fixtures.createTip;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Horizon;
+import dev.piton.api.Schedule;
+import dev.piton.api.TimedTip;
+import dev.piton.api.VisibilityPolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

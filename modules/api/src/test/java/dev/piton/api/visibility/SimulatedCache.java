@@ -2,6 +2,9 @@ package dev.piton.api.visibility;
 
 import static dev.piton.api.visibility.Fixtures.convertMillis;
 
+import dev.piton.api.Horizon;
+import dev.piton.api.Schedule;
+import dev.piton.api.TimedTip;
 import dev.piton.api.Tip;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.piton.api.visibility;
 
+import dev.piton.api.Horizon;
+import dev.piton.api.Schedule;
 import dev.piton.api.Tip;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

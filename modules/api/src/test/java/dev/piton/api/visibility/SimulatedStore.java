@@ -2,7 +2,10 @@ package dev.piton.api.visibility;
 
 import static dev.piton.api.visibility.Fixtures.convertMillis;
 
+import dev.piton.api.Horizon;
+import dev.piton.api.Schedule;
 import dev.piton.api.Tip;
+import dev.piton.api.VisibilityPolicy;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,10 @@ import static dev.piton.api.visibility.Fixtures.createTip;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Horizon;
+import dev.piton.api.Schedule;
+import dev.piton.api.TimedTip;
+import dev.piton.api.VisibilityPolicy;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import java.util.List;

@@ -4,7 +4,11 @@ import static dev.piton.api.visibility.Fixtures.createTip;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Horizon;
+import dev.piton.api.Schedule;
+import dev.piton.api.TimedTip;
 import dev.piton.api.Tip;
+import dev.piton.api.VisibilityPolicy;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -1,11 +1,11 @@
 package dev.piton.cache.tip;
 
+import dev.piton.api.Horizon;
 import dev.piton.api.MainRequest;
+import dev.piton.api.TimedTip;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
-import dev.piton.api.visibility.Horizon;
 import dev.piton.api.visibility.ScheduleTracker;
-import dev.piton.api.visibility.TimedTip;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 

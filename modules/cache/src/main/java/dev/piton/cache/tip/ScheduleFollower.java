@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.ClockWait;
 import dev.piton.api.Deadline;
+import dev.piton.api.Horizon;
 import dev.piton.api.MainRequest;
+import dev.piton.api.Schedule;
+import dev.piton.api.TimedTip;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
-import dev.piton.api.visibility.Horizon;
-import dev.piton.api.visibility.Schedule;
 import dev.piton.api.visibility.ScheduleTracker;
-import dev.piton.api.visibility.TimedTip;
 import dev.piton.cache.upstream.Upstream;
 import java.time.Duration;
 import java.util.OptionalLong;

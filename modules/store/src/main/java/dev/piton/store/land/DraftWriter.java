@@ -44,6 +44,11 @@ public final class DraftWriter {
     this.admission = admission;
   }
 
+  /** Returns whether accepting {@code change} can depend on main beyond its base. */
+  public static boolean dependsOnMain(Change change) {
+    return change.requireUnchanged().stream().anyMatch(WriteRules::hasPatternSyntax);
+  }
+
   /** Throws TOO_LARGE for a change with too many directories. */
   public static Duration computeTimeout(Change change) {
     return Admission.computeTimeout(ChangeSize.measureChange(change).getWeight());

@@ -63,7 +63,7 @@ final class WriteRules {
   void checkRequiredPaths(
       List<RepositoryPath> requiredPaths, TreeId root, List<RepositoryPath> ownPaths, Tip tip) {
     for (RepositoryPath path : requiredPaths) {
-      if (PATTERN_SYNTAX.matcher(path.toString()).find()
+      if (hasPatternSyntax(path)
           && storage.getObjects().findValue(root, path) == null
           && !SortedPaths.hasOverlap(ownPaths, path)
           && storage
@@ -76,5 +76,9 @@ final class WriteRules {
                 + " does not exist and looks like a pattern; name a file or a directory exactly");
       }
     }
+  }
+
+  static boolean hasPatternSyntax(RepositoryPath path) {
+    return PATTERN_SYNTAX.matcher(path.toString()).find();
   }
 }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Tip;
+import dev.piton.api.VisibilityPolicy;
 import dev.piton.api.visibility.PolicyRecord;
-import dev.piton.api.visibility.VisibilityPolicy;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.model.Changeset;

@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.ClockWait;
 import dev.piton.api.Deadline;
+import dev.piton.api.Horizon;
 import dev.piton.api.MainRequest;
 import dev.piton.api.MainUnavailableException;
+import dev.piton.api.Schedule;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
-import dev.piton.api.visibility.Horizon;
+import dev.piton.api.VisibilityPolicy;
 import dev.piton.api.visibility.PolicyRecord;
-import dev.piton.api.visibility.Schedule;
-import dev.piton.api.visibility.VisibilityPolicy;
 import dev.piton.api.visibility.VisibilityScheduler;
 import dev.piton.io.RawClock;
 import dev.piton.model.PitonException;

@@ -1,6 +1,8 @@
 package dev.piton.sim.local;
 
+import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.Schedule;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
@@ -180,6 +182,21 @@ public final class LocalSimulation {
         heapBytes);
   }
 
+  /** Comes after the waits for an idle cluster, which polling region caches never are. */
+  private void enableLocalReads(PitonClient stores, Map<Integer, Duration> minRoundTrips)
+      throws IOException, InterruptedException {
+    for (LocalNode store : cluster.getNodes(Role.STORE)) {
+      cluster.updateConfig(store.name(), config -> config.withMinRoundTrips(minRoundTrips));
+    }
+    Tasks.retryTransient(() -> {
+      Schedule schedule = stores.readMain(MainRequest.TIP_ONLY).schedule();
+      if (schedule == null) {
+        throw PitonException.unavailable("the leader has not reloaded its regions");
+      }
+      return schedule;
+    });
+  }
+
   private void runCluster(ClusterWiring wiring, HistoryWriter history, String branch)
       throws IOException, InterruptedException {
     progress.accept("Starting " + nodes.size() + " nodes");
@@ -187,7 +204,7 @@ public final class LocalSimulation {
         new StoreMembership(cluster, nodes.subList(0, options.storeCount()), spareStores);
     Map<Integer, Duration> minRoundTrips = options.localReads().getMinRoundTrips(options.delays());
     if (usesLocalReads(options, summary)) {
-      // Without the delays, the declaration would be false during the import and the warm-up.
+      // Without the delays, a declaration would be false before the replay.
       wiring.network().setRegionDelays(options.delays());
       setup.put(
           "local_reads",
@@ -195,11 +212,6 @@ public final class LocalSimulation {
               .formatted(
                   options.localReads().isEnabled() ? "on" : "off",
                   minRoundTrips.values().stream().map(Duration::toMillis).toList()));
-    }
-    if (options.localReads().isEnabled()) {
-      for (LocalNode store : cluster.getNodes(Role.STORE)) {
-        cluster.updateConfig(store.name(), config -> config.withMinRoundTrips(minRoundTrips));
-      }
     }
     for (NodeProcess node : nodes) {
       node.startIfStopped();
@@ -242,6 +254,10 @@ public final class LocalSimulation {
       runner.prepareHosts(fleet.getHosts(), 0);
       warmUp(runner, fleet, wiring.network());
       fixture.waitUntilIdle(COMPILATION_TIMEOUT);
+      if (options.localReads().isEnabled()) {
+        enableLocalReads(stores, minRoundTrips);
+        runner.prepareHosts(fleet.getHosts(), 0);
+      }
       runner.skipChangesets(importedCount, Tasks.retryTransient(stores::readMain).sequence());
       runner.prepareHosts(fleet.getHosts(), summary.getMaxLag());
       Duration maxP99 = options.maxRateP99();

@@ -213,7 +213,7 @@ public final class Benchmark {
       piton =
           createLandSections(stores)
               .measureRate(
-                  writerCount, options.landDuration(), List.of(stores.openClient(cacheUrl)));
+                  writerCount, options.landDuration(), null, List.of(stores.openClient(cacheUrl)));
     }
     double landCount = requireNonNull(piton.details().get(LandSections.CHECKED_LANDS));
     piton.details().put("disk_bytes_per_land", (measureDatabaseBytes() - startBytes) / landCount);

@@ -42,10 +42,10 @@ public record BenchmarkOptions(
   static void checkLoad(Duration duration, Duration landDuration, int writerCount) {
     checkRange("duration", duration.toSeconds(), 3600);
     checkRange("land-duration", landDuration.toSeconds(), 3600);
-    checkRange("writers", writerCount, 2048);
+    checkRange("writers", writerCount, 8192);
   }
 
-  private static void checkRange(String name, long value, long max) {
+  static void checkRange(String name, long value, long max) {
     if (value < 1 || value > max) {
       throw PitonException.invalidRequest(name + "=" + value + " is outside 1.." + max);
     }

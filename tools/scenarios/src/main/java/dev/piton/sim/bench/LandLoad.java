@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writers that each rewrite their own 1 KB files at depth 10, one file per change. It keeps only
@@ -42,18 +43,25 @@ final class LandLoad {
 
   /** Returns lands per second, which count only once {@link #checkMain} has passed. */
   Figure measureRate(String method, Duration duration) throws IOException, InterruptedException {
+    return measureRate(method, duration, null);
+  }
+
+  /** With an {@code offeredRate}, lands are due at that rate instead of back to back. */
+  Figure measureRate(String method, Duration duration, @Nullable Integer offeredRate)
+      throws IOException, InterruptedException {
     RateTimeline timeline = new RateTimeline(duration);
+    LoadDriver.Step step =
+        (writerIndex, deadlineNanos) -> {
+          boolean hasLanded = landNextEdit(writerIndex, deadlineNanos);
+          if (hasLanded) {
+            timeline.addAcknowledgement();
+          }
+          return hasLanded;
+        };
     LoadDriver.Result loop =
-        LoadDriver.runClosedLoop(
-            editCounts.length,
-            duration,
-            (writerIndex, deadlineNanos) -> {
-              boolean hasLanded = landNextEdit(writerIndex, deadlineNanos);
-              if (hasLanded) {
-                timeline.addAcknowledgement();
-              }
-              return hasLanded;
-            });
+        offeredRate == null
+            ? LoadDriver.runClosedLoop(editCounts.length, duration, step)
+            : LoadDriver.runOpenLoop(editCounts.length, offeredRate, duration, step);
     Map<String, Double> details = Figure.describeLatencies(loop.latencies());
     details.putAll(timeline.getDetails());
     details.put("writers", (double) editCounts.length);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The sections that only land, and so can run on any cluster. */
 public final class LandSections {
@@ -39,9 +40,13 @@ public final class LandSections {
       int writerCount,
       Duration duration,
       Duration landDuration,
+      @Nullable Integer offeredRate,
       Consumer<String> progress)
       throws IOException, InterruptedException {
     BenchmarkOptions.checkLoad(duration, landDuration, writerCount);
+    if (offeredRate != null) {
+      BenchmarkOptions.checkRange("land-rate", offeredRate, 1_000_000);
+    }
     for (Section section : sections) {
       if (section != Section.LANDS && !SCENARIOS.contains(section)) {
         throw PitonException.invalidRequest(
@@ -52,7 +57,7 @@ public final class LandSections {
     LandSections lands = new LandSections(stores, prefix, duration, progress);
     List<Comparison> comparisons = new ArrayList<>(lands.compareScenarios(sections));
     if (sections.contains(Section.LANDS)) {
-      Figure rate = lands.measureRate(writerCount, landDuration, List.of());
+      Figure rate = lands.measureRate(writerCount, landDuration, offeredRate, List.of());
       comparisons.add(Comparison.of("lands", "lands/s", rate, List.of()));
     }
     return new BenchmarkReport(
@@ -81,7 +86,11 @@ public final class LandSections {
   }
 
   /** Returns lands per second, with the lag of the stores and of {@code caches} meanwhile. */
-  Figure measureRate(int writerCount, Duration landDuration, List<? extends Repository> caches)
+  Figure measureRate(
+      int writerCount,
+      Duration landDuration,
+      @Nullable Integer offeredRate,
+      List<? extends Repository> caches)
       throws IOException, InterruptedException {
     String directory = directoryPrefix + "-lands";
     try (PitonLandTarget target = new PitonLandTarget(stores, directory, writerCount)) {
@@ -91,7 +100,7 @@ public final class LandSections {
       progress.accept("Landing for " + landDuration.toSeconds() + " s");
       Figure figure;
       try (ReplicaSampler sampler = new ReplicaSampler(stores.getStores(), caches)) {
-        figure = load.measureRate("piton", landDuration);
+        figure = load.measureRate("piton", landDuration, offeredRate);
         sampler.addDetails(figure.details());
       }
       addStoreDetails(figure.details(), target.readMain().sequence());

@@ -4,6 +4,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.git.JgitEnvironment;
+import dev.piton.model.PitonException;
 import dev.piton.security.TlsContexts;
 import dev.piton.sim.bench.Benchmark;
 import dev.piton.sim.bench.BenchmarkOptions;
@@ -105,10 +106,19 @@ final class BenchCommand implements Subcommand {
               + " changesets. Sections: lands (default), large, hot and aged.")
   boolean isDeployment;
 
+  @Option(
+      names = "--land-rate",
+      paramLabel = "N",
+      description = "With --deployment, offer N lands a second open-loop (default: a closed loop).")
+  @Nullable Integer offeredLandRate;
+
   @Mixin JsonOption json;
 
   @Override
   public void run(Invocation invocation) throws IOException, InterruptedException {
+    if (offeredLandRate != null && !isDeployment) {
+      throw PitonException.invalidRequest("--land-rate needs --deployment");
+    }
     JgitEnvironment.install(1);
     Consumer<String> steps = ReportOptions.createStepPrinter(invocation);
     BenchmarkReport report =
@@ -133,6 +143,7 @@ final class BenchCommand implements Subcommand {
           writerCount,
           Duration.ofSeconds(durationSeconds),
           getLandDuration(),
+          offeredLandRate,
           steps);
     }
   }

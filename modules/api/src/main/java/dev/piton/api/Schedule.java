@@ -1,6 +1,5 @@
-package dev.piton.api.visibility;
+package dev.piton.api;
 
-import dev.piton.api.Tip;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import java.util.List;
@@ -26,7 +25,7 @@ public record Schedule(
   }
 
   /** Returns the time through which the response lists every visibility time. */
-  long getCompleteNanos() {
+  public long getCompleteNanos() {
     return startNanos + policy.delayNanos();
   }
 

@@ -1,4 +1,4 @@
-package dev.piton.api.visibility;
+package dev.piton.api;
 
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
@@ -41,12 +41,12 @@ public record VisibilityPolicy(long delayNanos, Map<Integer, Long> minRoundTripN
   }
 
   /** Returns the most that any node subtracts from its bound on the leader's clock. */
-  long getMaxCreditNanos() {
+  public long getMaxCreditNanos() {
     return minRoundTripNanos.keySet().stream().mapToLong(this::getCreditNanos).max().orElse(0);
   }
 
   /** Returns half of the declared round trip of {@code region}, or 0 if it declares none. */
-  long getCreditNanos(int region) {
+  public long getCreditNanos(int region) {
     return minRoundTripNanos.getOrDefault(region, 0L) / 2;
   }
 

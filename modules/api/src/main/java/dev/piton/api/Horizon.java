@@ -1,4 +1,4 @@
-package dev.piton.api.visibility;
+package dev.piton.api;
 
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
