@@ -1,6 +1,7 @@
 package dev.piton.client.transport;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -80,18 +81,22 @@ public final class LanePool {
     }
     lastReconnectNanos = startNanos;
     PoolTag tag = new PoolTag(this, ++generationCount);
+    // A request begins after the TLS handshake, which shows that the node responds. The probe's
+    // response would take another round trip.
+    CompletableFuture<Boolean> connection = new CompletableFuture<>();
+    var _ =
+        connection.thenAcceptAsync(
+            isConnected -> {
+              PoolTag unused = isConnected ? replaceIfIdle(tag, startNanos) : tag;
+              closePools(unused::equals);
+              if (!unused.equals(tag)) {
+                onReplaced.run();
+              }
+            },
+            client.getExecutor());
     createProbe(tag)
-        .send(result -> {
-          PoolTag unused = result.isSucceeded() ? replaceIfIdle(tag, startNanos) : tag;
-          client
-              .getExecutor()
-              .execute(() -> {
-                closePools(unused::equals);
-                if (!unused.equals(tag)) {
-                  onReplaced.run();
-                }
-              });
-        });
+        .onRequestBegin(_ -> connection.complete(true))
+        .send(_ -> connection.complete(false));
   }
 
   /**
