@@ -3,9 +3,6 @@ package dev.piton.client.transport;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.channels.SelectableChannel;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
@@ -22,13 +19,12 @@ import org.eclipse.jetty.io.ClientConnectionFactory;
 import org.eclipse.jetty.io.ClientConnector;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
-import org.eclipse.jetty.io.ManagedSelector;
-import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.io.ssl.SslClientConnectionFactory;
 import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.Invocable;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.eclipse.jetty.util.thread.ScheduledExecutorScheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -46,17 +42,6 @@ public final class HttpClients implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
   private static final class BatchingConnector extends ClientConnector {
-    @Override
-    protected EndPoint newEndPoint(
-        SelectableChannel channel, ManagedSelector selector, SelectionKey key) {
-      return new SocketChannelEndPoint((SocketChannel) channel, selector, key, getScheduler()) {
-        @Override
-        public @Nullable Runnable onSelected() {
-          return SelectorThreadPool.wrapSelectedTask(super.onSelected(), key);
-        }
-      };
-    }
-
     @Override
     public ClientConnectionFactory newSslClientConnectionFactory(
         SslContextFactory.@Nullable Client requestedTls, ClientConnectionFactory next) {
@@ -134,8 +119,12 @@ public final class HttpClients implements AutoCloseable {
   }
 
   private static ClientConnector createConnector(int selectorCount) {
+    QueuedThreadPool threads = new QueuedThreadPool(32, 2);
+    threads.setName("piton-client");
+    threads.setDaemon(true);
+    threads.setReservedThreads(0);
     ClientConnector connector = new BatchingConnector();
-    connector.setExecutor(new SelectorThreadPool("piton-client", 32));
+    connector.setExecutor(threads);
     connector.setScheduler(new ScheduledExecutorScheduler("piton-client-timer", true));
     connector.setSelectors(selectorCount);
     return connector;

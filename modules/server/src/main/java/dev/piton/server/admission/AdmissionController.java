@@ -2,7 +2,6 @@ package dev.piton.server.admission;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.client.transport.InlineScheduler;
 import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,8 +33,6 @@ public final class AdmissionController implements AutoCloseable {
   private static final long PAUSE_POLL_NANOS = 500_000;
 
   private static final ThreadFactory VIRTUAL_THREADS = Thread.ofVirtual().name("request").factory();
-  private static final ThreadFactory INLINE_THREADS =
-      InlineScheduler.createThreadBuilder().name("request").factory();
   private static final ThreadFactory PLATFORM_THREADS =
       Thread.ofPlatform().name("query").daemon().factory();
 
@@ -246,11 +243,7 @@ public final class AdmissionController implements AutoCloseable {
       return;
     }
     ThreadFactory threads =
-        switch (request.getRequestClass()) {
-          case QUERY -> PLATFORM_THREADS;
-          case READ, BULK -> INLINE_THREADS;
-          default -> VIRTUAL_THREADS;
-        };
+        request.getRequestClass() == RequestClass.QUERY ? PLATFORM_THREADS : VIRTUAL_THREADS;
     threads.newThread(() -> runRequest(request)).start();
   }
 

@@ -8,7 +8,6 @@ import dev.piton.api.LandResult;
 import dev.piton.api.RequestContext;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.Headers;
-import dev.piton.client.transport.InlineScheduler;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.Admissible;
@@ -21,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,8 +44,6 @@ import org.slf4j.LoggerFactory;
 public final class ApiHandler extends Handler.Abstract.NonBlocking {
   private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
   private static final Pattern REQUEST_ID = Pattern.compile("[A-Za-z0-9._:-]{1,64}");
-  private static final ThreadFactory HEALTH_THREADS =
-      InlineScheduler.createThreadBuilder().factory();
   private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(UTF_8);
 
   /** What {@code /healthz} reports. */
@@ -99,7 +95,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       // Readiness may wait for a lock of the replicated log.
       account.beginUnadmittedAnswer();
       Callback written = Callback.from(account::endUnadmittedAnswer, completion);
-      HEALTH_THREADS.newThread(() -> reportHealth(request, response, written)).start();
+      Thread.startVirtualThread(() -> reportHealth(request, response, written));
     } else {
       new Call(request, response, completion, account).admitRequest();
     }

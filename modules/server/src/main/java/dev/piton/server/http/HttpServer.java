@@ -1,7 +1,6 @@
 package dev.piton.server.http;
 
 import dev.piton.client.transport.BatchingSslConnection;
-import dev.piton.client.transport.SelectorThreadPool;
 import dev.piton.config.HostPort;
 import dev.piton.config.NodeConfig;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
@@ -35,6 +35,8 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.unixdomain.server.UnixDomainServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.ExecutionStrategy;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,8 +60,28 @@ public final class HttpServer implements AutoCloseable {
 
   private HttpServer(ApiHandler handler) {
     budget = handler.getConnectionBudget();
-    SelectorThreadPool threads = new SelectorThreadPool("http", 16 + 6 * SELECTOR_COUNT);
+    QueuedThreadPool threads =
+        new QueuedThreadPool(16 + 6 * SELECTOR_COUNT, 2) {
+          // Queues the task for a failed request, since no thread of this pool blocks. Jetty would
+          // start a platform thread for each.
+          @Override
+          public boolean tryExecute(Runnable task) {
+            if (task instanceof ExecutionStrategy) {
+              return false;
+            }
+            try {
+              execute(task);
+              return true;
+            } catch (RejectedExecutionException _) {
+              return false;
+            }
+          }
+        };
+    threads.setName("http");
+    threads.setDaemon(true);
     threads.setStopTimeout(500);
+    // With no reserved thread to pass its selector to, a thread parses what it has selected.
+    threads.setReservedThreads(0);
     server = new Server(threads);
     server.setHandler(handler);
     server.setErrorHandler(ErrorResponses::handleProtocolError);

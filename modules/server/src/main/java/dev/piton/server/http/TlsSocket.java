@@ -1,6 +1,5 @@
 package dev.piton.server.http;
 
-import dev.piton.client.transport.SelectorThreadPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -11,7 +10,6 @@ import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.io.ssl.SslConnection;
 import org.eclipse.jetty.io.ssl.SslHandshakeListener;
 import org.eclipse.jetty.server.Connector;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The socket under a TLS connection. It charges input that has become neither a request nor a part
@@ -28,7 +26,6 @@ final class TlsSocket extends SocketChannelEndPoint {
   /** The reply to a ping takes this multiple of the frame. */
   private static final int SIZE_FACTOR = 8;
 
-  private final SelectionKey key;
   private final ConnectionBudget budget;
   private final ConnectionAccount account;
   private long receivedBytes;
@@ -42,7 +39,6 @@ final class TlsSocket extends SocketChannelEndPoint {
       ConnectionBudget budget) {
     super(channel, selector, key, connector.getScheduler());
     this.budget = budget;
-    this.key = key;
     account = new ConnectionAccount(budget, this, connector.getExecutor());
     setIdleTimeout(connector.getIdleTimeout());
   }
@@ -62,11 +58,6 @@ final class TlsSocket extends SocketChannelEndPoint {
             }
           }
         });
-  }
-
-  @Override
-  public @Nullable Runnable onSelected() {
-    return SelectorThreadPool.wrapSelectedTask(super.onSelected(), key);
   }
 
   ConnectionAccount getAccount() {
