@@ -10,12 +10,17 @@ import dev.piton.model.Encoder;
  *
  * @param scheduleId that of the {@link Schedule}s from which the bound was derived
  */
-public record Horizon(long scheduleId, long leaderNanos) {
+public record Horizon(long scheduleId, long leaderNanos, long demandNanos) {
+  public Horizon(long scheduleId, long leaderNanos) {
+    this(scheduleId, leaderNanos, 0);
+  }
+
   public void writeTo(Encoder encoder) {
-    encoder.writeSignedVarint(scheduleId).writeSignedVarint(leaderNanos);
+    encoder.writeSignedVarint(scheduleId).writeSignedVarint(leaderNanos).writeVarint(demandNanos);
   }
 
   public static Horizon readFrom(Decoder decoder) {
-    return new Horizon(decoder.readSignedVarint(), decoder.readSignedVarint());
+    return new Horizon(
+        decoder.readSignedVarint(), decoder.readSignedVarint(), decoder.readVarint());
   }
 }

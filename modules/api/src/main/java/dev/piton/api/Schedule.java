@@ -19,20 +19,38 @@ public record Schedule(
     long startNanos,
     long sendNanos,
     Tip visibleTip,
-    List<TimedTip> pendingTips) {
+    List<TimedTip> pendingTips,
+    long completeNanos) {
+  public Schedule(
+      long id,
+      VisibilityPolicy policy,
+      long startNanos,
+      long sendNanos,
+      Tip visibleTip,
+      List<TimedTip> pendingTips) {
+    this(
+        id,
+        policy,
+        startNanos,
+        sendNanos,
+        visibleTip,
+        pendingTips,
+        startNanos + policy.delayNanos());
+  }
+
   public Schedule {
     pendingTips = List.copyOf(pendingTips);
   }
 
   /** Returns the time through which the response lists every visibility time. */
   public long getCompleteNanos() {
-    return startNanos + policy.delayNanos();
+    return completeNanos;
   }
 
   public void writeTo(Encoder encoder) {
     policy.writeTo(encoder.writeSignedVarint(id));
     visibleTip.writeTo(encoder.writeSignedVarint(startNanos).writeSignedVarint(sendNanos));
-    encoder.writeList(pendingTips, TimedTip::writeTo);
+    encoder.writeList(pendingTips, TimedTip::writeTo).writeSignedVarint(completeNanos);
   }
 
   public static Schedule readFrom(Decoder decoder) {
@@ -42,6 +60,7 @@ public record Schedule(
         decoder.readSignedVarint(),
         decoder.readSignedVarint(),
         Tip.readFrom(decoder),
-        decoder.readList(TimedTip::readFrom));
+        decoder.readList(TimedTip::readFrom),
+        decoder.readSignedVarint());
   }
 }
