@@ -10,17 +10,12 @@ import dev.piton.model.Encoder;
  *
  * @param scheduleId that of the {@link Schedule}s from which the bound was derived
  */
-public record Horizon(long scheduleId, long leaderNanos, long demandNanos) {
-  public Horizon(long scheduleId, long leaderNanos) {
-    this(scheduleId, leaderNanos, 0);
-  }
-
+public record Horizon(long scheduleId, long leaderNanos) {
   public void writeTo(Encoder encoder) {
-    encoder.writeSignedVarint(scheduleId).writeSignedVarint(leaderNanos).writeVarint(demandNanos);
+    encoder.writeSignedVarint(scheduleId).writeSignedVarint(leaderNanos);
   }
 
   public static Horizon readFrom(Decoder decoder) {
-    return new Horizon(
-        decoder.readSignedVarint(), decoder.readSignedVarint(), decoder.readVarint());
+    return new Horizon(decoder.readSignedVarint(), decoder.readSignedVarint());
   }
 }

@@ -19,38 +19,20 @@ public record Schedule(
     long startNanos,
     long sendNanos,
     Tip visibleTip,
-    List<TimedTip> pendingTips,
-    long completeNanos) {
-  public Schedule(
-      long id,
-      VisibilityPolicy policy,
-      long startNanos,
-      long sendNanos,
-      Tip visibleTip,
-      List<TimedTip> pendingTips) {
-    this(
-        id,
-        policy,
-        startNanos,
-        sendNanos,
-        visibleTip,
-        pendingTips,
-        startNanos + policy.delayNanos());
-  }
-
+    List<TimedTip> pendingTips) {
   public Schedule {
     pendingTips = List.copyOf(pendingTips);
   }
 
   /** Returns the time through which the response lists every visibility time. */
   public long getCompleteNanos() {
-    return completeNanos;
+    return startNanos + policy.delayNanos();
   }
 
   public void writeTo(Encoder encoder) {
     policy.writeTo(encoder.writeSignedVarint(id));
     visibleTip.writeTo(encoder.writeSignedVarint(startNanos).writeSignedVarint(sendNanos));
-    encoder.writeList(pendingTips, TimedTip::writeTo).writeSignedVarint(completeNanos);
+    encoder.writeList(pendingTips, TimedTip::writeTo);
   }
 
   public static Schedule readFrom(Decoder decoder) {
@@ -60,7 +42,6 @@ public record Schedule(
         decoder.readSignedVarint(),
         decoder.readSignedVarint(),
         Tip.readFrom(decoder),
-        decoder.readList(TimedTip::readFrom),
-        decoder.readSignedVarint());
+        decoder.readList(TimedTip::readFrom));
   }
 }

@@ -4,14 +4,11 @@ import dev.piton.api.Blame;
 import dev.piton.api.BlameBatch;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.api.ClockWait;
 import dev.piton.api.Deadline;
 import dev.piton.api.FeedSource;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
-import dev.piton.api.LandRequest;
-import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
@@ -214,21 +211,6 @@ public final class SharedCache extends CacheRepository {
       startPrefetchTask(() -> fetcher.prefetch(new Want.Walk(draft, paths, Want.Depth.PATH)));
     }
     return draft;
-  }
-
-  /** A region cache releases an acknowledgement like a read. Other routes are not protected. */
-  @Override
-  public LandResult land(Caller caller, LandRequest request) {
-    LandResult result = super.land(caller, request);
-    if (result instanceof LandResult.Landed landed
-        && servedFeed == FeedSource.NONE
-        && follower.getTracker().isScheduled()
-        && ClockWait.isVariant("region-ack")
-        && tips.awaitTip(landed.sequence() - 1, Deadline.after(Duration.ofSeconds(3))).sequence()
-            < landed.sequence()) {
-      return new LandResult.Unknown("the land did not become visible in time");
-    }
-    return result;
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.piton.api.visibility;
 import dev.piton.api.Horizon;
 import dev.piton.api.Schedule;
 import dev.piton.api.TimedTip;
-import dev.piton.api.ClockWait;
 import dev.piton.api.Tip;
 import dev.piton.api.VisibilityPolicy;
 import java.util.ArrayDeque;
@@ -16,8 +15,6 @@ final class LeaderSchedule {
   private final long id;
   private final VisibilityPolicy policy;
   private final long maxCreditNanos;
-  private final DelayDemand demand = new DelayDemand();
-  private long promisedNanos = Long.MIN_VALUE;
 
   /** Oldest first. The first tip may be acknowledged, and stands for all before it. */
   private final Deque<TimedTip> tips = new ArrayDeque<>();
@@ -39,17 +36,7 @@ final class LeaderSchedule {
     while (!tips.getFirst().equals(base)) {
       tips.removeFirst();
     }
-    tips.addLast(new TimedTip(tip, promiseThrough(nowNanos)));
-  }
-
-  /** The policy's delay is the limit, on which the horizons and the expiry rest. */
-  private long promiseThrough(long nanos) {
-    long delayNanos =
-        ClockWait.isVariant("adaptive-delay")
-            ? Math.clamp(demand.getDemand(nanos) + 5_000_000, maxCreditNanos, policy.delayNanos())
-            : policy.delayNanos();
-    promisedNanos = Math.max(promisedNanos, nanos + delayNanos);
-    return promisedNanos;
+    tips.addLast(new TimedTip(tip, nowNanos + policy.delayNanos()));
   }
 
   /**
@@ -73,7 +60,6 @@ final class LeaderSchedule {
   long computeResponseNanos(long startNanos, @Nullable Horizon horizon) {
     long horizonNanos = startNanos + policy.delayNanos();
     if (horizon != null && horizon.scheduleId() == id) {
-      demand.addDemand(horizon.demandNanos(), startNanos);
       horizonNanos = Math.clamp(horizon.leaderNanos(), startNanos, horizonNanos);
     }
     return findLastVisible(horizonNanos).nanos();
@@ -86,8 +72,7 @@ final class LeaderSchedule {
         startNanos,
         nowNanos,
         findLastVisible(nowNanos).tip(),
-        tips.stream().filter(timed -> timed.nanos() > nowNanos).toList(),
-        promiseThrough(startNanos));
+        tips.stream().filter(timed -> timed.nanos() > nowNanos).toList());
   }
 
   private TimedTip findLastVisible(long nanos) {

@@ -3,8 +3,6 @@ package dev.piton.api.visibility;
 import dev.piton.api.Horizon;
 import dev.piton.api.Schedule;
 import dev.piton.api.TimedTip;
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.Tip;
 import dev.piton.api.VisibilityPolicy;
 import java.time.Duration;
@@ -45,7 +43,6 @@ public final class ScheduleTracker {
 
   private long quarantineEndNanos = Long.MIN_VALUE;
   private long contradictionCount;
-  private final DelayDemand demand = new DelayDemand();
 
   public ScheduleTracker(LongSupplier clock, int region) {
     this.clock = clock;
@@ -125,24 +122,18 @@ public final class ScheduleTracker {
     return new Horizon(
         schedule.id(),
         bounds.computeHorizon(
-            clock.getAsLong(), policy.getCreditNanos(region), policy.delayNanos()),
-        demand.getDemand(clock.getAsLong()));
+            clock.getAsLong(), policy.getCreditNanos(region), policy.delayNanos()));
   }
 
   /**
    * Returns the horizon for {@link #findLocalTip} of a read that a host has just sent, or null if
    * the read must go to the stores.
    */
-  public synchronized @Nullable Horizon beginLocalRead(Horizon hostHorizon) {
-    demand.addDemand(hostHorizon.demandNanos(), clock.getAsLong());
+  public @Nullable Horizon beginLocalRead(Horizon hostHorizon) {
     Horizon own = isRegionDeclared() ? findHorizon() : null;
     if (own == null || own.scheduleId() != hostHorizon.scheduleId()) {
       return null;
     }
-    demand.addDemand(
-        Math.max(own.leaderNanos(), hostHorizon.leaderNanos())
-            - requireNonNull(newest).startNanos(),
-        clock.getAsLong());
     return own.leaderNanos() >= hostHorizon.leaderNanos() ? own : hostHorizon;
   }
 

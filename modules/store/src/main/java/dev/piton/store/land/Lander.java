@@ -3,7 +3,6 @@ package dev.piton.store.land;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
-import dev.piton.api.ClockWait;
 import dev.piton.api.Deadline;
 import dev.piton.api.LandRefusals;
 import dev.piton.api.LandRequest;
@@ -62,9 +61,7 @@ public final class Lander implements AutoCloseable {
         visibleMain.holdRejection(() -> leaderLander.land(caller, request, weight, deadline));
     try {
       if (result instanceof LandResult.Landed landed) {
-        if (!ClockWait.isVariant("region-ack")) {
-          visibleMain.awaitAcknowledgeable(landed.sequence());
-        }
+        visibleMain.awaitAcknowledgeable(landed.sequence());
       } else if (result instanceof LandResult.Conflict) {
         visibleMain.awaitStoredStateAcknowledgeable();
       }

@@ -3,7 +3,6 @@ package dev.piton.workspace.checkout;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.BundledObjects;
-import dev.piton.api.ClockWait;
 import dev.piton.api.MainRequest;
 import dev.piton.api.ObjectSource;
 import dev.piton.api.PrefetchedTrees;
@@ -112,9 +111,6 @@ public final class Download implements AutoCloseable {
           .requireBase();
     }
 
-    if (ClockWait.isVariant("no-speculation")) {
-      awaitMain();
-    }
     try {
       Tip recent = knownTip != null || mainTip.isDone() ? knownTip : repository.readRecentTip();
       if (recent != null && !mainTip.isDone()) {
