@@ -38,24 +38,33 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [A voter that misses a membership change](membership-changes.md)
 - [A failed writeback, a restart and a power loss](failed-writeback.md)
 - [A slow or hung disk under virtual threads](hung-disk.md)
+- [The outage after a restart of every store](restart-of-every-store.md)
 
 ## Caches and the read of main
 
 - [Fetch and the cache's miss path](fetch-and-cache.md)
 - [Pushing the feed to regions, against single flight alone](feed-push.md)
 - [Sending a job's changes with the tip](tip-bundle.md)
+- [One read of main, and no hint in a fetch](one-read-of-main.md)
 - [One request for a whole subtree, against trees and then missing blobs](subtree-request.md)
 - [Every region cache holding everything, against sharding](region-sharding.md)
 - [The miss path of a host cache](host-miss-path.md)
+- [Decompressing a missed blob once](missed-blob-decoding.md)
 - [The CPU cost of a fetch at a region cache](fetch-path-cpu.md)
 - [The CPU cost of a checkout](checkout-cpu.md)
 - [Cold checkouts of a large repository](cold-checkout-at-scale.md)
 - [Memory of a path selection](path-selection.md)
-- [Reaching the tier above](upstream-failover.md)
+- [Upstream failover](upstream-failover.md)
 - [The tail of a read from another region](far-tail.md)
 - [Following the feed from two central caches](standby-feed.md)
 - [Leaving an upstream that is slow but alive](upstream-selection.md)
 - [The cost of a hop](hop-cost.md)
+
+## Local reads
+
+- [Reads of main inside a region](local-reads.md)
+- [What share of reads a region could serve by itself](local-reads-feasibility.md)
+- [Model-checking the protocol](local-reads-model.md)
 
 ## Serving
 
@@ -64,7 +73,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [One deadline, and requests that wait without a slot](request-deadline.md)
 - [Writing archives](archive-format.md)
 - [Compressed archives](archive-compression.md)
-- [Answers that cannot look complete](streamed-answers.md)
+- [Responses that cannot look complete](streamed-answers.md)
 - [Charging what a request holds](request-memory.md)
 - [Long queries and the slots that they hold](query-preemption.md)
 - [Local clusters, deployment and keys](local-cluster-and-keys.md)
@@ -95,6 +104,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 ## History and Git
 
 - [The diff behind blame](blame-diff.md)
+- [Warming the blames of the tip](blame-warming.md)
 - [History queries on a cold cache](history-queries.md)
 - [Rebase and revert](three-way-merge.md)
 - [Git import](git-import.md)
@@ -109,6 +119,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Checking freshness without a bound on the clocks](unknown-clock-offsets.md)
 - [Measuring Git and the floors in the same run](peer-benchmark.md)
 - [Membership changes, disk faults and containers in the simulator](simulator-faults.md)
+- [The simulator as a separate tool](simulator-tool.md)
 
 ## Whole-system runs
 
@@ -127,3 +138,4 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Independent check of the membership and writeback fixes](membership-review.md)
 - [An independent check of hosted jobs and of reused workspaces](hosted-jobs-check.md)
 - [Design review](design-review.md)
+- [The duration of the checks](test-duration.md)

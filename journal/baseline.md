@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `a0eaae03753f819fd060a3acf390a52704d12828`: the first version that runs the main job end to end.
+The baseline is commit `a0eaae03753f819fd060a3acf390a52704d12828`: the first version that runs the main job end to end.
 Later versions are measured against it, with `piton sim bench --executable` and by replaying one trace on both.
 
 All figures here are from an otherwise idle virtual machine with 32 AMD EPYC cores, on the generated repository at scale 1.

@@ -93,7 +93,7 @@ Cold checkouts per CPU second of the region cache:
 
 | | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
-| `baseline` | 352 | 340 | 387 |
+| `a0eaae0` | 352 | 340 | 387 |
 | `b66c170` | 377 | 378 | 407 |
 
 Each pair is 5 to 11% better, but the ranges overlap and Git's figure rose as much in the same runs, so no gain is established.

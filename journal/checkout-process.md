@@ -3,10 +3,10 @@
 ## Method
 
 An otherwise idle virtual machine with 32 AMD EPYC cores, ext4, AOT caches on. The repository is `piton sim generate --scale 0.3
---commits 300 --seed 4217`. `piton sim bench --sections checkout,cold --samples 40 --duration 12` of `f21e261` timed the tag `baseline`
+--commits 300 --seed 4217`. `piton sim bench --sections checkout,cold --samples 40 --duration 12` of `f21e261` timed commit `a0eaae0`
 through `--executable`, alternately with itself. The protocols still agree, and every answer was right.
 
-| Measure | `baseline` | `f21e261` |
+| Measure | `a0eaae0` | `f21e261` |
 |---|---|---|
 | `piton checkout` into a new directory, p50 ms | 23.9, 19.8, 18.8 | 20.6, 18.9, 16.7 |
 | The same in place | 24.4, 20.3, 19.5 | 21.3, 19.3, 16.6 |

@@ -54,7 +54,7 @@ a one-core host, which [ignores the profiles](host-compilation.md). The gain end
 32 cores, ext4, `piton sim generate --scale 0.3 --commits 100 --seed 5219`. `piton sim bench --sections checkout` of `c164738` timed three
 builds in rotating order through `--executable`. Every answer was right. That build had temporary switches for the second table.
 
-| p50 ms | `baseline` | `c164738`, trained as before | `c164738` |
+| p50 ms | `a0eaae0` | `c164738`, trained as before | `c164738` |
 |---|---|---|---|
 | `piton checkout` | 18.0, 19.7, 20.0 | 19.9, 17.2, 16.9 | **17.4, 15.8, 16.5** |
 | In place | 18.7, 21.3, 21.0 | 20.5, 18.8, 18.1 | 17.5, 16.3, 17.1 |
@@ -63,7 +63,7 @@ builds in rotating order through `--executable`. Every answer was right. That bu
 | Piton / mirror; 0.5 is required | 0.74, 0.81, 0.79 | 0.74, 0.67, 0.68 | **0.68, 0.64, 0.64** |
 | Piton / `tar x`; the goal is 1 | 0.98, 1.02, 1.15 | 0.92, 0.93, 0.89 | 0.92, 0.84, 0.88 |
 
-The command is 1.2 times as fast as `baseline`, and **still misses half of the mirror's time.** The training won each round, by only 0.5 to 2.5 ms, and its ranges overlap.
+The command is 1.2 times as fast as `a0eaae0`, and **still misses half of the mirror's time.** The training won each round, by only 0.5 to 2.5 ms, and its ranges overlap.
 
 | One change left out; one cluster, three rounds | At main | By id |
 |---|---|---|

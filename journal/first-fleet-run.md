@@ -6,7 +6,7 @@ The headline is a p99 on 1-core hosts with jobs as real processes, and nothing h
 
 ## Setup
 
-Commit `3b34daa`, the code of `baseline`. 43 virtual machines in 3 regions, 80 ms apart, joined by user-space tunnels that
+Commit `3b34daa`, the code of `a0eaae0`. 43 virtual machines in 3 regions, 80 ms apart, joined by user-space tunnels that
 use the machines' own cores: 5 stores (one of 8 cores, four of 4), 2 central and 6 region caches (2 cores each), and 30 hosts
 (1 core, 22 MiB of cache, no disk cache). `piton sim generate --seed 4242 --hosts 30 --traces peak`: 60 s, 214 jobs/s with 50
 merges/s among them. All four runs used the same deployment and trace, in this order. None had a violation.

@@ -65,7 +65,7 @@ Tip checkouts of up to 500 files, in ms. Each row is one run, with new daemons.
 
 | Code | Measured period | p50 | p90 | p99 | One file p99 |
 |---|---|---|---|---|---|
-| `baseline` | Third run, after minutes of load | 120 | | 621 | 248 |
+| `a0eaae0` | Third run, after minutes of load | 120 | | 621 | 248 |
 | Without the queue | 30 to 90 s after the peak began | 114 | 169 | 405 | 206 |
 | Without the queue | The first 50 s, at peak from the start | 121 | 2,615 | 32,294 | 11,022 |
 | With the queue | 45 to 95 s | 109 | 139 | 232 | 171 |

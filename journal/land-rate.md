@@ -74,7 +74,7 @@ Three rounds in this order; an empty repository, 256 writers, 6 s after 6 s of w
 
 | Variant | Lands/s | Highest store lag | Read of main, p99 ms |
 |---|---|---|---|
-| The tag `baseline` | 11,999, 12,232, 11,500 | 317, 276, 326 | 38, 46, 56 |
+| Commit `a0eaae0` | 11,999, 12,232, 11,500 | 317, 276, 326 | 38, 46, 56 |
 | Main | 13,511, 13,030, 13,000 | 78, 298, 117 | 34, 27, 29 |
 | One batch in flight | 8,414, 8,760, 8,590 | 137, 142, 128 | 27, 22, 23 |
 | Trees in the log | 12,625, 12,688, 12,782 | 370, 447, 429 | 29, 43, 43 |
@@ -133,7 +133,7 @@ the benchmark's check of every land on that cluster; the short runs that needed 
 | **First 4 s after the warm-up of a new cluster:** main | 10,978, 11,225, 12,090 | 42, 45, 47 | 74, 142, 248 | 30, 32, 29 |
 | Without `unordered_write` | 11,415, 11,508, 11,397 | 54, 40, 41 | 144, 270, 127 | 47, 57, 41 |
 | Main with the old G1 options | 13,478, 13,468, 13,729 | 47, 39, 47 | 124, 169, 111 | 32, 31, 35 |
-| The tag `baseline`, with its own JVM options | 11,792, 11,952, 11,700 | 43, 47, 49 | 462, 1,036, 247 | 103, 151, 46 |
+| Commit `a0eaae0`, with its own JVM options | 11,792, 11,952, 11,700 | 43, 47, 49 | 462, 1,036, 247 | 103, 151, 46 |
 
 - The pipeline gains 50% and the batch limit 22%. Writer threads and eviction gain about 12% each, close to the noise.
 - Writer threads, eviction and `unordered_write` clearly shorten the read of main, by keeping followers current. The shortcut shortens
@@ -157,7 +157,7 @@ after the warm-up, they had 10 to 33 under every collector; presumably the compi
 
 | Variant | Beside 5,000 files | Beside 150,000 files | Beside a 100 MB binary |
 |---|---|---|---|
-| The tag `baseline` | 64, 60, 66 | 618, 599, 737 | 131, 110, 144 |
+| Commit `a0eaae0` | 64, 60, 66 | 618, 599, 737 | 131, 110, 144 |
 | Main before the last two rows | 13.7, 11.5, 16.9 | 12.1, 17.4, 15.7 | 50, 36, 47 |
 | Trees are not staged | 62, 62, 50 | 606, 696, 698 | |
 | History is written before main moves | 41, 32, 43 | 420, 355, 429 | |
@@ -169,7 +169,7 @@ after the warm-up, they had 10 to 33 under every collector; presumably the compi
 | **Uploads paced to 32 MiB/s** | | | 16.3, 20.9, 21.4 |
 
 - Staging, deferred history and yielding are each needed: without any one, the other two leave 2 to 45 times the p99. They cost the large
-  change time: 150,000 files take 3.7 s against `baseline`'s 2.1, nearly all of it from yielding.
+  change time: 150,000 files take 3.7 s against `a0eaae0`'s 2.1, nearly all of it from yielding.
 - Unpaused snapshots and `SpaceReclaimer` gain 15 and 25% at the median, with overlapping ranges. The first is also less code than pausing. The second is
   the weakest change kept; [large-binaries.md](large-binaries.md#on-an-idle-machine) says why it stays.
 - The smaller gap gains little in p99, and takes the maximum from 21 to 26 ms down to 16 to 18. A wrong guess: single runs had shown 20 against 12 ms, but there the
@@ -227,7 +227,7 @@ stores share one virtual disk, so when it stalls there is no healthy majority to
 | 150,000 files | 18.7, 15.2, 15.5 | 2.5, 1.9, 2.2 | 3.0 | 3.6 |
 | 100 MB binary | 18.6, 22.0, 32.3 | 2.5, 2.8, 4.5 | 2.8 | 3.1 |
 
-The target of twice is still missed in all three, narrowly for the files. `baseline` had about 64, 618 and 131 ms.
+The target of twice is still missed in all three, narrowly for the files. `a0eaae0` had about 64, 618 and 131 ms.
 
 ## What limits it now
 

@@ -9,7 +9,7 @@ at a load average of 40 to 360. Some of those gains could be noise.
 ## Method
 
 Each variant is commit `404ceb2` without one change. A system property restores the earlier code path, or the launcher omits the
-JVM options; the id comparison is a second build with `6cc7594` reverted. The tag `baseline` runs against a cluster of its own. All have AOT caches.
+JVM options; the id comparison is a second build with `6cc7594` reverted. Commit `a0eaae0` runs against a cluster of its own. All have AOT caches.
 
 The machine is an otherwise idle virtual one with 32 AMD EPYC cores and ext4. All variants run at the same time on the same jobs, each on
 its own cores, in new processes. The assignment of variants to cores rotates between rounds. They share the file system, the
@@ -32,7 +32,7 @@ That period has 307 jobs, of which 179 are checkouts of up to 500 files, so a ru
 
 | Change | Metric | With | Without | Ratio | Outside |
 |---|---|---|---|---|---|
-| **All, against `baseline`** | Total | 11.3 (10.6 to 12.1) | 15.2 (14.0 to 16.9) | 1.35 (1.26 to 1.45) | Yes; 5 |
+| **All, against `a0eaae0`** | Total | 11.3 (10.6 to 12.1) | 15.2 (14.0 to 16.9) | 1.35 (1.26 to 1.45) | Yes; 5 |
 | | Host | 2.64 (2.50 to 3.02) | 3.95 (3.79 to 4.99) | 1.50 (1.47 to 1.68) | Yes; 5 |
 | | Daemon | 7.7 (7.1 to 8.6) | 7.6 (6.7 to 8.1) | 0.97 (0.92 to 1.03) | **No**; 0 |
 | | Upstream requests | 537 (529 to 574) | 1,096 (1,079 to 1,139) | 2.03 (1.94 to 2.06) | Yes; 5 |
@@ -72,7 +72,7 @@ its first 3,000, with the compilers. *Warm* is that of 10,000 more after 18,000,
 
 | Change | Metric | With | Without | Ratio | Outside |
 |---|---|---|---|---|---|
-| **All, against `baseline`** | Warm | 1.50 (1.42 to 1.57) | 1.78 (1.68 to 1.86) | 1.17 (1.15 to 1.23) | Yes; 3 |
+| **All, against `a0eaae0`** | Warm | 1.50 (1.42 to 1.57) | 1.78 (1.68 to 1.86) | 1.17 (1.15 to 1.23) | Yes; 3 |
 | | First | 4.8 (4.5 to 5.0) | 7.2 (6.8 to 7.3) | 1.45 (1.44 to 1.53) | Yes; 3 |
 | Several TLS records per system call | Warm | 1.50 (1.42 to 1.57) | 1.73 (1.64 to 1.74) | 1.14 (1.11 to 1.15) | Yes; 3 |
 | `SubtreeCache` | Warm | The same | 1.72 (1.59 to 1.74) | 1.12 (1.11 to 1.14) | Yes; 3 |
@@ -95,7 +95,7 @@ One checkout with `PITON_DAEMON=off` on one core, in 7 rounds. All wrote the sam
 
 | Change | Metric, ms | With | Without | Ratio | Outside |
 |---|---|---|---|---|---|
-| **All, against `baseline`** | Wall | 1,365 (1,144 to 1,447) | 2,434 (2,190 to 2,655) | 1.80 (1.63 to 1.95) | Yes; 7 |
+| **All, against `a0eaae0`** | Wall | 1,365 (1,144 to 1,447) | 2,434 (2,190 to 2,655) | 1.80 (1.63 to 1.95) | Yes; 7 |
 | Clients closed before exit | Wall | The same | 1,675 (1,523 to 1,724) | 1.18 (1.09 to 1.46) | Yes; 7 |
 | C2 node limit | CPU | 1,324 (1,113 to 1,399) | 1,655 (1,344 to 1,828) | 1.34 (0.98 to 1.45) | Yes; 6 |
 | No MBean server | CPU | The same | 1,539 (1,286 to 1,694) | 1.21 (0.94 to 1.28) | Yes; 6 |
@@ -116,15 +116,15 @@ server and the trust store; [the earlier series](interfaces.md#the-first-command
 - **A request saved is not always CPU time saved.** The bundle and CLOCK save 2 ms of the host's time per request; the hints save a quarter of that.
 - **Four changes show no gain:** pooled response buffers, the resuming scan, the daemon's young generation and the search for Groovy.
   The pool's 5% was from one process per variant, where processes differ by 4%.
-- **The gains at a region cache do not multiply.** Their ratios give about 1.5, but `baseline` is only 1.17 times slower. Changes of other work, such as
+- **The gains at a region cache do not multiply.** Their ratios give about 1.5, but `a0eaae0` is only 1.17 times slower. Changes of other work, such as
   admission control, lie between the two commits; the difference was not profiled.
 
 ## Everything together, on one machine
 
-Commit `fcc45b1` against `baseline`, alternately, on the idle machine. The repository is `piton sim generate --scale 0.3 --commits 300 --seed 60317`, and the
-command `piton sim bench --sections checkout,cold --samples 40 --duration 12`, with `--executable` for `baseline`. Every answer was right. In the order of the runs:
+Commit `fcc45b1` against `a0eaae0`, alternately, on the idle machine. The repository is `piton sim generate --scale 0.3 --commits 300 --seed 60317`, and the
+command `piton sim bench --sections checkout,cold --samples 40 --duration 12`, with `--executable` for `a0eaae0`. Every answer was right. In the order of the runs:
 
-| Measure | `baseline` | `fcc45b1` |
+| Measure | `a0eaae0` | `fcc45b1` |
 |---|---|---|
 | `piton checkout`, p50 ms | 21.1, 18.1, 21.5 | 13.8, 15.5, 15.3 |
 | The same, slowest of 40 | 33, 31, 40 | 19, 20, 20 |
@@ -141,7 +141,7 @@ command `piton sim bench --sections checkout,cold --samples 40 --duration 12`, w
 The checkout process gained 1.38 times, with ranges that do not overlap, and still misses half of the mirror's time.
 
 **Cold checkouts miss the required 400 in two of three runs.** `f21e261` had [495 to 525](checkout-process.md) with the same options and another seed,
-while `baseline` had about the same figure as now. That may be a regression between the two commits. The figure also rises with the rate that the load reaches, as it would if
+while `a0eaae0` had about the same figure as now. That may be a regression between the two commits. The figure also rises with the rate that the load reaches, as it would if
 a node that has served fewer checkouts is still compiling. One attempt to compare the two commits, on a machine at a load average of 180, reached under 20 checkouts a second and
 showed nothing. The next step is to alternate them on an idle machine, with and without the AOT cache's profiles, whose training changed in between.
 
