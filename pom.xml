@@ -18,7 +18,7 @@
     <module>modules/api</module>
     <module>modules/io</module>
     <module>modules/testing</module>
-    <module>modules/history</module>
+    <module>modules/query</module>
     <module>modules/client</module>
     <module>modules/consensus</module>
     <module>modules/store</module>
@@ -71,7 +71,7 @@
       </dependency>
       <dependency>
         <groupId>dev.piton</groupId>
-        <artifactId>piton-history</artifactId>
+        <artifactId>piton-query</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
-      <artifactId>piton-history</artifactId>
+      <artifactId>piton-query</artifactId>
     </dependency>
     <dependency>
       <groupId>org.eclipse.jgit</groupId>

@@ -33,7 +33,7 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
-      <artifactId>piton-history</artifactId>
+      <artifactId>piton-query</artifactId>
     </dependency>
     <dependency>
       <groupId>com.github.luben</groupId>

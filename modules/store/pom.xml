@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>
-      <artifactId>piton-history</artifactId>
+      <artifactId>piton-query</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.piton</groupId>

@@ -35,19 +35,19 @@ public final class BundledObjects implements ObjectSource {
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    List<StoredObject> answer = new ArrayList<>();
+    List<StoredObject> response = new ArrayList<>();
     Walker walker = new Walker(wants, null, this::parseTree);
     for (ObjectId id = walker.getNextId(); id != null; id = walker.getNextId()) {
       StoredObject object = objects.get(id);
-      if (object == null || answer.size() >= Math.max(wants.size(), objects.size())) {
+      if (object == null || response.size() >= Math.max(wants.size(), objects.size())) {
         // The second case is a tree that repeats, whose walk can be exponentially long.
         fallback.fetch(wants, sink);
         return;
       }
       walker.accept(object);
-      answer.add(object);
+      response.add(object);
     }
-    answer.forEach(sink);
+    response.forEach(sink);
   }
 
   @Override

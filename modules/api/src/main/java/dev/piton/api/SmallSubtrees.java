@@ -59,9 +59,9 @@ public final class SmallSubtrees {
     if (subtree.hasFailed) {
       return null;
     }
-    List<StoredObject> answer = new ArrayList<>(subtree.objectCount.get());
-    root.appendObjects(answer);
-    return answer;
+    List<StoredObject> response = new ArrayList<>(subtree.objectCount.get());
+    root.appendObjects(response);
+    return response;
   }
 
   @SuppressWarnings("serial") // A task is never serialized.
@@ -89,10 +89,10 @@ public final class SmallSubtrees {
       invokeAll(children);
     }
 
-    void appendObjects(List<StoredObject> answer) {
-      answer.add(requireNonNull(object));
+    void appendObjects(List<StoredObject> response) {
+      response.add(requireNonNull(object));
       for (ReadTask child : children) {
-        child.appendObjects(answer);
+        child.appendObjects(response);
       }
     }
   }

@@ -64,7 +64,7 @@ public final class Walker implements Consumer<StoredObject> {
   }
 
   /** Answers a fetch from a local {@code reader}. */
-  public static void answerFetch(
+  public static void serveFetch(
       List<Want> wants,
       Function<ObjectId, StoredObject> reader,
       Function<StoredObject, Tree> treeParser,

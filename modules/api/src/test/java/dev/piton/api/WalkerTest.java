@@ -83,10 +83,10 @@ class WalkerTest {
       return List.of(new Want.Walk(root, PathSelection.of(selectedPaths), depth));
     }
 
-    List<StoredObject> answerFetch(List<Want> wants) {
-      List<StoredObject> answer = new ArrayList<>();
-      Walker.answerFetch(wants, objects::get, Tree::decode, answer::add);
-      return answer;
+    List<StoredObject> serveFetch(List<Want> wants) {
+      List<StoredObject> response = new ArrayList<>();
+      Walker.serveFetch(wants, objects::get, Tree::decode, response::add);
+      return response;
     }
 
     @Nullable List<StoredObject> readInParallel() {
@@ -126,7 +126,7 @@ class WalkerTest {
     Random random = new Random(seed);
     RandomTree tree = new RandomTree(random);
     List<StoredObject> expected =
-        tree.answerFetch(List.of(new Want.Walk(tree.root, PathSelection.ALL, Want.Depth.CONTENT)));
+        tree.serveFetch(List.of(new Want.Walk(tree.root, PathSelection.ALL, Want.Depth.CONTENT)));
 
     assertThat(tree.readInParallel())
         .isEqualTo(expected.size() <= SmallSubtrees.MAX_OBJECT_COUNT ? expected : null);
@@ -141,7 +141,7 @@ class WalkerTest {
     FileCollector collector = new FileCollector();
     Walker walker = new Walker(wants, collector, Tree::decode);
 
-    tree.answerFetch(wants).forEach(walker);
+    tree.serveFetch(wants).forEach(walker);
 
     assertThat(walker.getNextId()).isNull();
     assertThat(collector.files)
@@ -164,11 +164,11 @@ class WalkerTest {
     Random random = new Random(seed);
     RandomTree tree = new RandomTree(random);
     List<Want> wants = tree.createWants(Want.Depth.CONTENT);
-    List<StoredObject> answer = tree.answerFetch(wants);
-    int index = random.nextInt(answer.size() + 1);
+    List<StoredObject> response = tree.serveFetch(wants);
+    int index = random.nextInt(response.size() + 1);
     Walker walker = new Walker(wants, null, Tree::decode);
-    answer.subList(0, index).forEach(walker);
-    ObjectId expectedId = index == answer.size() ? null : answer.get(index).id();
+    response.subList(0, index).forEach(walker);
+    ObjectId expectedId = index == response.size() ? null : response.get(index).id();
     StoredObject other =
         tree.objects.values().stream()
             .filter(object -> !object.id().equals(expectedId))
@@ -180,7 +180,7 @@ class WalkerTest {
   }
 
   @Property(tries = 30, seed = "3")
-  void answersSeveralWantsInTheirOrder(@ForAll long seed) {
+  void servesSeveralWantsInTheirOrder(@ForAll long seed) {
     RandomTree tree = new RandomTree(new Random(seed));
     List<Want> wants =
         List.of(
@@ -188,9 +188,9 @@ class WalkerTest {
             new Want.Single(tree.root),
             tree.createWants(Want.Depth.PATH).getFirst());
 
-    assertThat(tree.answerFetch(wants))
+    assertThat(tree.serveFetch(wants))
         .isEqualTo(
-            wants.stream().flatMap(want -> tree.answerFetch(List.of(want)).stream()).toList());
+            wants.stream().flatMap(want -> tree.serveFetch(List.of(want)).stream()).toList());
   }
 
   @Test

@@ -22,8 +22,8 @@ import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.tip.MainReader;
 import dev.piton.cache.tip.ScheduleFollower;
 import dev.piton.cache.tip.TipTracker;
-import dev.piton.cache.upstream.AnswerCache;
 import dev.piton.cache.upstream.CacheDrafts;
+import dev.piton.cache.upstream.ResultCache;
 import dev.piton.cache.upstream.Upstream;
 import dev.piton.io.RawClock;
 import dev.piton.model.BlobId;
@@ -54,7 +54,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   private static final long MIN_PREFETCH_LATENCY_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final int MAX_PREFETCH_COUNT = 32;
-  private static final int SMALL_ANSWER_BYTES = 200;
+  private static final int SMALL_RESULT_BYTES = 200;
 
   private record BlameKey(ChangesetId changeset, RepositoryPath path) {}
 
@@ -66,11 +66,11 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   final MainReader mainReader;
   private final ObjectLoader loader;
   private final DraftService drafts;
-  private final AnswerCache<Long, ChangesetId> changesetsBySequence;
-  private final AnswerCache<GitCommitId, ChangesetId> changesetsByGitCommit;
-  private final AnswerCache<BlobId, BlobRef> blobRefs;
-  private final AnswerCache<HistoryQuery, List<HistoryEntry>> histories;
-  private final AnswerCache<BlameKey, Blame> blames;
+  private final ResultCache<Long, ChangesetId> changesetsBySequence;
+  private final ResultCache<GitCommitId, ChangesetId> changesetsByGitCommit;
+  private final ResultCache<BlobId, BlobRef> blobRefs;
+  private final ResultCache<HistoryQuery, List<HistoryEntry>> histories;
+  private final ResultCache<BlameKey, Blame> blames;
   private final Semaphore prefetchPermits = new Semaphore(MAX_PREFETCH_COUNT);
 
   CacheRepository(
@@ -88,15 +88,15 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
             upstream, tips, region, this instanceof HostCache, RawClock::readNanos);
     mainReader = new MainReader(upstream, follower, tips, objects);
     drafts = new CacheDrafts(upstream);
-    changesetsBySequence = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
-    changesetsByGitCommit = new AnswerCache<>(memoryBytes / 1024, (_, _) -> SMALL_ANSWER_BYTES);
-    blobRefs = new AnswerCache<>(memoryBytes / 256, (_, _) -> SMALL_ANSWER_BYTES);
+    changesetsBySequence = new ResultCache<>(memoryBytes / 256, (_, _) -> SMALL_RESULT_BYTES);
+    changesetsByGitCommit = new ResultCache<>(memoryBytes / 1024, (_, _) -> SMALL_RESULT_BYTES);
+    blobRefs = new ResultCache<>(memoryBytes / 256, (_, _) -> SMALL_RESULT_BYTES);
     histories =
-        new AnswerCache<>(
+        new ResultCache<>(
             memoryBytes / 64,
-            (query, entries) -> SMALL_ANSWER_BYTES * (query.paths().size() + entries.size()));
+            (query, entries) -> SMALL_RESULT_BYTES * (query.paths().size() + entries.size()));
     blames =
-        new AnswerCache<>(memoryBytes / 64, (_, blame) -> BlameTracker.estimateHeapBytes(blame));
+        new ResultCache<>(memoryBytes / 64, (_, blame) -> BlameTracker.estimateHeapBytes(blame));
   }
 
   /** Returns the feed that this cache serves to the tier below. */
@@ -155,13 +155,13 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
 
   @Override
   public ChangesetId resolveSequence(long sequence) {
-    return changesetsBySequence.getAnswer(
+    return changesetsBySequence.getResult(
         sequence, () -> upstream.beginRequest().resolveSequence(sequence));
   }
 
   @Override
   public ChangesetId resolveGitCommit(GitCommitId commit) {
-    return changesetsByGitCommit.getAnswer(
+    return changesetsByGitCommit.getResult(
         commit, () -> upstream.beginRequest().resolveGitCommit(commit));
   }
 
@@ -197,18 +197,18 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
     CachedObject cached = objects.findObject(id);
     return cached != null
         ? BlobRef.of(cached.object())
-        : blobRefs.getAnswer(id, () -> upstream.beginRequest().findBlob(id));
+        : blobRefs.getResult(id, () -> upstream.beginRequest().findBlob(id));
   }
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
-    return histories.getAnswer(
+    return histories.getResult(
         query, () -> List.copyOf(upstream.beginRequest().readHistory(query)));
   }
 
   @Override
   public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
-    return blames.getAnswer(
+    return blames.getResult(
         new BlameKey(changeset, path), () -> upstream.readBlame(changeset, path));
   }
 

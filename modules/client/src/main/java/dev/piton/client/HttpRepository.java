@@ -10,7 +10,7 @@ import dev.piton.api.FeedEvent;
 import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
-import dev.piton.api.LandRefusals;
+import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
@@ -98,7 +98,7 @@ public class HttpRepository implements Repository, FeedSource {
           new Rpc.AwaitRequest(afterSequence, Duration.ofNanos(deadlineNanos - System.nanoTime()));
       tip =
           Rpc.AWAIT_TIP
-              .answerCodec()
+              .responseCodec()
               .decode(
                   router.exchange(
                       createCall(Rpc.AWAIT_TIP, null, request)
@@ -157,7 +157,7 @@ public class HttpRepository implements Repository, FeedSource {
           }
 
           @Override
-          public void readAnswer(InputStream input) throws IOException {
+          public void readResponse(InputStream input) throws IOException {
             for (StoredObject object = FetchProtocol.readObject(input);
                 object != null;
                 object = FetchProtocol.readObject(input)) {
@@ -238,14 +238,14 @@ public class HttpRepository implements Repository, FeedSource {
                 land.idempotencyKey(), ContentUploader.uploadContent(this, caller, land.change()))
             : request;
     CallExecutor executor = new CallExecutor(router, createCall(Rpc.LAND, caller, compact));
-    byte[] answer;
+    byte[] response;
     try {
-      answer = executor.readResponse();
+      response = executor.readResponse();
     } catch (PitonException e) {
-      return LandRefusals.resolveRefusal(e, executor.hasUnansweredAttempt());
+      return LandRejections.resolveRejection(e, executor.hasAttemptWithoutResponse());
     }
     try {
-      return Rpc.LAND.answerCodec().decode(answer);
+      return Rpc.LAND.responseCodec().decode(response);
     } catch (CorruptDataException e) {
       return new LandResult.Unknown("malformed answer: " + e.getMessage());
     }
@@ -259,7 +259,7 @@ public class HttpRepository implements Repository, FeedSource {
   /** Calls {@code rpc} with the token of {@code caller}, or if that is null, the client's own. */
   public <Q, A> A callRpc(Rpc<Q, A> rpc, @Nullable Caller caller, Q request) {
     try {
-      return rpc.answerCodec().decode(router.exchange(createCall(rpc, caller, request)));
+      return rpc.responseCodec().decode(router.exchange(createCall(rpc, caller, request)));
     } catch (PitonException e) {
       // An earlier release lacks the call. Its 404 must not pass for the absence of an object.
       if (e.getCode() == ErrorCode.NOT_FOUND

@@ -43,7 +43,7 @@ final class WatchReader implements ResumableStream.Reader {
 
   /** A failed stream throws instead of ending, so a partial line is never parsed. */
   @Override
-  public void readAnswer(InputStream input) throws IOException {
+  public void readResponse(InputStream input) throws IOException {
     BufferedReader lines = new BufferedReader(new InputStreamReader(input, UTF_8));
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
       if (line.startsWith(DATA_PREFIX)) {

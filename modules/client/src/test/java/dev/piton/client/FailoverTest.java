@@ -50,13 +50,13 @@ class FailoverTest {
   private static final LandRequest LAND = new LandRequest.OfDraft("key", Changeset.GENESIS_ID);
   private static final LandResult LANDED = new LandResult.Landed(Changeset.GENESIS_ID, 7);
   private static final Caller CALLER = Caller.ofToken("token");
-  private static final MockNode.Handler SILENT = (_, _) -> {};
+  private static final MockNode.Handler UNRESPONSIVE = (_, _) -> {};
   private static final MockNode.Handler DISCONNECT =
       (_, _) -> {
         throw new IOException("dropped connection");
       };
   private static final MockNode.Handler GENESIS_TIP =
-      answerWith(Rpc.READ_MAIN, TipBundle.of(Tip.GENESIS));
+      respondWith(Rpc.READ_MAIN, TipBundle.of(Tip.GENESIS));
 
   private final HttpTransport transport = new HttpTransport(null);
   private final List<AutoCloseable> resources = new ArrayList<>(List.of(transport));
@@ -71,18 +71,18 @@ class FailoverTest {
 
   @Test
   void readFailsOverAfterRefusedConnection() throws IOException {
-    PitonClient client = connect(reserveRefusingUrl(), startNode(GENESIS_TIP).getUrl());
+    PitonClient client = connect(reserveClosedPortUrl(), startNode(GENESIS_TIP).getUrl());
 
     assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
   }
 
   @Test
-  void silentNodeIsHedgedAndThenRanksLast() throws IOException {
-    MockNode silent = startNode(SILENT);
-    PitonClient client = connect(silent.getUrl(), startNode(GENESIS_TIP).getUrl());
+  void unresponsiveNodeIsHedgedAndThenRanksLast() throws IOException {
+    MockNode unresponsive = startNode(UNRESPONSIVE);
+    PitonClient client = connect(unresponsive.getUrl(), startNode(GENESIS_TIP).getUrl());
 
     assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
-    assertThat(client.router.rankEndpoints().getLast()).hasToString(silent.getUrl());
+    assertThat(client.router.rankEndpoints().getLast()).hasToString(unresponsive.getUrl());
   }
 
   @Test
@@ -98,8 +98,8 @@ class FailoverTest {
   }
 
   @Test
-  void silenceOfEveryNodeIsUnavailableForAReadAndUnknownForALand() throws IOException {
-    PitonClient client = connect(Duration.ofMillis(500), startNode(SILENT).getUrl());
+  void timeoutOnEveryNodeIsUnavailableForAReadAndUnknownForALand() throws IOException {
+    PitonClient client = connect(Duration.ofMillis(500), startNode(UNRESPONSIVE).getUrl());
 
     assertErrorCode(client::readMain, ErrorCode.UNAVAILABLE);
     assertThat(client.land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
@@ -107,7 +107,7 @@ class FailoverTest {
 
   @Test
   void overloadIsRetriedOnOneOtherNode() throws IOException {
-    MockNode overloaded = startNode(refuseWith(ErrorCode.OVERLOADED, null));
+    MockNode overloaded = startNode(rejectWith(ErrorCode.OVERLOADED, null));
 
     assertThat(connect(overloaded.getUrl(), startNode(GENESIS_TIP).getUrl()).readMain())
         .isEqualTo(Tip.GENESIS);
@@ -116,20 +116,21 @@ class FailoverTest {
   }
 
   @Test
-  void landFailsOverFromNodeThatAloneRefusesTheToken() throws IOException {
-    MockNode skewed = startNode(refuseWith(ErrorCode.UNAUTHENTICATED, null));
-    PitonClient client = connect(skewed.getUrl(), startNode(answerWith(Rpc.LAND, LANDED)).getUrl());
+  void landFailsOverFromNodeThatAloneRejectsTheToken() throws IOException {
+    MockNode skewed = startNode(rejectWith(ErrorCode.UNAUTHENTICATED, null));
+    PitonClient client =
+        connect(skewed.getUrl(), startNode(respondWith(Rpc.LAND, LANDED)).getUrl());
 
     assertThat(client.land(CALLER, LAND)).isEqualTo(LANDED);
     assertThat(client.router.rankEndpoints().getLast()).hasToString(skewed.getUrl());
   }
 
   @Test
-  void tokenThatTwoNodesRefuseIsNotSentToAThird() throws IOException {
-    MockNode.Handler refusal = refuseWith(ErrorCode.UNAUTHENTICATED, null);
-    MockNode third = startNode(refusal);
+  void tokenThatTwoNodesRejectIsNotSentToAThird() throws IOException {
+    MockNode.Handler rejection = rejectWith(ErrorCode.UNAUTHENTICATED, null);
+    MockNode third = startNode(rejection);
     PitonClient client =
-        connect(startNode(refusal).getUrl(), startNode(refusal).getUrl(), third.getUrl());
+        connect(startNode(rejection).getUrl(), startNode(rejection).getUrl(), third.getUrl());
 
     // An upload is never hedged, so only refusals start attempts.
     assertErrorCode(() -> client.putObjects(CALLER, List.of()), ErrorCode.UNAUTHENTICATED);
@@ -144,9 +145,9 @@ class FailoverTest {
     repository.fetch(wants, expected::add);
     MockNode failing =
         startNode((body, exchange) -> {
-          byte[] answer = answerFetch(body);
+          byte[] response = serveFetch(body);
           exchange.sendResponseHeaders(200, 0);
-          exchange.getResponseBody().write(answer, 0, answer.length - 10);
+          exchange.getResponseBody().write(response, 0, response.length - 10);
           exchange.getResponseBody().flush();
           if (isDisconnected) {
             DISCONNECT.handleRequest(body, exchange);
@@ -156,7 +157,7 @@ class FailoverTest {
     MockNode resuming =
         startNode((body, exchange) -> {
           if (FetchProtocol.Request.CODEC.decode(body).skipCount() > 0) {
-            MockNode.sendAnswer(exchange, 200, answerFetch(body));
+            MockNode.sendResponse(exchange, 200, serveFetch(body));
           }
         });
     List<StoredObject> actual = new ArrayList<>();
@@ -170,8 +171,8 @@ class FailoverTest {
   void fetchWithoutItsEndFrameIsNeverComplete() throws IOException {
     MockNode truncating =
         startNode((body, exchange) -> {
-          byte[] answer = answerFetch(body);
-          MockNode.sendAnswer(exchange, 200, Arrays.copyOf(answer, answer.length - 1));
+          byte[] response = serveFetch(body);
+          MockNode.sendResponse(exchange, 200, Arrays.copyOf(response, response.length - 1));
         });
     PitonClient client = connect(truncating.getUrl());
 
@@ -180,8 +181,8 @@ class FailoverTest {
   }
 
   @Test
-  void unansweredLandIsSentAgainWithTheSameKey() throws IOException {
-    MockNode second = startNode(answerWith(Rpc.LAND, LANDED));
+  void landWithoutResponseIsSentAgainWithTheSameKey() throws IOException {
+    MockNode second = startNode(respondWith(Rpc.LAND, LANDED));
 
     assertThat(connect(startNode(DISCONNECT).getUrl(), second.getUrl()).land(CALLER, LAND))
         .isEqualTo(LANDED);
@@ -191,17 +192,18 @@ class FailoverTest {
 
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "UNAVAILABLE", "FORBIDDEN", "UNAUTHENTICATED", "NOT_FOUND"})
-  void landIsUnknownAfterAnUnansweredAttemptEvenIfALaterOneIsRefused(ErrorCode code)
+  void landIsUnknownAfterAnAttemptWithoutResponseEvenIfALaterOneIsRejected(ErrorCode code)
       throws IOException {
     MockNode.Handler proxyError =
-        (_, exchange) -> MockNode.sendAnswer(exchange, 502, "Bad Gateway".getBytes(UTF_8));
+        (_, exchange) -> MockNode.sendResponse(exchange, 502, "Bad Gateway".getBytes(UTF_8));
     for (MockNode.Handler first :
-        List.of(DISCONNECT, SILENT, proxyError, refuseWith(ErrorCode.UNAVAILABLE, "unknown"))) {
+        List.of(
+            DISCONNECT, UNRESPONSIVE, proxyError, rejectWith(ErrorCode.UNAVAILABLE, "unknown"))) {
       PitonClient client =
           connect(
               Duration.ofSeconds(1),
               startNode(first).getUrl(),
-              startNode(refuseWith(code, "no")).getUrl());
+              startNode(rejectWith(code, "no")).getUrl());
 
       assertThat(client.land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
     }
@@ -209,26 +211,26 @@ class FailoverTest {
 
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "UNAVAILABLE", "FORBIDDEN", "INVALID_REQUEST"})
-  void landIsRefusedIfEveryAttemptWasRefused(ErrorCode code) throws IOException {
-    PitonClient client = connect(startNode(refuseWith(code, "no")).getUrl());
+  void landIsRejectedIfEveryAttemptWasRejected(ErrorCode code) throws IOException {
+    PitonClient client = connect(startNode(rejectWith(code, "no")).getUrl());
 
     assertErrorCode(() -> client.land(CALLER, LAND), code);
   }
 
   @Test
-  void hedgedLandIsRefusedOnceBothNodesHaveRefused() throws IOException {
-    CompletableFuture<Boolean> hedgeRefused = new CompletableFuture<>();
-    MockNode.Handler forbidden = refuseWith(ErrorCode.FORBIDDEN, "no");
+  void hedgedLandIsRejectedOnceBothNodesHaveRejected() throws IOException {
+    CompletableFuture<Boolean> hedgeRejected = new CompletableFuture<>();
+    MockNode.Handler forbidden = rejectWith(ErrorCode.FORBIDDEN, "no");
     MockNode slow =
         startNode((body, exchange) -> {
-          hedgeRefused.join();
+          hedgeRejected.join();
           LockSupport.parkNanos(100_000_000);
           forbidden.handleRequest(body, exchange);
         });
     MockNode fast =
         startNode((body, exchange) -> {
           forbidden.handleRequest(body, exchange);
-          hedgeRefused.complete(true);
+          hedgeRejected.complete(true);
         });
     PitonClient client = connect(slow.getUrl(), fast.getUrl());
 
@@ -237,17 +239,18 @@ class FailoverTest {
 
   /** A node that received the land and did not refuse it may have landed it. */
   @Test
-  void landIsNeverRefusedUnlessEveryNodeThatReceivedItRefused() throws Exception {
-    List<MockNode.Handler> refusals =
+  void landIsNeverRejectedUnlessEveryNodeThatReceivedItRejected() throws Exception {
+    List<MockNode.Handler> rejections =
         Stream.of(
                 ErrorCode.OVERLOADED,
                 ErrorCode.UNAVAILABLE,
                 ErrorCode.UNAUTHENTICATED,
                 ErrorCode.FORBIDDEN)
-            .map(code -> refuseWith(code, "no"))
+            .map(code -> rejectWith(code, "no"))
             .toList();
-    List<MockNode.Handler> handlers = new ArrayList<>(refusals);
-    handlers.addAll(List.of(SILENT, DISCONNECT, refuseWith(ErrorCode.UNAVAILABLE, "unknown")));
+    List<MockNode.Handler> handlers = new ArrayList<>(rejections);
+    handlers.addAll(
+        List.of(UNRESPONSIVE, DISCONNECT, rejectWith(ErrorCode.UNAVAILABLE, "unknown")));
     Random random = new Random(1);
     List<Future<?>> lands = new ArrayList<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(10)) {
@@ -259,7 +262,7 @@ class FailoverTest {
           long delayNanos = random.nextBoolean() ? 0 : random.nextLong(400_000_000);
           MockNode node =
               startNode((body, exchange) -> {
-                mayHaveLanded.compareAndSet(false, !refusals.contains(handler));
+                mayHaveLanded.compareAndSet(false, !rejections.contains(handler));
                 LockSupport.parkNanos(delayNanos);
                 handler.handleRequest(body, exchange);
               });
@@ -270,8 +273,8 @@ class FailoverTest {
             executor.submit(() -> {
               try {
                 assertThat(client.land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
-              } catch (PitonException refusal) {
-                assertThat(mayHaveLanded).as(refusal.getMessage()).isFalse();
+              } catch (PitonException rejection) {
+                assertThat(mayHaveLanded).as(rejection.getMessage()).isFalse();
               }
             }));
       }
@@ -282,16 +285,16 @@ class FailoverTest {
   }
 
   @Test
-  void landThatReachedNoNodeIsRefused() throws IOException {
-    PitonClient client = connect(reserveRefusingUrl(), reserveRefusingUrl());
+  void landThatReachedNoNodeIsRejected() throws IOException {
+    PitonClient client = connect(reserveClosedPortUrl(), reserveClosedPortUrl());
 
     assertErrorCode(() -> client.land(CALLER, LAND), ErrorCode.UNAVAILABLE);
   }
 
   @Test
-  void malformedAnswerToALandIsUnknown() throws IOException {
+  void malformedResponseToALandIsUnknown() throws IOException {
     MockNode node =
-        startNode((_, exchange) -> MockNode.sendAnswer(exchange, 200, new byte[] {1, 0}));
+        startNode((_, exchange) -> MockNode.sendResponse(exchange, 200, new byte[] {1, 0}));
 
     assertThat(connect(node.getUrl()).land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
   }
@@ -301,19 +304,20 @@ class FailoverTest {
     return List.of(new Want.Walk(tip.changeset(), PathSelection.ALL, Want.Depth.CONTENT));
   }
 
-  private byte[] answerFetch(byte[] body) throws IOException {
-    ByteArrayOutputStream answer = new ByteArrayOutputStream();
-    FetchProtocol.serveRequest(repository, FetchProtocol.Request.CODEC.decode(body), answer);
-    return answer.toByteArray();
+  private byte[] serveFetch(byte[] body) throws IOException {
+    ByteArrayOutputStream response = new ByteArrayOutputStream();
+    FetchProtocol.serveRequest(repository, FetchProtocol.Request.CODEC.decode(body), response);
+    return response.toByteArray();
   }
 
-  private static <A> MockNode.Handler answerWith(Rpc<?, A> rpc, A answer) {
-    return (_, exchange) -> MockNode.sendAnswer(exchange, 200, rpc.answerCodec().encode(answer));
+  private static <A> MockNode.Handler respondWith(Rpc<?, A> rpc, A response) {
+    return (_, exchange) ->
+        MockNode.sendResponse(exchange, 200, rpc.responseCodec().encode(response));
   }
 
-  private static MockNode.Handler refuseWith(ErrorCode code, @Nullable String landed) {
+  private static MockNode.Handler rejectWith(ErrorCode code, @Nullable String landed) {
     byte[] error = ErrorBody.of(new PitonException(code, "refused"), landed).toBytes();
-    return (_, exchange) -> MockNode.sendAnswer(exchange, ErrorBody.getStatus(code), error);
+    return (_, exchange) -> MockNode.sendResponse(exchange, ErrorBody.getStatus(code), error);
   }
 
   private MockNode startNode(MockNode.Handler handler) throws IOException {
@@ -323,7 +327,7 @@ class FailoverTest {
   }
 
   /** A socket that is bound but not listening refuses connections, and keeps its port. */
-  private String reserveRefusingUrl() throws IOException {
+  private String reserveClosedPortUrl() throws IOException {
     Socket socket = new Socket();
     resources.add(socket);
     socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));

@@ -41,7 +41,7 @@ final class MockNode implements AutoCloseable {
           if (isIsolated) {
             exchange.getResponseHeaders().set(Headers.ISOLATED, "true");
           }
-          sendAnswer(exchange, isReady ? 200 : 503, new byte[1]);
+          sendResponse(exchange, isReady ? 200 : 503, new byte[1]);
         });
     server.createContext(
         "/v1/",
@@ -53,7 +53,7 @@ final class MockNode implements AutoCloseable {
     server.start();
   }
 
-  static void sendAnswer(HttpExchange exchange, int status, byte[] body) throws IOException {
+  static void sendResponse(HttpExchange exchange, int status, byte[] body) throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(status, body.length);
       exchange.getResponseBody().write(body);

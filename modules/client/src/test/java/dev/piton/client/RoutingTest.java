@@ -36,8 +36,8 @@ import org.junit.jupiter.api.Timeout;
 class RoutingTest {
   private static final MockNode.Handler GENESIS_TIP =
       (_, exchange) ->
-          MockNode.sendAnswer(
-              exchange, 200, Rpc.READ_MAIN.answerCodec().encode(TipBundle.of(Tip.GENESIS)));
+          MockNode.sendResponse(
+              exchange, 200, Rpc.READ_MAIN.responseCodec().encode(TipBundle.of(Tip.GENESIS)));
 
   private static final MockNode.Handler OPEN_STREAM =
       (_, exchange) -> {
@@ -74,7 +74,7 @@ class RoutingTest {
   }
 
   @Test
-  void startingHostMeasuresEachCacheAndOpensItsFetchLane() throws IOException {
+  void startingHostMeasuresEachCacheAndOpensItsFetchConnection() throws IOException {
     List<MockNode> nodes = List.of(startNode(GENESIS_TIP), startNode(GENESIS_TIP));
     connectHost("host-0", nodes);
 
@@ -84,16 +84,16 @@ class RoutingTest {
   }
 
   @Test
-  void streamEndsOnceAnotherCallHasFoundItsNodeSilent() throws Exception {
+  void streamEndsOnceAnotherCallHasFoundItsNodeUnresponsive() throws Exception {
     CountDownLatch streaming = new CountDownLatch(1);
-    MockNode silent =
+    MockNode unresponsive =
         startNode((body, exchange) -> {
           if (streaming.getCount() > 0) {
             OPEN_STREAM.handleRequest(body, exchange);
           }
         });
-    silent.isReady = false;
-    PitonClient client = connectInOrder(List.of(silent, startNode(GENESIS_TIP)));
+    unresponsive.isReady = false;
+    PitonClient client = connectInOrder(List.of(unresponsive, startNode(GENESIS_TIP)));
     try (Attempt stream = client.router.openStream(Call.ofGet("/v1/watch", Call.Kind.BULK))) {
       streaming.countDown();
       stream.setReadTimeout(Duration.ofHours(1));
@@ -105,15 +105,15 @@ class RoutingTest {
   }
 
   @Test
-  void longCallLeavesANodeThatAnotherCallHasFoundSilent() throws IOException {
-    MockNode silent = startNode((_, _) -> {});
-    silent.isReady = false;
-    PitonClient client = connectInOrder(List.of(silent, startNode(GENESIS_TIP)));
+  void longCallLeavesANodeThatAnotherCallHasFoundUnresponsive() throws IOException {
+    MockNode unresponsive = startNode((_, _) -> {});
+    unresponsive.isReady = false;
+    PitonClient client = connectInOrder(List.of(unresponsive, startNode(GENESIS_TIP)));
     var longCall =
         CompletableFuture.supplyAsync(
             () -> client.router.exchange(Call.ofGet("/v1/grep", Call.Kind.BULK)),
             Thread::startVirtualThread);
-    waitUntil(() -> !silent.getRequestBodies().isEmpty());
+    waitUntil(() -> !unresponsive.getRequestBodies().isEmpty());
     client.readMain();
 
     assertThat(longCall.join()).isNotEmpty();
@@ -132,7 +132,12 @@ class RoutingTest {
     CompletableFuture<Tip> read = startReads(client, 1).getFirst();
     waitUntil(() -> !isFirst.get());
 
-    client.router.rankEndpoints().getFirst().getPool(Call.Lane.CONTROL).reconnect(0, () -> {});
+    client
+        .router
+        .rankEndpoints()
+        .getFirst()
+        .getPool(Call.TrafficClass.CONTROL)
+        .reconnect(0, () -> {});
     assertThat(read.join()).isEqualTo(Tip.GENESIS);
   }
 

@@ -49,7 +49,7 @@ class UnixSocketTest {
 
   private interface Handler {
     /** Returns whether the connection stays open. */
-    boolean sendAnswer(String body, OutputStream output) throws IOException;
+    boolean sendResponse(String body, OutputStream output) throws IOException;
   }
 
   private final HttpTransport transport = new HttpTransport(null);
@@ -66,16 +66,16 @@ class UnixSocketTest {
   }
 
   @Test
-  void answersSurviveAnySplit() throws IOException {
+  void responsesSurviveAnySplit() throws IOException {
     Random random = new Random(5);
     Router router =
         startServer(
             LONG_TIMEOUT,
             (body, output) -> {
-              byte[] answer = frameAnswer(body, random).getBytes(ISO_8859_1);
-              for (int index = 0, count; index < answer.length; index += count) {
-                count = Math.min(answer.length - index, 1 + random.nextInt(1 + index));
-                output.write(answer, index, count);
+              byte[] response = frameResponse(body, random).getBytes(ISO_8859_1);
+              for (int index = 0, count; index < response.length; index += count) {
+                count = Math.min(response.length - index, 1 + random.nextInt(1 + index));
+                output.write(response, index, count);
               }
               return true;
             });
@@ -91,7 +91,7 @@ class UnixSocketTest {
 
   @Test
   void requestHasItsTargetAndToken() throws IOException {
-    startServer(LONG_TIMEOUT, answerWith(CHUNKED + "0\r\n\r\n", true)).exchange(QUERY);
+    startServer(LONG_TIMEOUT, respondWith(CHUNKED + "0\r\n\r\n", true)).exchange(QUERY);
 
     assertThat(requestHeads.getFirst())
         .startsWith("GET /v1/log?path=a%20b HTTP/1.1\r\n")
@@ -109,20 +109,20 @@ class UnixSocketTest {
         CHUNKED + "z\r\n",
         "\u0001 is not HTTP\r\n\r\n"
       })
-  void truncatedOrMalformedAnswerIsUnavailable(String answer) throws IOException {
-    Router router = startServer(LONG_TIMEOUT, answerWith(answer, false));
+  void truncatedOrMalformedResponseIsUnavailable(String response) throws IOException {
+    Router router = startServer(LONG_TIMEOUT, respondWith(response, false));
 
     assertUnavailable(() -> router.exchange(QUERY), "no answer from unix://");
   }
 
   @Test
-  void abandonedAnswerDoesNotReachTheNextCall() throws IOException {
+  void abandonedResponseDoesNotReachTheNextCall() throws IOException {
     Router router =
         startServer(
             LONG_TIMEOUT,
             (_, output) ->
-                answerWith(CHUNKED + "1\r\n" + requestHeads.size() + "\r\n0\r\n\r\n", true)
-                    .sendAnswer("", output));
+                respondWith(CHUNKED + "1\r\n" + requestHeads.size() + "\r\n0\r\n\r\n", true)
+                    .sendResponse("", output));
 
     router.openStream(QUERY).close();
 
@@ -130,15 +130,15 @@ class UnixSocketTest {
   }
 
   @Test
-  void silentNodeTimesOut() throws IOException {
-    Router router = startServer(SHORT_TIMEOUT, answerWith("", true));
+  void unresponsiveNodeTimesOut() throws IOException {
+    Router router = startServer(SHORT_TIMEOUT, respondWith("", true));
 
     assertUnavailable(() -> router.exchange(QUERY), "within 200 ms");
   }
 
   @Test
-  void stalledAnswerTimesOut() throws IOException {
-    Router router = startServer(LONG_TIMEOUT, answerWith(CHUNKED + "1\r\na\r\n", true));
+  void stalledResponseTimesOut() throws IOException {
+    Router router = startServer(LONG_TIMEOUT, respondWith(CHUNKED + "1\r\na\r\n", true));
 
     try (Attempt attempt = router.openStream(QUERY)) {
       attempt.setReadTimeout(SHORT_TIMEOUT);
@@ -149,7 +149,7 @@ class UnixSocketTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void interruptEndsTheWait(boolean isVirtual) throws Exception {
-    Router router = startServer(Duration.ofHours(1), answerWith("", true));
+    Router router = startServer(Duration.ofHours(1), respondWith("", true));
     FutureTask<Boolean> call =
         new FutureTask<>(() -> {
           assertUnavailable(() -> router.exchange(QUERY), "interrupted");
@@ -176,23 +176,23 @@ class UnixSocketTest {
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
-  private static Handler answerWith(String answer, boolean staysOpen) {
+  private static Handler respondWith(String response, boolean staysOpen) {
     return (_, output) -> {
-      output.write(answer.getBytes(ISO_8859_1));
+      output.write(response.getBytes(ISO_8859_1));
       return staysOpen;
     };
   }
 
-  private static String frameAnswer(String body, Random random) {
+  private static String frameResponse(String body, Random random) {
     if (random.nextBoolean()) {
       return "HTTP/1.1 200 OK\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
     }
-    StringBuilder answer = new StringBuilder(CHUNKED);
+    StringBuilder response = new StringBuilder(CHUNKED);
     for (int index = 0, count; index < body.length(); index += count) {
       count = 1 + random.nextInt(body.length() - index);
-      answer.append("%x\r\n%s\r\n".formatted(count, body.substring(index, index + count)));
+      response.append("%x\r\n%s\r\n".formatted(count, body.substring(index, index + count)));
     }
-    return answer + "0\r\n\r\n";
+    return response + "0\r\n\r\n";
   }
 
   private Router createRouter(Duration timeout) {
@@ -229,7 +229,7 @@ class UnixSocketTest {
         body = new String(input.readNBytes(bodyBytes), ISO_8859_1);
         requestHeads.add(head);
         receivedRequests.release();
-      } while (handler.sendAnswer(body, Channels.newOutputStream(connection)));
+      } while (handler.sendResponse(body, Channels.newOutputStream(connection)));
     } catch (IOException _) {
       // The client has closed the connection.
     }

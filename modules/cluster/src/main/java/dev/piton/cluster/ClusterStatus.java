@@ -153,15 +153,15 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     private @Nullable Long sequence;
 
     void probeNode(URI url, String token, @Nullable SSLSocketFactory sockets, String logName) {
-      NodeProbe.Answer answer;
+      NodeProbe.StatusResponse response;
       try {
-        answer = NodeProbe.readStatus(url, token, sockets);
+        response = NodeProbe.readStatus(url, token, sockets);
       } catch (IOException e) {
         state = "unresponsive";
         problems.add("GET /v1/status failed: " + e.getMessage());
         return;
       }
-      JsonNode status = answer.status();
+      JsonNode status = response.status();
       isLeader = status.path("leader").asBoolean(false);
       sequence = status.path("sequence").asLong(0);
       state = status.path("ready").asBoolean(false) ? "ready" : "not-ready";
@@ -182,7 +182,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
             "its clock differs from a majority of the stores by %+d s"
                 .formatted(skewMillis / 1000));
       }
-      Instant expiry = answer.certificateExpiry();
+      Instant expiry = response.certificateExpiry();
       if (expiry != null && isNearExpiry(expiry)) {
         problems.add("its certificate expires at " + expiry + "; `piton deploy` renews it");
       }

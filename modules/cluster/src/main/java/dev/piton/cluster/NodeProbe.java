@@ -37,12 +37,12 @@ final class NodeProbe {
   /**
    * @param certificateExpiry null without TLS
    */
-  record Answer(JsonNode status, @Nullable Instant certificateExpiry) {}
+  record StatusResponse(JsonNode status, @Nullable Instant certificateExpiry) {}
 
   /**
    * @param sockets null for plain HTTP
    */
-  static Answer readStatus(URI url, String token, @Nullable SSLSocketFactory sockets)
+  static StatusResponse readStatus(URI url, String token, @Nullable SSLSocketFactory sockets)
       throws IOException {
     HttpURLConnection connection = openConnection(url.resolve("/v1/status"));
     connection.setRequestProperty("Authorization", "Bearer " + token);
@@ -54,7 +54,7 @@ final class NodeProbe {
         expiry = ((X509Certificate) https.getServerCertificates()[0]).getNotAfter().toInstant();
       }
       try (InputStream body = connection.getInputStream()) {
-        return new Answer(JsonMapper.shared().readTree(body), expiry);
+        return new StatusResponse(JsonMapper.shared().readTree(body), expiry);
       }
     } catch (JacksonException e) {
       throw new IOException("the response is not JSON", e);

@@ -124,7 +124,7 @@ class DeploymentTest {
   }
 
   @Test
-  void refusesToReplaceMissingAuthority() throws IOException {
+  void rejectsToReplaceMissingAuthority() throws IOException {
     deployNodes(NODES, false);
     Files.move(directory.resolve("output/authority"), directory.resolve("moved"));
     assertThatThrownBy(() -> deployNodes(NODES, false))
@@ -145,7 +145,7 @@ class DeploymentTest {
           heap = "2 GiB" | heap = 2 | nodes[0].heap = 2: expected at least 64 MiB
           heap = "2 GiB" | data_directory = "/a\\nUser=root" | nodes[0].data_directory
           """)
-  void refusesBadTopologyBeforeWriting(String target, String replacement, String expected) {
+  void rejectsBadTopologyBeforeWriting(String target, String replacement, String expected) {
     assertThatThrownBy(() -> deployNodes(NODES.replace(target, replacement), false))
         .hasMessageContainingAll("topology.toml", expected);
     assertThat(directory.resolve("output")).doesNotExist();
@@ -178,7 +178,7 @@ class DeploymentTest {
           {region = 1}, {region = 1} | regions[1].region = 1: another table
           {min_round_trip_ms = 80} | regions[0].region is missing
           """)
-  void refusesBadRegions(String regions, String expected) {
+  void rejectsBadRegions(String regions, String expected) {
     assertThatThrownBy(() -> deployRegions(regions)).hasMessageContaining(expected);
   }
 

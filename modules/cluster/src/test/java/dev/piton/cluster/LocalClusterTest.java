@@ -123,7 +123,7 @@ class LocalClusterTest {
   }
 
   @Test
-  void refusesMovedCluster() throws IOException {
+  void rejectsMovedCluster() throws IOException {
     LocalCluster.create(directory.resolve("old"), SMALL);
     Files.move(directory.resolve("old"), directory.resolve("new"));
     assertThatThrownBy(() -> LocalCluster.open(directory.resolve("new")))

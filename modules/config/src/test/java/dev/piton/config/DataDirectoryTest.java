@@ -30,24 +30,24 @@ class DataDirectoryTest {
 
   @ParameterizedTest
   @EnumSource(Role.class)
-  void refusesNewerFormat(Role role) throws IOException {
+  void rejectsNewerFormat(Role role) throws IOException {
     createState(role);
     Files.writeString(directory.resolve("format.toml"), "format_version = 2\n");
-    assertRefusedAndUntouched(role, EPOCH, "format_version=2");
+    assertRejectedAndUntouched(role, EPOCH, "format_version=2");
   }
 
   @Test
-  void storeRefusesAnotherEpochAndMissingMarker() throws IOException {
+  void storeRejectsAnotherEpochAndMissingMarker() throws IOException {
     createState(Role.STORE);
-    assertRefusedAndUntouched(Role.STORE, OTHER_EPOCH, "epoch=" + EPOCH);
+    assertRejectedAndUntouched(Role.STORE, OTHER_EPOCH, "epoch=" + EPOCH);
     Files.delete(directory.resolve("format.toml"));
-    assertRefusedAndUntouched(Role.STORE, EPOCH, "format.toml");
+    assertRejectedAndUntouched(Role.STORE, EPOCH, "format.toml");
   }
 
   @Test
-  void cacheRefusesDirectoryOfStore() throws IOException {
+  void cacheRejectsDirectoryOfStore() throws IOException {
     createState(Role.STORE);
-    assertRefusedAndUntouched(Role.HOST, OTHER_EPOCH, "holds a store's data");
+    assertRejectedAndUntouched(Role.HOST, OTHER_EPOCH, "holds a store's data");
   }
 
   @Test
@@ -68,7 +68,7 @@ class DataDirectoryTest {
   }
 
   @Test
-  void refusesSecondUser() throws IOException {
+  void rejectsSecondUser() throws IOException {
     try (DataDirectory _ = DataDirectory.open(directory, Role.STORE, EPOCH)) {
       assertThatThrownBy(() -> DataDirectory.open(directory, Role.STORE, EPOCH))
           .hasMessageContaining("uses");
@@ -81,7 +81,7 @@ class DataDirectoryTest {
     }
   }
 
-  private void assertRefusedAndUntouched(Role role, String epoch, String expected)
+  private void assertRejectedAndUntouched(Role role, String epoch, String expected)
       throws IOException {
     Map<Path, Object> before = readModificationTimes();
     assertThatThrownBy(() -> DataDirectory.open(directory, role, epoch))

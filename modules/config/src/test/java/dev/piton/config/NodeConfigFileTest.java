@@ -90,7 +90,7 @@ class NodeConfigFileTest {
           {name = "store-0" | {name = "store-2" | expected an entry for this store
           ["store-1"] | ["store-0"] | raft.lost_stores = ["store-0"]
           """)
-  void refusalNamesFileKeyAndValue(String target, String replacement, String expected) {
+  void rejectionNamesFileKeyAndValue(String target, String replacement, String expected) {
     assertThatThrownBy(() -> readText(STORE.replace(target, replacement)))
         .isInstanceOf(ConfigException.class)
         .hasMessageContainingAll(directory.resolve("node.toml").toString(), expected);

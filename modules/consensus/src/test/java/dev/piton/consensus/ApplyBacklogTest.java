@@ -1,8 +1,8 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.awaitFailure;
-import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.waitUntil;
+import static dev.piton.consensus.RaftTestCluster.awaitFailure;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -17,40 +17,40 @@ class ApplyBacklogTest {
 
   @Test
   void wipedReplicaIsRecoveringUntilItHasAppliedItsLog() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
       cluster.commitValue("value");
-      TestNode follower = cluster.listOthers(leader).getFirst();
+      RaftTestNode follower = cluster.listOthers(leader).getFirst();
       cluster.stopNode(follower);
       follower.wipeDisk();
       follower.machine.applyPermission = new CompletableFuture<>();
 
       cluster.startNode(follower);
       waitUntil("the whole log", () -> hasLogOf(follower, leader));
-      Thread.sleep(TestCluster.ELECTION_TIMEOUT);
+      Thread.sleep(RaftTestCluster.ELECTION_TIMEOUT);
 
       assertThat(follower.getRole()).isEqualTo(LogStatus.Role.RECOVERING);
       assertThat(awaitFailure(follower.log.readIndex()))
           .isEqualTo(ConsensusException.Reason.UNAVAILABLE);
       follower.machine.applyPermission.complete(null);
-      TestCluster.waitUntilRecovered(follower);
+      RaftTestCluster.waitUntilRecovered(follower);
       assertThat(follower.machine.getValues()).contains("value");
     }
   }
 
   @Test
   void electedReplicaWithBacklogHandsLeadershipToOneThatCanServe() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
-      TestNode slow = cluster.listOthers(leader).getFirst();
-      TestNode fast = cluster.listOthers(leader).getLast();
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode slow = cluster.listOthers(leader).getFirst();
+      RaftTestNode fast = cluster.listOthers(leader).getLast();
       // Only the slow replica gets the entry, so only it can win the next election.
       slow.machine.applyPermission = new CompletableFuture<>();
       cluster.setStalled(leader, fast, true);
       cluster.commitValue("first");
       cluster.stopNode(leader);
 
-      assertThat(TestCluster.waitForLeader(List.of(slow, fast))).isSameAs(fast);
+      assertThat(RaftTestCluster.waitForLeader(List.of(slow, fast))).isSameAs(fast);
       cluster.commitValue("second");
       assertThat(readValues(fast)).containsExactly("first", "second");
     }
@@ -58,9 +58,9 @@ class ApplyBacklogTest {
 
   @Test
   void leaderWithStalledApplyReportsItsLagAndCanTransferLeadership() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
-      TestNode follower = cluster.listOthers(leader).getFirst();
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode follower = cluster.listOthers(leader).getFirst();
       leader.machine.applyPermission = new CompletableFuture<>();
       var _ = leader.proposeValue("first");
 
@@ -68,7 +68,7 @@ class ApplyBacklogTest {
       assertThat(follower.log.getStatus().lagMillis()).isZero();
       leader.log.transferLeadership(follower.id).join();
 
-      assertThat(TestCluster.waitForLeader(List.of(follower))).isSameAs(follower);
+      assertThat(RaftTestCluster.waitForLeader(List.of(follower))).isSameAs(follower);
       assertThat(readValues(follower)).containsExactly("first");
       leader.machine.applyPermission.complete(null);
       waitUntil("the end of the lag", () -> leader.log.getStatus().lagMillis() == 0);
@@ -76,7 +76,7 @@ class ApplyBacklogTest {
     }
   }
 
-  private static boolean hasLogOf(TestNode follower, TestNode leader) {
+  private static boolean hasLogOf(RaftTestNode follower, RaftTestNode leader) {
     return follower.log.getStatus().lastLogIndex() == leader.log.getStatus().lastLogIndex();
   }
 }

@@ -1,8 +1,8 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.awaitFailure;
-import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.waitUntil;
+import static dev.piton.consensus.RaftTestCluster.awaitFailure;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,9 +20,9 @@ class FlowControlTest {
 
   @Test
   void commitsSlowDownOnlyWhileMajorityIsBehindWithApplying() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
-      List<TestNode> followers = cluster.listOthers(leader);
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      List<RaftTestNode> followers = cluster.listOthers(leader);
       var permission = new CompletableFuture<Void>();
       try {
         // With a delay of a second for each, 200 commits would exceed the test's timeout.
@@ -41,11 +41,11 @@ class FlowControlTest {
 
   @Test
   void stalledFollowerHoldsBoundedBacklogAndNeverConfirmsStaleRead() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
       // The bound is twice this threshold. Waiting saves keep the leader's log whole.
       cluster.snapshotThresholdBytes = 64 << 20;
-      TestNode leader = cluster.startAll();
-      TestNode slow = cluster.listOthers(leader).getFirst();
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode slow = cluster.listOthers(leader).getFirst();
       var permission = new CompletableFuture<Void>();
       try {
         slow.machine.applyPermission = permission;
@@ -71,7 +71,7 @@ class FlowControlTest {
     }
   }
 
-  private static Duration timeCommits(TestNode leader, int count) throws Exception {
+  private static Duration timeCommits(RaftTestNode leader, int count) throws Exception {
     long startNanos = System.nanoTime();
     for (int index = 0; index < count; index++) {
       leader.log.propose(leader.machine.leaderTerm, "value".getBytes(UTF_8), null).get();

@@ -1,10 +1,10 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.readValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.jraft.TestLogs;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,12 +13,12 @@ import org.junit.jupiter.api.io.TempDir;
 class InterruptedMembershipChangeTest {
   @Test
   void electsLeaderIfOnlyRemovedVoterStoredItsRemoval(@TempDir Path directory) throws Exception {
-    try (var cluster = new TestCluster(directory, 2)) {
-      TestNode kept = cluster.nodes.getFirst();
-      TestNode removed = cluster.nodes.getLast();
-      var before = new Membership(kept.voterIds, List.of());
-      var joint = new Membership(List.of(kept.id), kept.voterIds);
-      var after = new Membership(List.of(kept.id), List.of());
+    try (var cluster = new RaftTestCluster(directory, 2)) {
+      RaftTestNode kept = cluster.nodes.getFirst();
+      RaftTestNode removed = cluster.nodes.getLast();
+      var before = new RaftConfiguration(kept.voterIds, List.of());
+      var joint = new RaftConfiguration(List.of(kept.id), kept.voterIds);
+      var after = new RaftConfiguration(List.of(kept.id), List.of());
       TestLogs.writeLog(cluster.createOptions(kept), List.of(before, joint));
       TestLogs.writeLog(cluster.createOptions(removed), List.of(before, joint, after));
 

@@ -1,8 +1,8 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.awaitFailure;
-import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.waitUntil;
+import static dev.piton.consensus.RaftTestCluster.awaitFailure;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.ConsensusException.Reason;
@@ -16,10 +16,10 @@ class LeadershipTransferTest {
   @TempDir Path directory;
 
   @Test
-  void refusesPausedTargetWithoutRejectingProposals() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
-      TestNode paused = cluster.listOthers(leader).getFirst();
+  void rejectsPausedTargetWithoutRejectingProposals() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode paused = cluster.listOthers(leader).getFirst();
       cluster.commitValue("first");
       cluster.isolateNode(paused);
 
@@ -35,11 +35,11 @@ class LeadershipTransferTest {
 
   @Test
   void transfersWhileNewVoterCatchesUp() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
-      TestNode successor = cluster.listOthers(leader).getFirst();
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode successor = cluster.listOthers(leader).getFirst();
       cluster.commitValue("value");
-      TestNode added =
+      RaftTestNode added =
           cluster.addNode("store-3", List.of("store-0", "store-1", "store-2", "store-3"));
       cluster.startNode(added);
       Link link = cluster.getLink(leader, added);

@@ -1,8 +1,8 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.awaitFailure;
-import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.waitForLeader;
+import static dev.piton.consensus.RaftTestCluster.awaitFailure;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitForLeader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,25 +17,26 @@ import org.junit.jupiter.api.io.TempDir;
 class MembershipTest {
   @TempDir Path directory;
 
-  private static TestNode joinCluster(TestCluster cluster, String nodeId) throws IOException {
+  private static RaftTestNode joinCluster(RaftTestCluster cluster, String nodeId)
+      throws IOException {
     List<String> voterIds = new ArrayList<>(List.of(nodeId));
     cluster.nodes.forEach(node -> voterIds.add(node.id));
-    TestNode node = cluster.addNode(nodeId, voterIds);
+    RaftTestNode node = cluster.addNode(nodeId, voterIds);
     cluster.startNode(node);
-    TestNode leader = cluster.waitForLeader();
+    RaftTestNode leader = cluster.waitForLeader();
     leader.log.addVoter(cluster.getAddress(leader, node)).join();
     return node;
   }
 
-  private static List<String> listVoterIds(TestNode node) {
+  private static List<String> listVoterIds(RaftTestNode node) {
     return node.log.getStatus().voters().stream().map(Voter::nodeId).toList();
   }
 
   @Test
   void transfersLeadership() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode first = cluster.startAll();
-      TestNode second = cluster.listOthers(first).getLast();
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode first = cluster.startAll();
+      RaftTestNode second = cluster.listOthers(first).getLast();
       cluster.commitValue("value");
       assertThat(awaitFailure(first.log.transferLeadership("absent")))
           .isEqualTo(Reason.INVALID_REQUEST);
@@ -51,9 +52,9 @@ class MembershipTest {
 
   @Test
   void keepsLeadingAfterTransferToDeadVoter() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
-      TestNode dead = cluster.listOthers(leader).getLast();
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode dead = cluster.listOthers(leader).getLast();
       cluster.stopNode(dead);
 
       assertThat(awaitFailure(leader.log.transferLeadership(dead.id)))
@@ -66,34 +67,34 @@ class MembershipTest {
 
   @Test
   void replacesDeadVoterAndRestartsWithOutdatedConfiguration() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
-      TestNode dead = cluster.listOthers(leader).get(0);
-      TestNode follower = cluster.listOthers(leader).get(1);
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode dead = cluster.listOthers(leader).get(0);
+      RaftTestNode follower = cluster.listOthers(leader).get(1);
       cluster.commitValue("value");
       cluster.stopNode(dead);
 
-      TestNode added = joinCluster(cluster, "store-3");
+      RaftTestNode added = joinCluster(cluster, "store-3");
       leader.log.addVoter(cluster.getAddress(leader, added)).join();
       leader.log.removeVoter(dead.id).join();
       leader.log.removeVoter(dead.id).join();
       assertThat(awaitFailure(leader.log.removeVoter(leader.id))).isEqualTo(Reason.INVALID_REQUEST);
 
-      List<TestNode> voters = cluster.listOthers(dead);
+      List<RaftTestNode> voters = cluster.listOthers(dead);
       // A lost log may hide that the dead voter was added again.
       voters.forEach(cluster::stopNode);
       follower.wipeDisk();
-      for (TestNode node : voters) {
+      for (RaftTestNode node : voters) {
         cluster.startNode(node);
       }
-      TestCluster.waitUntil(
+      RaftTestCluster.waitUntil(
           "the dead voter to be awaited",
           () -> follower.log.getStatus().awaitedPeerIds().equals(List.of(dead.id)));
-      for (TestNode node : voters) {
+      for (RaftTestNode node : voters) {
         cluster.configureStores(
             node, node.voterIds.stream().filter(nodeId -> !nodeId.equals(dead.id)).toList());
       }
-      for (TestNode node : voters) {
+      for (RaftTestNode node : voters) {
         assertThat(readValues(node)).containsExactly("value");
         assertThat(listVoterIds(node)).containsExactlyInAnyOrder(leader.id, follower.id, added.id);
       }
@@ -101,9 +102,9 @@ class MembershipTest {
   }
 
   @Test
-  void growsFromOneVoterAndRefusesItsOldDisk() throws Exception {
-    try (var cluster = new TestCluster(directory, 1)) {
-      TestNode first = cluster.startAll();
+  void growsFromOneVoterAndRejectsItsOldDisk() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 1)) {
+      RaftTestNode first = cluster.startAll();
       cluster.stopNode(first);
       Path oldDisk = first.copyDisk();
       cluster.startAll();

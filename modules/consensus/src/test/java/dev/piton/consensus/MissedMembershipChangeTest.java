@@ -1,9 +1,9 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.assertNoLeader;
-import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.waitForLeader;
-import static dev.piton.consensus.TestCluster.waitUntil;
+import static dev.piton.consensus.RaftTestCluster.assertNoLeader;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitForLeader;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,17 +16,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One of three voters misses changes. Only the leader's configuration file is ever updated. */
 class MissedMembershipChangeTest {
-  @AutoClose private TestCluster cluster;
-  private TestNode leader;
-  private TestNode follower;
-  private TestNode stale;
+  @AutoClose private RaftTestCluster cluster;
+  private RaftTestNode leader;
+  private RaftTestNode follower;
+  private RaftTestNode stale;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new TestCluster(directory, 3);
+    cluster = new RaftTestCluster(directory, 3);
     cluster.startAll();
     cluster.commitValue("old");
-    cluster.nodes.forEach(TestCluster::readValues);
+    cluster.nodes.forEach(RaftTestCluster::readValues);
     leader = cluster.waitForLeader();
     follower = cluster.listOthers(leader).get(0);
     stale = cluster.listOthers(leader).get(1);
@@ -48,7 +48,7 @@ class MissedMembershipChangeTest {
 
   @Test
   void oldVotersAwaitVotersThatWereRemovedAndAddedAgain() throws Exception {
-    List<TestNode> added =
+    List<RaftTestNode> added =
         List.of(cluster.addVoter(leader, "store-3"), cluster.addVoter(leader, "store-4"));
     added.forEach(node -> leader.log.removeVoter(node.id).join());
     readValues(stale);
@@ -64,7 +64,7 @@ class MissedMembershipChangeTest {
 
   @Test
   void removedVoterWithOldDiskDoesNotCompleteOldMembership() throws Exception {
-    TestNode added = cluster.addVoter(leader, "store-3");
+    RaftTestNode added = cluster.addVoter(leader, "store-3");
     leader.log.removeVoter(added.id).join();
     readValues(stale);
     cluster.stopNode(stale);
@@ -86,7 +86,7 @@ class MissedMembershipChangeTest {
     cluster.startAll(); // The restart also fences every node that it has not probed.
     readValues(stale);
     cluster.isolateNode(stale);
-    TestNode added = cluster.addNode("store-3", List.of(leader.id, follower.id, "store-3"));
+    RaftTestNode added = cluster.addNode("store-3", List.of(leader.id, follower.id, "store-3"));
     cluster.isolateNode(stale);
     cluster.startNode(added);
     leader.log.addVoter(cluster.getAddress(leader, added)).join();
@@ -105,28 +105,28 @@ class MissedMembershipChangeTest {
     cluster.commitValue("acknowledged");
     cluster.nodes.stream()
         .filter(node -> node != stale && node != follower)
-        .forEach(TestCluster::readValues);
+        .forEach(RaftTestCluster::readValues);
     cluster.nodes.forEach(cluster::stopNode);
   }
 
   private void assertOldVotersAwait(String... expectedIds) throws Exception {
-    List<TestNode> oldVoters = List.of(leader, follower, stale);
-    for (TestNode node : oldVoters) {
+    List<RaftTestNode> oldVoters = List.of(leader, follower, stale);
+    for (RaftTestNode node : oldVoters) {
       cluster.startNode(node);
     }
     assertNoLeader(leader, follower, stale);
-    for (TestNode node : oldVoters) {
+    for (RaftTestNode node : oldVoters) {
       waitUntil(
           node.id + " to await the added voters",
           () -> node.log.getStatus().awaitedPeerIds().equals(List.of(expectedIds)));
     }
   }
 
-  private void assertAllRecover(List<TestNode> voters) throws IOException {
-    for (TestNode node : cluster.nodes) {
+  private void assertAllRecover(List<RaftTestNode> voters) throws IOException {
+    for (RaftTestNode node : cluster.nodes) {
       cluster.startNode(node);
     }
-    for (TestNode node : voters) {
+    for (RaftTestNode node : voters) {
       assertThat(readValues(node)).containsExactly("old", "acknowledged");
     }
   }

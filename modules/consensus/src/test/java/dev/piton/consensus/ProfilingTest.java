@@ -23,7 +23,7 @@ class ProfilingTest {
     Path workingDirectory = Path.of("").toAbsolutePath();
     List<Path> expectedFiles = FileOperations.listDirectory(workingDirectory);
     var sampleCount = new AtomicInteger();
-    try (var cluster = new TestCluster(directory, 1);
+    try (var cluster = new RaftTestCluster(directory, 1);
         var recording = new RecordingStream()) {
       cluster.startAll();
       recording.enable("jdk.ExecutionSample").withPeriod(Duration.ofMillis(10));

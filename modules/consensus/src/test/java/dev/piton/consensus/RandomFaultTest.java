@@ -1,8 +1,8 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.isSuccessful;
-import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.waitUntil;
+import static dev.piton.consensus.RaftTestCluster.isSuccessful;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -25,19 +25,19 @@ class RandomFaultTest {
 
   @TempDir Path directory;
   private final List<String> acknowledged = new CopyOnWriteArrayList<>();
-  private final Map<TestNode, Path> oldDisks = new HashMap<>();
+  private final Map<RaftTestNode, Path> oldDisks = new HashMap<>();
   private volatile boolean finished;
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void losesNoWriteAndAnswersNoStaleRead(int voterCount) throws Exception {
+  void losesNoWriteAndServesNoStaleRead(int voterCount) throws Exception {
     var random = new Random(voterCount);
-    try (var cluster = new TestCluster(directory, voterCount);
+    try (var cluster = new RaftTestCluster(directory, voterCount);
         var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       cluster.snapshotThresholdBytes = 4096;
       cluster.startAll();
       List<Future<?>> clients = new ArrayList<>();
-      for (TestNode node : cluster.nodes) {
+      for (RaftTestNode node : cluster.nodes) {
         clients.add(executor.submit(() -> runClient(node)));
       }
       try {
@@ -59,14 +59,14 @@ class RandomFaultTest {
       List<String> expected = readValues(cluster.waitForLeader());
       assertThat(expected.stream().filter(Set.copyOf(acknowledged)::contains))
           .hasSameSizeAs(acknowledged);
-      for (TestNode node : cluster.nodes) {
+      for (RaftTestNode node : cluster.nodes) {
         assertThat(readValues(node)).isEqualTo(expected);
         assertThat(node.machine.fatalError).isNotDone();
       }
     }
   }
 
-  private int runClient(TestNode node) throws InterruptedException {
+  private int runClient(RaftTestNode node) throws InterruptedException {
     int count = 0;
     for (; !finished; count++) {
       String value = node.id + "-" + count;
@@ -84,13 +84,13 @@ class RandomFaultTest {
   }
 
   /** Applies one fault to each node of a random minority. */
-  private void injectFault(TestCluster cluster, Random random) throws Exception {
+  private void injectFault(RaftTestCluster cluster, Random random) throws Exception {
     for (int i = 0; i < cluster.nodes.size() / 2; i++) {
-      TestNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+      RaftTestNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
       if (random.nextBoolean()) {
-        node = TestCluster.findLeader(cluster.nodes).orElse(node);
+        node = RaftTestCluster.findLeader(cluster.nodes).orElse(node);
       }
-      TestNode other = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+      RaftTestNode other = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
       int fault = random.nextInt(5);
       switch (fault) {
         case 0 -> cluster.isolateNode(node);
@@ -107,7 +107,7 @@ class RandomFaultTest {
           cluster.startNode(node);
         }
       }
-      Thread.sleep(random.nextInt(2 * (int) TestCluster.ELECTION_TIMEOUT.toMillis()));
+      Thread.sleep(random.nextInt(2 * (int) RaftTestCluster.ELECTION_TIMEOUT.toMillis()));
     }
   }
 }

@@ -1,9 +1,9 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.isSuccessful;
-import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.waitForLeader;
-import static dev.piton.consensus.TestCluster.waitUntil;
+import static dev.piton.consensus.RaftTestCluster.isSuccessful;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitForLeader;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -27,19 +27,20 @@ class RandomMembershipTest {
 
   private final Random random = new Random(Long.getLong("seed", 1));
   private final List<String> acknowledged = new ArrayList<>();
-  private final List<TestNode> voters = new ArrayList<>();
-  private final Map<TestNode, Path> oldDisks = new HashMap<>();
-  @AutoClose private TestCluster cluster;
+  private final List<RaftTestNode> voters = new ArrayList<>();
+  private final Map<RaftTestNode, Path> oldDisks = new HashMap<>();
+  @AutoClose private RaftTestCluster cluster;
 
   @Test
   void losesNoWriteAndElectsLeaderAfterMissedChanges(@TempDir Path directory) throws Exception {
-    cluster = new TestCluster(directory, 3);
+    cluster = new RaftTestCluster(directory, 3);
     cluster.snapshotThresholdBytes = 4096;
     cluster.startAll();
     voters.addAll(cluster.nodes);
     for (int round = 0; round < FAULT_COUNT; round++) {
-      TestNode leader = waitForLeader(voters);
-      TestNode stale = shuffle(voters).stream().filter(n -> n != leader).findFirst().orElseThrow();
+      RaftTestNode leader = waitForLeader(voters);
+      RaftTestNode stale =
+          shuffle(voters).stream().filter(n -> n != leader).findFirst().orElseThrow();
       cluster.isolateNode(stale);
       for (int count = 0; count < 2; count++) {
         changeMembership(stale);
@@ -50,10 +51,10 @@ class RandomMembershipTest {
       } else {
         loseDisks(stale);
       }
-      for (TestNode node : voters) {
+      for (RaftTestNode node : voters) {
         cluster.startNode(node);
       }
-      for (TestNode node : voters) {
+      for (RaftTestNode node : voters) {
         assertThat(readValues(node)).as("round=%d on %s", round, node.id).isEqualTo(acknowledged);
         cluster.configureStores(node, voters.stream().map(voter -> voter.id).toList());
       }
@@ -61,8 +62,8 @@ class RandomMembershipTest {
     }
   }
 
-  private List<TestNode> shuffle(List<TestNode> nodes) {
-    List<TestNode> shuffled = new ArrayList<>(nodes);
+  private List<RaftTestNode> shuffle(List<RaftTestNode> nodes) {
+    List<RaftTestNode> shuffled = new ArrayList<>(nodes);
     Collections.shuffle(shuffled, random);
     return shuffled;
   }
@@ -74,34 +75,35 @@ class RandomMembershipTest {
   }
 
   /** A removed node keeps running until the round ends. */
-  private void changeMembership(TestNode stale) throws IOException {
-    List<TestNode> connected = voters.stream().filter(node -> node != stale).toList();
-    TestNode leader = waitForLeader(connected);
+  private void changeMembership(RaftTestNode stale) throws IOException {
+    List<RaftTestNode> connected = voters.stream().filter(node -> node != stale).toList();
+    RaftTestNode leader = waitForLeader(connected);
     if (voters.size() == 3 || (voters.size() == 4 && random.nextBoolean())) {
       voters.add(cluster.addVoter(leader, "store-" + cluster.nodes.size()));
       cluster.isolateNode(stale);
       readValues(voters.getLast());
     } else {
-      TestNode removed = shuffle(connected).stream().filter(n -> n != leader).toList().getFirst();
+      RaftTestNode removed =
+          shuffle(connected).stream().filter(n -> n != leader).toList().getFirst();
       leader.log.removeVoter(removed.id).join();
       voters.remove(removed);
     }
   }
 
-  private void killLeader(TestNode stale) {
-    voters.stream().filter(node -> node != stale).forEach(TestCluster::readValues);
+  private void killLeader(RaftTestNode stale) {
+    voters.stream().filter(node -> node != stale).forEach(RaftTestCluster::readValues);
     cluster.stopNode(waitForLeader(voters));
     cluster.healPartitions();
     commitValue();
   }
 
   /** The stale and the damaged voters start first, and must not elect a leader among them. */
-  private void loseDisks(TestNode stale) throws Exception {
+  private void loseDisks(RaftTestNode stale) throws Exception {
     cluster.nodes.forEach(cluster::stopNode);
     cluster.healPartitions();
-    List<TestNode> early = new ArrayList<>(List.of(stale));
+    List<RaftTestNode> early = new ArrayList<>(List.of(stale));
     // The oldest voters are those that the stale log has.
-    for (TestNode node : voters) {
+    for (RaftTestNode node : voters) {
       if (node != stale && early.size() <= (voters.size() - 1) / 2) {
         early.add(node);
         if (oldDisks.containsKey(node) && random.nextBoolean()) {
@@ -113,12 +115,12 @@ class RandomMembershipTest {
         oldDisks.put(node, node.copyDisk());
       }
     }
-    for (TestNode node : early) {
+    for (RaftTestNode node : early) {
       cluster.startNode(node);
     }
-    TestCluster.assertNoLeader(early.toArray(TestNode[]::new));
+    RaftTestCluster.assertNoLeader(early.toArray(RaftTestNode[]::new));
     // A removed store that is still configured is awaited.
-    for (TestNode node : cluster.nodes) {
+    for (RaftTestNode node : cluster.nodes) {
       if (voters.stream().anyMatch(voter -> voter.voterIds.contains(node.id))) {
         cluster.startNode(node);
       }

@@ -1,10 +1,10 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.assertNoLeader;
-import static dev.piton.consensus.TestCluster.awaitFailure;
-import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.waitForLeader;
-import static dev.piton.consensus.TestCluster.waitUntil;
+import static dev.piton.consensus.RaftTestCluster.assertNoLeader;
+import static dev.piton.consensus.RaftTestCluster.awaitFailure;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitForLeader;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,8 +29,8 @@ class ReplicationTest {
   @ValueSource(ints = {1, 3, 5})
   void appliesPipelinedProposalsInOrderAndKeepsThemAcrossFullRestart(int voterCount)
       throws Exception {
-    try (var cluster = new TestCluster(directory, voterCount)) {
-      TestNode leader = cluster.startAll();
+    try (var cluster = new RaftTestCluster(directory, voterCount)) {
+      RaftTestNode leader = cluster.startAll();
       List<String> expected = IntStream.range(0, 2000).mapToObj(i -> "value-" + i).toList();
       var proposals = expected.stream().map(leader::proposeValue).toList();
       assertThat(proposals.stream().map(CompletableFuture::join).toList()).isSorted();
@@ -39,7 +39,7 @@ class ReplicationTest {
       cluster.nodes.getFirst().machine = new ListStateMachine();
       cluster.startAll();
 
-      for (TestNode node : cluster.nodes) {
+      for (RaftTestNode node : cluster.nodes) {
         readValues(node);
         assertThat(node.machine.getValues()).isEqualTo(expected);
       }
@@ -48,8 +48,8 @@ class ReplicationTest {
 
   @Test
   void followerReadSeesEveryAcknowledgedWrite() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      List<TestNode> followers = cluster.listOthers(cluster.startAll());
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      List<RaftTestNode> followers = cluster.listOthers(cluster.startAll());
       for (int i = 0; i < 100; i++) {
         cluster.commitValue("value-" + i);
         assertThat(readValues(followers.get(i % 2))).endsWith("value-" + i);
@@ -59,9 +59,9 @@ class ReplicationTest {
 
   @Test
   void reportsDefiniteFailuresAndKeepsAttachmentsLocal() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
-      TestNode follower = cluster.listOthers(leader).getFirst();
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode follower = cluster.listOthers(leader).getFirst();
       long term = leader.machine.leaderTerm;
       byte[] data = "value".getBytes(UTF_8);
       byte[] largest = "x".repeat(ReplicatedLog.MAX_ENTRY_BYTES).getBytes(UTF_8);
@@ -84,9 +84,9 @@ class ReplicationTest {
   }
 
   @Test
-  void isolatedLeaderAnswersNoReadAndLosesItsUncommittedEntry() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode oldLeader = cluster.startAll();
+  void isolatedLeaderServesNoReadAndLosesItsUncommittedEntry() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode oldLeader = cluster.startAll();
       cluster.commitValue("before");
       cluster.isolateNode(oldLeader);
       var read = oldLeader.log.readIndex();
@@ -104,16 +104,16 @@ class ReplicationTest {
 
   @Test
   void followerThatReturnsFromPartitionDoesNotDeposeLeader() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode leader = cluster.startAll();
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
       long term = leader.machine.leaderTerm;
-      TestNode follower = cluster.listOthers(leader).getFirst();
+      RaftTestNode follower = cluster.listOthers(leader).getFirst();
       for (int i = 0; i < 2; i++) {
         readValues(follower);
         cluster.isolateNode(follower);
         waitUntil("an election timeout", () -> follower.log.getLeaderId().isEmpty());
         cluster.getLink(follower, leader).stalled = false;
-        Thread.sleep(TestCluster.ELECTION_TIMEOUT);
+        Thread.sleep(RaftTestCluster.ELECTION_TIMEOUT);
         cluster.healPartitions();
       }
 
@@ -123,24 +123,24 @@ class ReplicationTest {
 
   @Test
   void commitsAlthoughRoundTripsExceedTheElectionTimeout() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
       cluster.startAll();
-      cluster.setLinkDelay(TestCluster.ELECTION_TIMEOUT.toMillis() * 6 / 10);
+      cluster.setLinkDelay(RaftTestCluster.ELECTION_TIMEOUT.toMillis() * 6 / 10);
 
-      TestCluster.waitUntil(
+      RaftTestCluster.waitUntil(
           "five commits under one leader",
           () -> {
-            TestNode leader = cluster.waitForLeader();
+            RaftTestNode leader = cluster.waitForLeader();
             return IntStream.range(0, 5)
-                .allMatch(_ -> TestCluster.isSuccessful(leader.proposeValue("value")));
+                .allMatch(_ -> RaftTestCluster.isSuccessful(leader.proposeValue("value")));
           });
     }
   }
 
   @Test
   void failedApplyStopsTheReplica() throws Exception {
-    try (var cluster = new TestCluster(directory, 1)) {
-      TestNode node = cluster.startAll();
+    try (var cluster = new RaftTestCluster(directory, 1)) {
+      RaftTestNode node = cluster.startAll();
 
       assertThat(awaitFailure(node.proposeValue(ListStateMachine.FAILING_VALUE)))
           .isEqualTo(Reason.OUTCOME_UNKNOWN);
@@ -151,13 +151,13 @@ class ReplicationTest {
   }
 
   @Test
-  void refusesCertificateOfAnotherAuthorityAndAcceptsRenewedOne() throws Exception {
-    try (var cluster = new TestCluster(directory, 3)) {
-      TestNode node = cluster.listOthers(cluster.startAll()).getFirst();
+  void rejectsCertificateOfAnotherAuthorityAndAcceptsRenewedOne() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode node = cluster.listOthers(cluster.startAll()).getFirst();
       cluster.commitValue("value");
       cluster.stopNode(node);
       TlsOptions trusted = node.tls;
-      Path keyStore = TestCluster.createTlsOptions(directory.resolve("other")).keyStore();
+      Path keyStore = RaftTestCluster.createTlsOptions(directory.resolve("other")).keyStore();
       node.tls = new TlsOptions(keyStore, trusted.trustStore(), trusted.password());
       node.machine = new ListStateMachine();
       cluster.startNode(node);

@@ -1,7 +1,7 @@
 package dev.piton.consensus;
 
-import static dev.piton.consensus.TestCluster.readValues;
-import static dev.piton.consensus.TestCluster.waitUntil;
+import static dev.piton.consensus.RaftTestCluster.readValues;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,19 +25,19 @@ class SnapshotTest {
   @TempDir Path directory;
   private final List<String> expected = new ArrayList<>();
 
-  private TestCluster createCluster(int voterCount) throws IOException {
-    var cluster = new TestCluster(directory, voterCount);
+  private RaftTestCluster createCluster(int voterCount) throws IOException {
+    var cluster = new RaftTestCluster(directory, voterCount);
     cluster.snapshotThresholdBytes = THRESHOLD_BYTES;
     return cluster;
   }
 
-  private void commitNextValue(TestCluster cluster) {
+  private void commitNextValue(RaftTestCluster cluster) {
     expected.add(expected.size() + "x".repeat(4096));
     cluster.commitValue(expected.getLast());
   }
 
   /** Commits until {@code node} has compacted away every entry that it has now. */
-  private void commitUntilCompacted(TestCluster cluster, TestNode node) {
+  private void commitUntilCompacted(RaftTestCluster cluster, RaftTestNode node) {
     for (int i = 0; i < 3; i++) {
       long lastIndex = node.log.getStatus().lastLogIndex();
       while (node.log.getStatus().snapshotIndex() <= lastIndex) {
@@ -50,7 +50,7 @@ class SnapshotTest {
     }
   }
 
-  private Path createTableFile(TestCluster cluster) throws IOException {
+  private Path createTableFile(RaftTestCluster cluster) throws IOException {
     byte[] bytes = new byte[TABLE_BYTES];
     new Random(1).nextBytes(bytes);
     Path file = Files.write(directory.resolve("table"), bytes);
@@ -61,7 +61,7 @@ class SnapshotTest {
   @Test
   void compactsLogAndLoadsSnapshotOnlyIfStateMachineIsBehind() throws Exception {
     try (var cluster = createCluster(1)) {
-      TestNode node = cluster.startAll();
+      RaftTestNode node = cluster.startAll();
       commitUntilCompacted(cluster, node);
       cluster.stopNode(node);
       assertThat(node.directory.resolve("log/0000000000000000001")).doesNotExist();
@@ -85,7 +85,7 @@ class SnapshotTest {
   void reportsDamagedLocalSnapshotAsCorruption() throws Exception {
     try (var cluster = createCluster(1)) {
       Path table = createTableFile(cluster);
-      TestNode node = cluster.startAll();
+      RaftTestNode node = cluster.startAll();
       commitUntilCompacted(cluster, node);
       cluster.stopNode(node);
       Files.write(table, new byte[TABLE_BYTES]);
@@ -99,7 +99,7 @@ class SnapshotTest {
   @Test
   void keepsApplyingDuringSaveAndSkipsEntriesThatSnapshotHolds() throws Exception {
     try (var cluster = createCluster(1)) {
-      TestNode node = cluster.startAll();
+      RaftTestNode node = cluster.startAll();
       node.machine.savePermission = new CompletableFuture<>();
       IntStream.range(0, 5).forEach(_ -> commitNextValue(cluster));
       waitUntil("a save", () -> node.machine.saveStarted);
@@ -119,8 +119,8 @@ class SnapshotTest {
   void resumesDownloadAfterRestartAndReusesUnchangedFiles() throws Exception {
     try (var cluster = createCluster(3)) {
       createTableFile(cluster);
-      TestNode leader = cluster.startAll();
-      TestNode follower = cluster.listOthers(leader).getFirst();
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode follower = cluster.listOthers(leader).getFirst();
       cluster.stopNode(follower);
       follower.wipeDisk();
       commitUntilCompacted(cluster, leader);
@@ -156,9 +156,9 @@ class SnapshotTest {
   @Test
   void followerCatchesUpIfItRejectsAppendDuringInstall() throws Exception {
     try (var cluster = createCluster(3)) {
-      TestNode oldLeader = cluster.startAll();
-      TestNode follower = cluster.listOthers(oldLeader).get(0);
-      TestNode leader = cluster.listOthers(oldLeader).get(1);
+      RaftTestNode oldLeader = cluster.startAll();
+      RaftTestNode follower = cluster.listOthers(oldLeader).get(0);
+      RaftTestNode leader = cluster.listOthers(oldLeader).get(1);
       cluster.isolateNode(follower);
       commitNextValue(cluster);
       oldLeader.log.transferLeadership(leader.id).join();
@@ -182,8 +182,8 @@ class SnapshotTest {
   @Test
   void leaderWithDamagedSnapshotStopsInsteadOfSpreadingIt() throws Exception {
     try (var cluster = createCluster(3)) {
-      TestNode leader = cluster.startAll();
-      TestNode follower = cluster.listOthers(leader).getFirst();
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode follower = cluster.listOthers(leader).getFirst();
       Path table = Files.writeString(directory.resolve("table"), "intact");
       leader.machine.tableFile = table;
       cluster.stopNode(follower);

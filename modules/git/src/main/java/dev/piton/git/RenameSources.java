@@ -1,9 +1,9 @@
 package dev.piton.git;
 
-import dev.piton.history.merge.RenameDetector;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.merge.RenameDetector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -185,7 +185,7 @@ class ImportExportTest extends GitFixture {
   }
 
   @Test
-  void refusesRewrittenHistory() throws Exception {
+  void rejectsRewrittenHistory() throws Exception {
     git.addCommits(formatFile("a", "1"), formatFile("a", "2"));
     importMain();
     git.runGit("update-ref", "refs/heads/main", "main^");

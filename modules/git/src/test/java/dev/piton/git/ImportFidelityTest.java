@@ -33,7 +33,7 @@ class ImportFidelityTest extends GitFixture {
   }
 
   @Test
-  void refusesCyclicAndMalformedGrafts() throws Exception {
+  void rejectsCyclicAndMalformedGrafts() throws Exception {
     git.addCommits(formatFile("a", "1"), formatFile("a", "2"));
     List<String> commits = git.readLog("%H");
 

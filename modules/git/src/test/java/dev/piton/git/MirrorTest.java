@@ -122,7 +122,7 @@ class MirrorTest extends GitFixture {
   }
 
   @Test
-  void refusesAStartThatCannotBeRight() throws Exception {
+  void rejectsAStartThatCannotBeRight() throws Exception {
     git.addCommits(formatFile("a", "1"), formatFile("a", "2"));
     importMain();
     String parent = git.runGit("rev-parse", "main");

@@ -17,35 +17,35 @@ class MalformedObjectTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", ".", "..", "/", "a/b", "../a", ".git", ".piton", "a\0b"})
-  void refusesTreeWithIllegalName(String name) {
-    assertRefused(encodeTree(List.of(name)), "illegal component");
-    assertRefused(encodeShards(name, "x", "y", "z"), "illegal component");
+  void rejectsTreeWithIllegalName(String name) {
+    assertRejected(encodeTree(List.of(name)), "illegal component");
+    assertRejected(encodeShards(name, "x", "y", "z"), "illegal component");
   }
 
   @Test
-  void refusesTreeWithLongNameOrTooManyEntries() {
-    assertRefused(encodeTree(List.of("é".repeat(128))), "name length_bytes=256");
-    assertRefused(
+  void rejectsTreeWithLongNameOrTooManyEntries() {
+    assertRejected(encodeTree(List.of("é".repeat(128))), "name length_bytes=256");
+    assertRejected(
         encodeTree(IntStream.range(100, 165).mapToObj(Integer::toString).toList()), "member count");
   }
 
   @Test
-  void refusesUnsortedAndRepeatedNames() {
+  void rejectsUnsortedAndRepeatedNames() {
     assertThat(Tree.decode(encodeTree(List.of("\uffee", "😀"))).members()).hasSize(2);
-    assertRefused(encodeTree(List.of("😀", "\uffee")), "strictly ascending");
-    assertRefused(encodeTree(List.of("a", "a")), "strictly ascending");
-    assertRefused(encodeShards("a", "m", "m", "z"), "strictly ascending");
-    assertRefused(encodeShards("m", "a", "n", "z"), "ascending name range");
+    assertRejected(encodeTree(List.of("😀", "\uffee")), "strictly ascending");
+    assertRejected(encodeTree(List.of("a", "a")), "strictly ascending");
+    assertRejected(encodeShards("a", "m", "m", "z"), "strictly ascending");
+    assertRejected(encodeShards("m", "a", "n", "z"), "ascending name range");
   }
 
   @Test
-  void refusesNonCanonicalTree() {
-    assertRefused(parseTree("020000"), "version=2");
-    assertRefused(parseTree("010200"), "boolean");
-    assertRefused(parseTree("01008000"), "not minimal");
-    assertRefused(parseTree("01000000"), "trailing bytes");
-    assertRefused(parseTree("01000102c0af"), "not UTF-8");
-    assertRefused(parseTree("0100ffffffff07"), "element count");
+  void rejectsNonCanonicalTree() {
+    assertRejected(parseTree("020000"), "version=2");
+    assertRejected(parseTree("010200"), "boolean");
+    assertRejected(parseTree("01008000"), "not minimal");
+    assertRejected(parseTree("01000000"), "trailing bytes");
+    assertRejected(parseTree("01000102c0af"), "not UTF-8");
+    assertRejected(parseTree("0100ffffffff07"), "element count");
   }
 
   @ParameterizedTest
@@ -73,14 +73,14 @@ class MalformedObjectTest {
         "01000001",
         "0100000161"
       })
-  void refusesMalformedStoredForm(String hex) {
+  void rejectsMalformedStoredForm(String hex) {
     BlobId id = new BlobId(Digest.compute(new byte[] {'a'}));
 
     assertThatThrownBy(() -> new StoredObject(id, HexFormat.of().parseHex(hex)).decode())
         .isInstanceOf(CorruptDataException.class);
   }
 
-  private static void assertRefused(StoredObject tree, String expectedMessage) {
+  private static void assertRejected(StoredObject tree, String expectedMessage) {
     assertThatThrownBy(() -> Tree.decode(tree))
         .isInstanceOf(CorruptDataException.class)
         .hasMessageContaining(expectedMessage);

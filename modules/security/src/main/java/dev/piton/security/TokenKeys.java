@@ -72,7 +72,7 @@ record TokenKeys(List<ECKey> keys) {
    */
   Optional<VerifiedToken> verifyToken(String token) {
     if (token.length() > MAX_TOKEN_LENGTH) {
-      throw createRefusal("the token is longer than " + MAX_TOKEN_LENGTH + " characters");
+      throw createRejection("the token is longer than " + MAX_TOKEN_LENGTH + " characters");
     }
     SignedJWT jwt = parseToken(token);
     String keyId = jwt.getHeader().getKeyID();
@@ -82,7 +82,7 @@ record TokenKeys(List<ECKey> keys) {
         .map(key -> verifyWithKey(jwt, key, token));
   }
 
-  static PitonException createRefusal(String reason) {
+  static PitonException createRejection(String reason) {
     return new PitonException(ErrorCode.UNAUTHENTICATED, reason);
   }
 
@@ -95,26 +95,26 @@ record TokenKeys(List<ECKey> keys) {
         return jwt;
       }
     } catch (ParseException | RuntimeException e) {
-      throw createRefusal("the token is malformed");
+      throw createRejection("the token is malformed");
     }
-    throw createRefusal("the token is malformed");
+    throw createRejection("the token is malformed");
   }
 
   private static VerifiedToken verifyWithKey(SignedJWT jwt, ECKey key, String token) {
     try {
       if (!ALGORITHM.equals(jwt.getHeader().getAlgorithm())
           || !jwt.verify(new ECDSAVerifier(key.toECPublicKey()))) {
-        throw createRefusal("the token's signature is invalid");
+        throw createRejection("the token's signature is invalid");
       }
       JWTClaimsSet claims = jwt.getJWTClaimsSet();
       if (claims.getSubject() == null || claims.getExpirationTime() == null) {
-        throw createRefusal("the token lacks a subject or an expiry");
+        throw createRejection("the token lacks a subject or an expiry");
       }
       return new VerifiedToken(
           new Caller(claims.getSubject(), readScope(claims), token),
           claims.getExpirationTime().toInstant());
     } catch (JOSEException | ParseException e) {
-      throw createRefusal("the token's claims are malformed");
+      throw createRejection("the token's claims are malformed");
     }
   }
 

@@ -46,12 +46,12 @@ public final class TokenVerifier {
             // A token of a key that was just added must not wait for the periodic check.
             .or(() -> keys.reloadIfChanged().verifyToken(token))
             .orElseThrow(() ->
-                TokenKeys.createRefusal(
+                TokenKeys.createRejection(
                     "the token's signing key is revoked or belongs to another cluster"));
     Optional<Instant> time = clock.get();
     if (!time.orElseGet(Instant::now).isBefore(verified.expiry())) {
       throw time.isPresent()
-          ? TokenKeys.createRefusal("the token expired at " + verified.expiry())
+          ? TokenKeys.createRejection("the token expired at " + verified.expiry())
           : PitonException.unavailable(
               "the token has expiry=%s, which has passed by this node's clock, but no majority of the stores confirms that clock"
                   .formatted(verified.expiry()));

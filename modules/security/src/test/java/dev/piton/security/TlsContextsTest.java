@@ -51,7 +51,7 @@ class TlsContextsTest {
   }
 
   @Test
-  void refusesCertificateOfAnotherAuthority() throws Exception {
+  void rejectsCertificateOfAnotherAuthority() throws Exception {
     SSLContext server = createContext(REGION);
     authority = CertificateAuthority.create(directory.resolve("other.p12"), "test");
     SSLContext client = createContext(HOST);
@@ -59,7 +59,7 @@ class TlsContextsTest {
   }
 
   @Test
-  void refusesServerWithExpiredCertificateOrAnotherAddress() throws Exception {
+  void rejectsServerWithExpiredCertificateOrAnotherAddress() throws Exception {
     SSLContext client = createContext(HOST);
     SSLContext expired =
         TlsContexts.createNodeContext(

@@ -51,11 +51,11 @@ class TokenVerifierTest {
   }
 
   @Test
-  void refusesCachedTokenOnceExpired() {
+  void rejectsCachedTokenOnceExpired() {
     String token = issuer.issueToken("ci", Scope.READ, EXPIRY);
     verifier.verify(token);
     now = EXPIRY;
-    assertRefused(token);
+    assertRejected(token);
   }
 
   @Test
@@ -71,18 +71,18 @@ class TokenVerifierTest {
   }
 
   @Test
-  void refusesEveryAlterationOfOneCharacter() {
+  void rejectsEveryAlterationOfOneCharacter() {
     String token = issuer.issueToken("ci", Scope.READ, EXPIRY);
     for (int index = 0; index < token.length(); index++) {
       String prefix = token.substring(0, index);
-      assertRefused(prefix + (char) (token.charAt(index) + 1) + token.substring(index + 1));
-      assertRefused(prefix + "!" + token.substring(index));
-      assertRefused(prefix);
+      assertRejected(prefix + (char) (token.charAt(index) + 1) + token.substring(index + 1));
+      assertRejected(prefix + "!" + token.substring(index));
+      assertRejected(prefix);
     }
   }
 
   @Test
-  void refusesOtherClustersAndOtherAlgorithms() throws Exception {
+  void rejectsOtherClustersAndOtherAlgorithms() throws Exception {
     String token = issuer.issueToken("ci", Scope.ADMIN, EXPIRY);
     JWTClaimsSet claims = SignedJWT.parse(token).getJWTClaimsSet();
     SignedJWT symmetric =
@@ -91,9 +91,9 @@ class TokenVerifierTest {
             claims);
     symmetric.sign(new MACSigner(issuer.formatPublicKeys()));
 
-    assertRefused(symmetric.serialize());
-    assertRefused(new PlainJWT(claims).serialize());
-    assertRefused(TokenIssuer.create().issueToken("ci", Scope.ADMIN, EXPIRY));
+    assertRejected(symmetric.serialize());
+    assertRejected(new PlainJWT(claims).serialize());
+    assertRejected(TokenIssuer.create().issueToken("ci", Scope.ADMIN, EXPIRY));
   }
 
   @Test
@@ -119,7 +119,7 @@ class TokenVerifierTest {
   @Test
   void keepsKeysWhenTheFileBecomesUnusable() throws IOException {
     publishKeys("{\"keys\": [");
-    assertRefused(TokenIssuer.create().issueToken("forces a reload", Scope.READ, EXPIRY));
+    assertRejected(TokenIssuer.create().issueToken("forces a reload", Scope.READ, EXPIRY));
     assertThat(verifier.verify(issuer.issueToken("ci", Scope.READ, EXPIRY)).subject())
         .isEqualTo("ci");
   }
@@ -135,7 +135,7 @@ class TokenVerifierTest {
     return file;
   }
 
-  private void assertRefused(String token) {
+  private void assertRejected(String token) {
     assertThatThrownBy(() -> verifier.verify(token))
         .hasNoCause()
         .hasMessageNotContaining("eyJ")

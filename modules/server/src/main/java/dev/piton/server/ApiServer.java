@@ -3,7 +3,7 @@ package dev.piton.server;
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
 import dev.piton.config.NodeConfig;
-import dev.piton.history.RepositoryQueries;
+import dev.piton.query.RepositoryQueries;
 import dev.piton.security.TokenVerifier;
 import dev.piton.server.admission.AdmissionController;
 import dev.piton.server.admission.AdmissionLimits;

@@ -18,6 +18,7 @@ import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
+import dev.piton.server.store.MembershipEndpoints;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

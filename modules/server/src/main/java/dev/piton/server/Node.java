@@ -9,6 +9,7 @@ import dev.piton.consensus.CorruptLogException;
 import dev.piton.model.PitonException;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
+import dev.piton.server.store.StoreRecovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;

@@ -120,7 +120,7 @@ final class SampleRepository implements ReadOnlyRepository {
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    Walker.answerFetch(wants, id -> requireNonNull(objects.get(id)), Tree::decode, sink);
+    Walker.serveFetch(wants, id -> requireNonNull(objects.get(id)), Tree::decode, sink);
   }
 
   /** Attributes the lines of any small file to {@code changeset}. */
@@ -132,30 +132,30 @@ final class SampleRepository implements ReadOnlyRepository {
 
   @Override
   public Tip awaitTip(long afterSequence, Duration timeout) {
-    throw createRefusal();
+    throw createRejection();
   }
 
   @Override
   public ChangesetId resolveSequence(long sequence) {
-    throw createRefusal();
+    throw createRejection();
   }
 
   @Override
   public ChangesetId resolveGitCommit(GitCommitId commit) {
-    throw createRefusal();
+    throw createRejection();
   }
 
   @Override
   public BlobRef findBlob(BlobId id) {
-    throw createRefusal();
+    throw createRejection();
   }
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
-    throw createRefusal();
+    throw createRejection();
   }
 
-  private static PitonException createRefusal() {
+  private static PitonException createRejection() {
     return PitonException.invalidRequest("the sample repository serves only files and blames");
   }
 }

@@ -8,22 +8,23 @@ import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
-import dev.piton.consensus.TlsOptions;
-import dev.piton.consensus.Voter;
 import dev.piton.consensus.jraft.Replica;
 import dev.piton.io.FileOperations;
-import dev.piton.security.KeyStores;
 import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import dev.piton.server.observability.NodeMetrics;
+import dev.piton.server.store.LeadershipHandover;
+import dev.piton.server.store.MembershipEndpoints;
+import dev.piton.server.store.StorePeers;
+import dev.piton.server.store.StoreSettings;
+import dev.piton.server.store.StoreStatusReader;
 import dev.piton.store.Store;
 import dev.piton.store.StoreOptions;
 import dev.piton.store.StoreStatus;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,7 +32,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -62,12 +62,12 @@ final class StoreBackend implements Backend {
       throws IOException {
     StoreOptions options =
         new StoreOptions(
-            getDatabaseDirectory(stateDirectory),
+            StoreSettings.getDatabaseDirectory(stateDirectory),
             config.name(),
             config.getDiskReserveBytes(),
             VisibilityPolicy.of(config.getRaft().minRoundTrips()),
             fatalErrorHandler);
-    ReplicatedLogOptions logOptions = createLogOptions(config, stateDirectory);
+    ReplicatedLogOptions logOptions = StoreSettings.createLogOptions(config, stateDirectory);
     FileOperations.createDirectory(stateDirectory);
     Path checkpointsDirectory = stateDirectory.resolve("checkpoints");
     FileOperations.deleteRecursively(checkpointsDirectory); // Left by a crash.
@@ -83,29 +83,6 @@ final class StoreBackend implements Backend {
       peers.close();
       throw e;
     }
-  }
-
-  static Path getDatabaseDirectory(Path stateDirectory) {
-    return stateDirectory.resolve("database");
-  }
-
-  static List<Voter> listConfiguredVoters(NodeConfig config) {
-    return config.getRaft().stores().stream()
-        .map(peer -> new Voter(peer.name(), peer.raftAddress().host(), peer.raftAddress().port()))
-        .toList();
-  }
-
-  static ReplicatedLogOptions createLogOptions(NodeConfig config, Path stateDirectory) {
-    NodeConfig.Raft raft = config.getRaft();
-    return new ReplicatedLogOptions(
-        stateDirectory.resolve("raft"),
-        config.name(),
-        new InetSocketAddress(raft.listen().host(), raft.listen().port()),
-        listConfiguredVoters(config),
-        new TlsOptions(raft.keyStore(), raft.trustStore(), KeyStores.PASSWORD),
-        Set.copyOf(raft.lostStores()),
-        ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
-        ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
   }
 
   @Override
@@ -223,7 +200,7 @@ final class StoreBackend implements Backend {
 
   @Override
   public void updatePeers(NodeConfig newConfig) {
-    store.getLog().updateAddresses(listConfiguredVoters(newConfig));
+    store.getLog().updateAddresses(StoreSettings.listConfiguredVoters(newConfig));
     peers.updatePeers(newConfig);
     store.setVisibilityPolicy(VisibilityPolicy.of(newConfig.getRaft().minRoundTrips()));
   }

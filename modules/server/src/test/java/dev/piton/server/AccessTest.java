@@ -64,7 +64,7 @@ class AccessTest {
   }
 
   @Test
-  void everyRouteRefusesAbsentExpiredAndAlteredTokens() throws Exception {
+  void everyRouteRejectsAbsentExpiredAndAlteredTokens() throws Exception {
     String altered = server.token.replaceFirst("\\.e", ".f");
     String expired =
         server
@@ -165,7 +165,7 @@ class AccessTest {
   }
 
   @Test
-  void refusesAnotherEpoch() throws Exception {
+  void rejectsAnotherEpoch() throws Exception {
     var error =
         expectError(server.sendGet("/v1/main", Headers.EPOCH, "other"), ErrorCode.UNAVAILABLE);
     assertThat(error.get("message").asString()).contains("other", server.config.epoch());

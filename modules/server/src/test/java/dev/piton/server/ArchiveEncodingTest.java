@@ -100,7 +100,7 @@ class ArchiveEncodingTest {
       assertThat(response.headers().firstValue("Content-Encoding").orElse("identity"))
           .isEqualTo(expected);
       assertThat(List.of(plain, response))
-          .allMatch(answer -> answer.headers().allValues("Vary").equals(List.of(HEADER)));
+          .allMatch(result -> result.headers().allValues("Vary").equals(List.of(HEADER)));
       assertThat(decodeBody(expected, response.body())).isEqualTo(plain.body());
     }
   }

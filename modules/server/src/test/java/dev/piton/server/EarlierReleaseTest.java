@@ -61,11 +61,11 @@ class EarlierReleaseTest {
             .header("Content-Type", Headers.BINARY_TYPE)
             .POST(HttpRequest.BodyPublishers.ofByteArray(Rpc.LAND.requestCodec().encode(request)));
 
-    byte[] answer = server.sendRequest(earlierRequest).body();
+    byte[] response = server.sendRequest(earlierRequest).body();
 
-    assertThat(server.sendRequest(earlierRequest).body()).isEqualTo(answer);
+    assertThat(server.sendRequest(earlierRequest).body()).isEqualTo(response);
     assertThat(client.land(caller, request))
-        .isEqualTo(((LandResult.Landed) Rpc.LAND.answerCodec().decode(answer)).toReplay());
+        .isEqualTo(((LandResult.Landed) Rpc.LAND.responseCodec().decode(response)).toReplay());
   }
 
   @Test
@@ -76,7 +76,7 @@ class EarlierReleaseTest {
             known.path() + "-2",
             known.kind(),
             known.requestCodec(),
-            known.answerCodec(),
+            known.responseCodec(),
             known.handler());
 
     assertThatThrownBy(() -> client.callRpc(unknown, null, 0L))

@@ -125,7 +125,7 @@ class FailureTest {
   }
 
   @Test
-  void failureBeforeTheFirstByteIsAnErrorAnswer() throws Exception {
+  void failureBeforeTheFirstByteIsAnErrorResponse() throws Exception {
     repository.beforeObject =
         object -> {
           if (object.id() instanceof BlobId) {
@@ -201,14 +201,14 @@ class FailureTest {
   }
 
   @Test
-  void oversizedLengthIsRefusedBeforeTheBody() throws Exception {
+  void oversizedLengthIsRejectedBeforeTheBody() throws Exception {
     assertThat(server.sendRawRequest("POST /v1/land", "Content-Length: 67108865"))
         .startsWith("HTTP/1.1 413")
         .contains("67108864", "\"landed\":\"no\"");
   }
 
   @Test
-  void oversizedChunkedBodyIsRefused() throws Exception {
+  void oversizedChunkedBodyIsRejected() throws Exception {
     byte[] spaces = " ".repeat(Limits.MAX_REQUEST_BYTES + 1).getBytes(UTF_8);
     var body = HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(spaces));
     expectError(
@@ -264,7 +264,7 @@ class FailureTest {
   }
 
   @Test
-  void drainFinishesAcceptedRequestsAndRefusesNewOnes() throws Exception {
+  void drainFinishesAcceptedRequestsAndRejectsNewOnes() throws Exception {
     Semaphore started = new Semaphore(0);
     Semaphore released = new Semaphore(0);
     repository.beforeMain =

@@ -51,7 +51,7 @@ class Http2FloodTest {
   }
 
   @Test
-  void unreadRefusalsEndTheConnection() throws Exception {
+  void unreadRejectionsEndTheConnection() throws Exception {
     checkFloodEndsTheConnection(
         2000, index -> encodeFrame(HEADERS_TYPE, END_STREAM_AND_HEADERS, 2 * index + 1, REQUEST));
   }

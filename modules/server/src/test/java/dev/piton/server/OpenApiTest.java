@@ -95,7 +95,7 @@ class OpenApiTest {
   }
 
   @Test
-  void everyOperationAnswersAsDescribed() throws Exception {
+  void everyOperationRespondsAsDescribed() throws Exception {
     byte[] content = "one\n".getBytes(UTF_8);
     String blob = Digest.compute(content).toString();
     checkCall("PUT", "/v1/blobs/" + blob, content, 200);
@@ -237,9 +237,9 @@ class OpenApiTest {
     if (!media.has("schema")) {
       return media;
     }
-    JsonNode answer = TestServer.parseJson(response);
-    assertThat(findViolations(media.get("schema"), answer)).as(target).isEmpty();
-    return answer;
+    JsonNode result = TestServer.parseJson(response);
+    assertThat(findViolations(media.get("schema"), result)).as(target).isEmpty();
+    return result;
   }
 
   private JsonNode findOperation(String method, String path) {

@@ -73,7 +73,7 @@ class ReadEndpointsTest {
   }
 
   @Test
-  void onlyAnswersNamedByIdAreImmutable() throws Exception {
+  void onlyResponsesNamedByIdAreImmutable() throws Exception {
     for (String rev : List.of("main", "1", tip.changeset().toString())) {
       String header =
           server
@@ -116,7 +116,7 @@ class ReadEndpointsTest {
   }
 
   @Test
-  void refusesRangePastTheEnd() throws Exception {
+  void rejectsRangePastTheEnd() throws Exception {
     HttpResponse<byte[]> response = server.sendGet("/v1/file?path=x.yaml", "Range", "bytes=10-");
     assertThat(response.statusCode()).isEqualTo(416);
     assertThat(response.headers().firstValue("Content-Range")).contains("bytes */10");
@@ -135,7 +135,7 @@ class ReadEndpointsTest {
   }
 
   @Test
-  void answersHeadWithLength() throws Exception {
+  void servesHeadWithLength() throws Exception {
     HttpResponse<byte[]> response =
         server.sendRequest(
             server
@@ -169,7 +169,7 @@ class ReadEndpointsTest {
         "rev=0&path=a&path=b",
         "rev=9"
       })
-  void refusesAbsentPathBeforeTheFirstByteOfArchive(String query) throws Exception {
+  void rejectsAbsentPathBeforeTheFirstByteOfArchive(String query) throws Exception {
     expectError(server.sendGet("/v1/archive?" + query), ErrorCode.NOT_FOUND);
   }
 

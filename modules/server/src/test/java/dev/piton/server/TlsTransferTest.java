@@ -76,7 +76,7 @@ class TlsTransferTest {
   }
 
   @Test
-  void answerLargerThanTheSocketBuffersReachesASlowReaderBeforeTheClose() throws IOException {
+  void responseLargerThanTheSocketBuffersReachesASlowReaderBeforeTheClose() throws IOException {
     byte[] content = createContent(8 << 20);
     repository.landFiles(
         new FileEdit.Write(RepositoryPath.of("big"), new FileEdit.Inline(content), null, null));
@@ -90,17 +90,17 @@ class TlsTransferTest {
               .formatted(Digest.compute(content), server.token);
       socket.getOutputStream().write(request.getBytes(UTF_8));
 
-      byte[] answer = socket.getInputStream().readAllBytes();
+      byte[] response = socket.getInputStream().readAllBytes();
 
-      assertThat(answer.length).isGreaterThan(content.length);
-      byte[] body = Arrays.copyOfRange(answer, answer.length - content.length, answer.length);
+      assertThat(response.length).isGreaterThan(content.length);
+      byte[] body = Arrays.copyOfRange(response, response.length - content.length, response.length);
       assertThat(Digest.compute(body)).isEqualTo(Digest.compute(content));
     }
   }
 
   /** An abandoned answer may leave a write of a pooled buffer pending. */
   @Test
-  void answersArriveIntactBesideAbandonedOnes() throws Exception {
+  void responsesArriveIntactBesideAbandonedOnes() throws Exception {
     try (HttpTransport transport = new HttpTransport(tls);
         PitonClient client = createClient(transport);
         ExecutorService executor = Executors.newFixedThreadPool(4)) {

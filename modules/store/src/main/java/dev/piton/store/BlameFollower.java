@@ -1,8 +1,8 @@
 package dev.piton.store;
 
 import dev.piton.api.Deadline;
-import dev.piton.history.blame.BlameService;
 import dev.piton.model.PitonException;
+import dev.piton.query.blame.BlameService;
 import dev.piton.store.replication.AppliedTips;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;

@@ -7,7 +7,7 @@ import dev.piton.api.FeedEvent;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.store.replication.AppliedTips;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.Storage;
@@ -28,7 +28,7 @@ final class Feed {
   private record Range(long afterSequence, long throughSequence) {}
 
   private final AppliedTips tips;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final VisibleMain visibleMain;
   private final StoreCounters counters;
   private final AsyncLoadingCache<Range, FeedEvent> events;
@@ -36,12 +36,12 @@ final class Feed {
   Feed(
       Storage storage,
       AppliedTips tips,
-      Quorum quorum,
+      LogClient logClient,
       VisibleMain visibleMain,
       StoreCounters counters) {
     this.visibleMain = visibleMain;
     this.tips = tips;
-    this.quorum = quorum;
+    this.logClient = logClient;
     this.counters = counters;
     this.events =
         Caffeine.newBuilder()
@@ -87,7 +87,7 @@ final class Feed {
   }
 
   private void sendHeartbeat(Consumer<FeedEvent> sink) {
-    if (quorum.getLeaderId().isEmpty()) {
+    if (logClient.getLeaderId().isEmpty()) {
       throw PitonException.unavailable("the store knows no leader, so its feed may be stale");
     }
     sink.accept(FeedEvent.HEARTBEAT);

@@ -62,7 +62,7 @@ final class FeedEventBuilder {
 
   private void addFiles(Changeset changeset) {
     Iterator<FileChange> files = changeset.files().iterateFiles(this::addObject);
-    while (pathCharacterCount < MAX_PATH_CHARACTER_COUNT && hasRoom() && files.hasNext()) {
+    while (pathCharacterCount < MAX_PATH_CHARACTER_COUNT && hasCapacity() && files.hasNext()) {
       FileChange file = files.next();
       lastChanges.put(file.path(), file);
       pathCharacterCount += Math.max(MIN_CHARACTERS_PER_PATH, file.path().toString().length());
@@ -73,7 +73,7 @@ final class FeedEventBuilder {
     addObject(root);
     Want walk = new Want.Walk(root, PathSelection.of(lastChanges.keySet()), Want.Depth.PATH);
     Walker walker = new Walker(List.of(walk), null, table::parseTree);
-    for (ObjectId id = walker.getNextId(); id != null && hasRoom(); id = walker.getNextId()) {
+    for (ObjectId id = walker.getNextId(); id != null && hasCapacity(); id = walker.getNextId()) {
       walker.accept(addObject(id));
     }
   }
@@ -88,7 +88,7 @@ final class FeedEventBuilder {
     }
   }
 
-  private boolean hasRoom() {
+  private boolean hasCapacity() {
     return sizeBytes < FeedEvent.TARGET_BYTES;
   }
 

@@ -14,7 +14,6 @@ import dev.piton.api.TipBundle;
 import dev.piton.api.WalkStep;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
-import dev.piton.history.blame.BlameService;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -25,8 +24,9 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
+import dev.piton.query.blame.BlameService;
 import dev.piton.store.replication.AppliedTips;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.ObjectTable;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
   private final Storage storage;
   private final AppliedTips tips;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final VisibleMain visibleMain;
   private final Feed feed;
   private final BlameService blameService;
@@ -50,14 +50,14 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
   ReadOnlyReplica(
       Storage storage,
       AppliedTips tips,
-      Quorum quorum,
+      LogClient logClient,
       VisibleMain visibleMain,
       StoreCounters counters) {
     this.visibleMain = visibleMain;
     this.storage = storage;
     this.tips = tips;
-    this.quorum = quorum;
-    this.feed = new Feed(storage, tips, quorum, visibleMain, counters);
+    this.logClient = logClient;
+    this.feed = new Feed(storage, tips, logClient, visibleMain, counters);
     this.blameService = new BlameService(this, storage.getBlames());
   }
 
@@ -89,7 +89,7 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
   @Override
   public ChangesetId resolveGitCommit(GitCommitId commit) {
     return resolveSequence(
-        quorum.readConfirmingAbsence(() -> storage.getGitCommits().readSequence(commit)));
+        logClient.readConfirmingAbsence(() -> storage.getGitCommits().readSequence(commit)));
   }
 
   void requireVisibleSequence(long sequence) {
@@ -100,7 +100,7 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
   /** Returns once {@code sequence} has been applied; NOT_FOUND if main has not reached it. */
   private void requireSequence(long sequence) {
     if (sequence > tips.getTip().sequence()) {
-      quorum.awaitReadIndex();
+      logClient.awaitReadIndex();
     }
     long tipSequence = tips.getTip().sequence();
     if (sequence < 0 || sequence > tipSequence) {
@@ -121,17 +121,17 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
       if (readsInParallel
           && step instanceof WalkStep.Directory directory
           && SmallSubtrees.isSmall(directory)) {
-        List<StoredObject> answer = SmallSubtrees.readInParallel(directory, this::findExpansion);
-        if (answer != null) {
+        List<StoredObject> response = SmallSubtrees.readInParallel(directory, this::findExpansion);
+        if (response != null) {
           walker.skipStep();
-          answer.forEach(sink);
+          response.forEach(sink);
           continue;
         }
         // Each directory below this one could fail again.
         readsInParallel = false;
       }
       ObjectId id = step.id();
-      StoredObject object = quorum.readConfirmingAbsence(() -> objects.readObject(id));
+      StoredObject object = logClient.readConfirmingAbsence(() -> objects.readObject(id));
       walker.accept(object);
       sink.accept(object);
     }
@@ -151,12 +151,12 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
 
   @Override
   public Tree readTree(TreeId id) {
-    return quorum.readConfirmingAbsence(() -> storage.getObjects().readTree(id));
+    return logClient.readConfirmingAbsence(() -> storage.getObjects().readTree(id));
   }
 
   @Override
   public BlobRef findBlob(BlobId id) {
-    return quorum.readConfirmingAbsence(() -> storage.getObjects().findBlob(id));
+    return logClient.readConfirmingAbsence(() -> storage.getObjects().findBlob(id));
   }
 
   @Override

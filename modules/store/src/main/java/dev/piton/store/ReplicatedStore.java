@@ -29,10 +29,10 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.DiskReserve;
-import dev.piton.store.land.Lander;
+import dev.piton.store.land.ReplicaLander;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.replication.VisibleMain;
@@ -58,13 +58,13 @@ final class ReplicatedStore implements Store {
   private final StoreStateMachine machine;
   private final ReplicatedLog log;
   private final StoreCounters counters;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final LeaderRouter router;
   private final VisibleMain visibleMain;
   private final Admission admission;
   private final Uploader uploader;
   private final StoreDrafts drafts;
-  private final Lander lander;
+  private final ReplicaLander lander;
   private final ReadOnlyReplica replica;
   private final QueryLimiter historyLimiter;
   private final QueryLimiter blameLimiter;
@@ -82,22 +82,23 @@ final class ReplicatedStore implements Store {
     machine = new StoreStateMachine(storage, counters, options.fatalErrorHandler());
     machine.setConfiguredPolicy(options.visibilityPolicy());
     log = logFactory.openLog(machine);
-    quorum = new Quorum(options.nodeId(), log, machine);
-    router = new LeaderRouter(options.nodeId(), quorum, peers);
-    visibleMain = new VisibleMain(storage, machine, quorum, router);
+    logClient = new LogClient(options.nodeId(), log, machine);
+    router = new LeaderRouter(options.nodeId(), logClient, peers);
+    visibleMain = new VisibleMain(storage, machine, logClient, router);
     admission = new Admission(counters);
     uploader =
         new Uploader(
-            quorum,
+            logClient,
             new DiskReserve(options.dataDirectory(), options.diskReserveBytes(), counters),
             counters);
-    drafts = new StoreDrafts(storage, quorum, router, visibleMain, uploader, admission);
-    lander = new Lander(storage, quorum, router, visibleMain, uploader, admission, counters);
-    replica = new ReadOnlyReplica(storage, machine.getTips(), quorum, visibleMain, counters);
+    drafts = new StoreDrafts(storage, logClient, router, visibleMain, uploader, admission);
+    lander =
+        new ReplicaLander(storage, logClient, router, visibleMain, uploader, admission, counters);
+    replica = new ReadOnlyReplica(storage, machine.getTips(), logClient, visibleMain, counters);
     historyLimiter = new QueryLimiter("history", Math.max(2, CORE_COUNT / 2), counters);
     blameLimiter = new QueryLimiter("blame", Math.clamp(CORE_COUNT / 2, 2, 8), counters);
     blameFollower = new BlameFollower(storage, machine.getTips(), replica.getBlameService());
-    uploadCollector = new UploadCollector(storage, machine, quorum, admission);
+    uploadCollector = new UploadCollector(storage, machine, logClient, admission);
   }
 
   UploadCollector getUploadCollector() {
@@ -262,12 +263,12 @@ final class ReplicatedStore implements Store {
   public StoreStatus getStatus() {
     LogStatus status = log.getStatus();
     boolean isReady =
-        quorum.isLeader()
+        logClient.isLeader()
             || (status.role() == LogStatus.Role.FOLLOWER && status.leaderId() != null);
     long visibleSequence = visibleMain.getTip().sequence();
     return new StoreStatus(
         isReady,
-        quorum.isLeader(),
+        logClient.isLeader(),
         visibleSequence,
         Math.min(blameFollower.getDerivedSequence(), visibleSequence),
         admission.getWriteCount(),

@@ -15,7 +15,7 @@ import dev.piton.store.land.DraftUpdater;
 import dev.piton.store.land.DraftWriter;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.DraftSearch;
 import dev.piton.store.storage.Storage;
@@ -28,7 +28,7 @@ import java.util.function.Function;
  */
 final class StoreDrafts implements DraftService {
   private final Storage storage;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final LeaderRouter router;
   private final VisibleMain visibleMain;
   private final DraftWriter writer;
@@ -36,22 +36,22 @@ final class StoreDrafts implements DraftService {
 
   StoreDrafts(
       Storage storage,
-      Quorum quorum,
+      LogClient logClient,
       LeaderRouter router,
       VisibleMain visibleMain,
       Uploader uploader,
       Admission admission) {
     this.storage = storage;
-    this.quorum = quorum;
+    this.logClient = logClient;
     this.router = router;
     this.visibleMain = visibleMain;
-    writer = new DraftWriter(storage, quorum, uploader, admission);
-    updater = new DraftUpdater(storage, quorum, admission);
+    writer = new DraftWriter(storage, logClient, uploader, admission);
+    updater = new DraftUpdater(storage, logClient, admission);
   }
 
   @Override
   public DraftPage listDrafts(DraftQuery query) {
-    quorum.awaitReadIndex();
+    logClient.awaitReadIndex();
     DraftPage page = new DraftSearch(storage).listDrafts(query);
     visibleMain.awaitStoredStateVisible();
     return page;
@@ -61,7 +61,7 @@ final class StoreDrafts implements DraftService {
   public DraftEvents readEvents(DraftEvents.Query query) {
     Deadline deadline = Deadline.after(DraftEvents.Query.MAX_WAIT);
     query.holdMemory();
-    quorum.awaitReadIndex();
+    logClient.awaitReadIndex();
     Future<Void> nextWrite = storage.getDrafts().getNextWrite();
     DraftEvents events = new DraftSearch(storage).readEvents(query);
     boolean isIdle = events.throughId() == query.afterId() && !events.hasMore();
@@ -114,6 +114,6 @@ final class StoreDrafts implements DraftService {
           leader.getDrafts().updateDrafts(caller, update);
           return update;
         },
-        Deadline.after(Quorum.COMMIT_TIMEOUT));
+        Deadline.after(LogClient.COMMIT_TIMEOUT));
   }
 }

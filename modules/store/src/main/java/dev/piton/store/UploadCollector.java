@@ -6,8 +6,8 @@ import dev.piton.model.FileListId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.store.land.Admission;
-import dev.piton.store.replication.LogEntry;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.ReferenceIndex;
 import dev.piton.store.storage.Storage;
@@ -48,16 +48,17 @@ final class UploadCollector implements AutoCloseable {
   private final UploadTable uploads;
   private final ReferenceIndex references;
   private final StoreStateMachine machine;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final Admission admission;
   private final Thread thread =
       Thread.ofPlatform().name("piton-collector").daemon().unstarted(this::runLoop);
 
-  UploadCollector(Storage storage, StoreStateMachine machine, Quorum quorum, Admission admission) {
+  UploadCollector(
+      Storage storage, StoreStateMachine machine, LogClient logClient, Admission admission) {
     this.uploads = storage.getUploads();
     this.references = storage.getReferences();
     this.machine = machine;
-    this.quorum = quorum;
+    this.logClient = logClient;
     this.admission = admission;
     thread.start();
   }
@@ -68,8 +69,8 @@ final class UploadCollector implements AutoCloseable {
       try {
         Deadline.after(STEP_INTERVAL).sleepUntilExpired();
         uploads.updateBlobCompaction();
-        Instant now = quorum.findMajorityTime().orElse(null);
-        if (quorum.isLeader()
+        Instant now = logClient.findMajorityTime().orElse(null);
+        if (logClient.isLeader()
             && now != null
             && nextScan.isExpired()
             && collectUploads(now.minus(RETENTION)) == 0) {
@@ -101,7 +102,7 @@ final class UploadCollector implements AutoCloseable {
             .limit(MAX_UPLOAD_COUNT)
             .toList();
     for (int attemptCount = 0;
-        attemptCount < MAX_ATTEMPT_COUNT && quorum.isLeader();
+        attemptCount < MAX_ATTEMPT_COUNT && logClient.isLeader();
         attemptCount++) {
       long index = machine.readIndexBetweenEntries();
       updateReferences();
@@ -114,15 +115,15 @@ final class UploadCollector implements AutoCloseable {
       }
       // Safety does not depend on this test. It spares writes a retry, and the log a useless entry.
       if (admission.isIdle() && machine.getAppliedIndex() == index) {
-        CompletableFuture<Quorum.Outcome> outcome =
-            quorum.proposeEntry(new LogEntry.Collect(index, garbage), null);
-        if (Deadline.after(Quorum.COMMIT_TIMEOUT).awaitCompletion(outcome)
-            && outcome.join() == Quorum.Outcome.APPLIED) {
+        CompletableFuture<LogClient.Outcome> outcome =
+            logClient.proposeEntry(new StoreCommand.Collect(index, garbage), null);
+        if (Deadline.after(LogClient.COMMIT_TIMEOUT).awaitCompletion(outcome)
+            && outcome.join() == LogClient.Outcome.APPLIED) {
           LOGGER.info("collected upload_count={} from before time={}", garbage.size(), cutoff);
           return garbage.size();
         }
       }
-      Deadline.after(Quorum.RETRY_INTERVAL).sleepUntilExpired();
+      Deadline.after(LogClient.RETRY_INTERVAL).sleepUntilExpired();
     }
     throw PitonException.unavailable("other writes or an election preceded every attempt");
   }

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.FileEdit;
 import dev.piton.consensus.CommittedEntry;
-import dev.piton.history.blame.BlameService;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.blame.BlameService;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.Storage;
@@ -37,7 +37,7 @@ class BlameFollowerTest extends ClusterTestBase {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void skipsOldestChangesetsWithoutChangingAnyAnswer(long seed) throws IOException {
+  void skipsOldestChangesetsWithoutChangingAnyResult(long seed) throws IOException {
     Random random = new Random(seed);
     try (Storage storage =
         Storage.open(directory.resolve("skipping"), cluster.getFatalError()::complete)) {

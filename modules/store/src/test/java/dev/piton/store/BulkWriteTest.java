@@ -107,7 +107,7 @@ class BulkWriteTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesContentThatDoesNotMatchItsId() {
+  void rejectsContentThatDoesNotMatchItsId() {
     byte[] content = createRandomBytes(3 << 20);
     BlobId wrongId = new BlobId(Digest.compute(new byte[0]));
     StoredObject blob = StoredObject.create(ObjectKind.BLOB, new byte[] {1});

@@ -29,7 +29,7 @@ import dev.piton.consensus.CommittedEntry;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
-import dev.piton.store.replication.LogEntry;
+import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.DraftRecords;
@@ -170,7 +170,7 @@ class DraftIndexTest extends ClusterTestBase {
     String message = "m".repeat(Limits.MAX_MESSAGE_BYTES);
     store.createDraft(ADMIN, Change.of(GENESIS, "author", message, List.of(writeText("a", "1"))));
     createDraft(GENESIS, "b");
-    List<List<String>> answers = new ArrayList<>();
+    List<List<String>> queryResults = new ArrayList<>();
 
     assertThatThrownBy(() ->
             store
@@ -179,14 +179,14 @@ class DraftIndexTest extends ClusterTestBase {
                     0,
                     List.of(),
                     events -> {
-                      answers.add(
+                      queryResults.add(
                           events.events().stream().map(event -> event.draft().message()).toList());
                       if (!events.hasMore()) {
                         throw new CancellationException();
                       }
                     }))
         .isInstanceOf(CancellationException.class);
-    assertThat(answers).containsExactly(List.of(), List.of(message), List.of("message"));
+    assertThat(queryResults).containsExactly(List.of(), List.of(message), List.of("message"));
     assertThat(
             store
                 .getDrafts()
@@ -195,7 +195,7 @@ class DraftIndexTest extends ClusterTestBase {
   }
 
   @Test
-  void laggingReplicaListsAcknowledgedDraftAndIsolatedLeaderRefuses() {
+  void laggingReplicaListsAcknowledgedDraftAndIsolatedLeaderRejects() {
     cluster.delayReplica(2);
     ChangesetId draft = createDraft(GENESIS, "a");
     assertThat(cluster.getStore(2).getDrafts().listDrafts(DraftQuery.of(DraftState.OPEN)).drafts())
@@ -216,12 +216,12 @@ class DraftIndexTest extends ClusterTestBase {
     landDraft(store, first);
     List<CommittedEntry> entries = new ArrayList<>();
     for (byte[] data : cluster.getCommittedEntries()) {
-      LogEntry entry = LogEntry.decode(data);
+      StoreCommand entry = StoreCommand.decode(data);
       entries.add(
           new CommittedEntry(
               entries.size() + 1,
-              entry instanceof LogEntry.Advance advance
-                  ? new LogEntry.Advance(
+              entry instanceof StoreCommand.Advance advance
+                  ? new StoreCommand.Advance(
                           advance.expectedTip(), advance.collectionCount(), advance.lands(), false)
                       .encode()
                   : data,

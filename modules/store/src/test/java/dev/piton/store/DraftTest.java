@@ -111,7 +111,7 @@ class DraftTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesLandedChangesetAsDraftAndDraftAsBase() {
+  void rejectsLandedChangesetAsDraftAndDraftAsBase() {
     ChangesetId draft = createDraft(GENESIS, writeText("a", "1"));
 
     assertFailsWith(ErrorCode.INVALID_REQUEST, () -> landDraft(store, GENESIS));

@@ -197,7 +197,7 @@ class LandingTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesInvalidChangesWithoutMovingMain() {
+  void rejectsInvalidChangesWithoutMovingMain() {
     ChangesetId base = landOnTip(store, writeText("d/f", "1"));
     Digest unknown = Digest.compute(new byte[] {1});
 
@@ -229,7 +229,7 @@ class LandingTest extends ClusterTestBase {
   }
 
   @Test
-  void answersRetryWithOriginalResultWhetherInFlightOrCommitted() {
+  void servesRetryWithOriginalResultWhetherInFlightOrCommitted() {
     LandRequest request = createRequest(GENESIS, writeText("f", "1"));
     CompletableFuture<LandResult> original = startHeldLand(request);
     CompletableFuture<LandResult> retry = startLand(cluster.getStore(1), request);
@@ -242,7 +242,7 @@ class LandingTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesKeyReuseBySameSubjectOnly() {
+  void rejectsKeyReuseBySameSubjectOnly() {
     CompletableFuture<LandResult> original =
         startHeldLand(new LandRequest.OfChange("key", createChange(GENESIS, writeText("f", "1"))));
     LandRequest other = new LandRequest.OfChange("key", createChange(GENESIS, writeText("g", "1")));
@@ -256,7 +256,7 @@ class LandingTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesWritesBelowDiskReserve() throws IOException {
+  void rejectsWritesBelowDiskReserve() throws IOException {
     try (FakeCluster fullCluster = new FakeCluster(directory.resolve("full"), 1, Long.MAX_VALUE)) {
       Store full = fullCluster.getLeader();
       assertFailsWith(ErrorCode.OVERLOADED, () -> landOnTip(full, writeText("f", "1")));

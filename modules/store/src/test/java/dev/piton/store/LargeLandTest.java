@@ -19,7 +19,7 @@ import dev.piton.api.Scope;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
-import dev.piton.store.replication.LogEntry;
+import dev.piton.store.replication.StoreCommand;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -101,7 +101,7 @@ class LargeLandTest extends ClusterTestBase {
   @Test
   void landsOnBaseThatLeaderAppliesDuringPreparation() throws Exception {
     var _ = startHeldLand(createRequest(GENESIS, writeText("old", "old")));
-    var advance = (LogEntry.Advance) LogEntry.decode(cluster.getLastPendingEntry());
+    var advance = (StoreCommand.Advance) StoreCommand.decode(cluster.getLastPendingEntry());
     ChangesetId base = (ChangesetId) advance.lands().getFirst().changesets().getFirst().id();
     List<FileEdit> files = new ArrayList<>(List.of(createFiles("large", 300)));
     files.add(FileEdit.deleteFile("old"));
@@ -127,7 +127,8 @@ class LargeLandTest extends ClusterTestBase {
   }
 
   private void assertLastLandIsStaged(int changesetCount) {
-    var advance = (LogEntry.Advance) LogEntry.decode(cluster.getCommittedEntries().getLast());
+    var advance =
+        (StoreCommand.Advance) StoreCommand.decode(cluster.getCommittedEntries().getLast());
     assertThat(advance.lands().getLast().stagedEdits()).hasSize(changesetCount);
   }
 

@@ -73,7 +73,7 @@ class LeaderChangeTest extends ClusterTestBase {
   }
 
   @Test
-  void answersRetryAfterLostReplyWithOriginalChangeset() {
+  void servesRetryAfterLostReplyWithOriginalChangeset() {
     LandRequest request = createRequest(GENESIS, writeText("f", "1"));
     CompletableFuture<LandResult> original = startHeldLand(request);
     cluster.changeLeader(2, 1);
@@ -121,7 +121,7 @@ class LeaderChangeTest extends ClusterTestBase {
   }
 
   @Test
-  void givesNoDefiniteAnswerFromDeposedLeader() {
+  void givesNoDefiniteResponseFromDeposedLeader() {
     ChangesetId old = landOnTip(store, writeText("f", "1"));
     cluster.isolateLeader(1);
     ChangesetId fresh = landOnTip(cluster.getLeader(), writeText("g", "1"));

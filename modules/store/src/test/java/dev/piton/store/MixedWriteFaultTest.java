@@ -62,19 +62,19 @@ class MixedWriteFaultTest {
   /** {@code result} is null for a refusal. */
   private record Attempt(Change change, long baseSequence, @Nullable LandResult result) {}
 
-  private record HistoryAnswer(HistoryQuery query, List<Long> sequences) {}
+  private record HistoryResult(HistoryQuery query, List<Long> sequences) {}
 
   @TempDir Path directory;
   private RaftCluster cluster;
   private final Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
-  private final Queue<HistoryAnswer> answers = new ConcurrentLinkedQueue<>();
+  private final Queue<HistoryResult> results = new ConcurrentLinkedQueue<>();
   private final AtomicInteger landedCount = new AtomicInteger();
   private final AtomicInteger collectedCount = new AtomicInteger();
   private final AtomicLong acknowledgedSequence = new AtomicLong();
   private volatile boolean isStopped;
 
   @Test
-  void answersMatchMainAcrossRestarts() throws IOException {
+  void resultsMatchMainAcrossRestarts() throws IOException {
     try (RaftCluster raftCluster = new RaftCluster(directory, 256 << 10)) {
       cluster = raftCluster;
       List<CompletableFuture<Void>> writers =
@@ -100,7 +100,7 @@ class MixedWriteFaultTest {
         writers.forEach(CompletableFuture::join);
       }
 
-      checkAnswers(cluster.getStore(cluster.awaitLeaderId()));
+      checkResults(cluster.getStore(cluster.awaitLeaderId()));
       for (Map.Entry<String, Store> replica : cluster.getStores().entrySet()) {
         Path workDirectory = Files.createDirectory(directory.resolve("work-" + replica.getKey()));
         replica.getValue().readMain();
@@ -180,8 +180,8 @@ class MixedWriteFaultTest {
             store.readRecentTip().sequence(),
             false,
             1000);
-    answers.add(
-        new HistoryAnswer(
+    results.add(
+        new HistoryResult(
             query, store.readHistory(query).stream().map(HistoryEntry::sequence).toList()));
   }
 
@@ -189,7 +189,7 @@ class MixedWriteFaultTest {
     return "d" + random.nextInt(DIRECTORY_COUNT);
   }
 
-  private void checkAnswers(Store store) {
+  private void checkResults(Store store) {
     List<List<RepositoryPath>> pathsBySequence = new ArrayList<>(List.of(List.of()));
     Map<String, Long> sequencesByName = new HashMap<>();
     for (long sequence = 1; sequence <= store.readMain().sequence(); sequence++) {
@@ -219,11 +219,11 @@ class MixedWriteFaultTest {
         case null -> assertThat(sequence).isNull();
       }
     }
-    for (HistoryAnswer answer : answers) {
-      RepositoryPath path = answer.query().paths().getFirst();
-      assertThat(answer.sequences())
+    for (HistoryResult response : results) {
+      RepositoryPath path = response.query().paths().getFirst();
+      assertThat(response.sequences())
           .isEqualTo(
-              LongStream.rangeClosed(1, answer.query().throughSequence())
+              LongStream.rangeClosed(1, response.query().throughSequence())
                   .filter(sequence -> pathsBySequence.get((int) sequence).getFirst().isWithin(path))
                   .boxed()
                   .toList());

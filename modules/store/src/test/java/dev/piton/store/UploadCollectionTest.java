@@ -47,7 +47,7 @@ class UploadCollectionTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesLandThatWasPreparedBeforeItsUploadWasCollected() {
+  void rejectsLandThatWasPreparedBeforeItsUploadWasCollected() {
     BlobId blob = uploadBlob(store, CONTENT);
     CompletableFuture<Integer> collection = startHeldCollection(advanceClock());
     CompletableFuture<LandResult> land =
@@ -60,7 +60,7 @@ class UploadCollectionTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesDraftThatWasPreparedBeforeItsUploadWasCollected() {
+  void rejectsDraftThatWasPreparedBeforeItsUploadWasCollected() {
     BlobId blob = uploadBlob(store, CONTENT);
     var _ = startHeldCollection(advanceClock());
     CompletableFuture<ChangesetId> draft =
@@ -109,7 +109,7 @@ class UploadCollectionTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesLargeBlobWhoseChunkWasCollectedDuringItsUpload() {
+  void rejectsLargeBlobWhoseChunkWasCollectedDuringItsUpload() {
     byte[] content = new byte[4 * Manifest.CHUNK_BYTES];
     new Random(1).nextBytes(content);
     BlobId blob = new BlobId(Digest.compute(content));

@@ -96,32 +96,32 @@ class WriteValidationTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesSymlinkTargetHoweverItIsWritten() {
+  void rejectsSymlinkTargetHoweverItIsWritten() {
     landOnTip(
         store, writeFile("link", "t".repeat(4095), FileMode.SYMLINK, null), writeText("empty", ""));
 
     for (String target : List.of("", "a\0b", "t".repeat(4096), "t".repeat(2 << 20))) {
-      assertRefused(writeFile("new", target, FileMode.SYMLINK, null));
-      assertRefused(writeText("link", target));
-      assertRefused(writeFile("new", target, null, "link"));
-      assertRefused(writeUpload("link", uploadBlob(store, target.getBytes(UTF_8))));
+      assertRejected(writeFile("new", target, FileMode.SYMLINK, null));
+      assertRejected(writeText("link", target));
+      assertRejected(writeFile("new", target, null, "link"));
+      assertRejected(writeUpload("link", uploadBlob(store, target.getBytes(UTF_8))));
     }
-    assertRefused(writeFile("empty", "", FileMode.SYMLINK, null));
+    assertRejected(writeFile("empty", "", FileMode.SYMLINK, null));
   }
 
   @Test
-  void refusesEntriesThatGitRejects() {
-    assertRefused(writeText("a/.GIT/config", "1"));
-    assertRefused(writeText("git~1", "1"));
-    assertRefused(writeFile(".gitmodules", "a", FileMode.SYMLINK, null));
-    assertRefused(writeText(".gitmodules/a", "1"));
-    assertRefused(createSubmodule("0".repeat(40)));
-    assertRefused(createSubmodule("1".repeat(64)));
+  void rejectsEntriesThatGitRejects() {
+    assertRejected(writeText("a/.GIT/config", "1"));
+    assertRejected(writeText("git~1", "1"));
+    assertRejected(writeFile(".gitmodules", "a", FileMode.SYMLINK, null));
+    assertRejected(writeText(".gitmodules/a", "1"));
+    assertRejected(createSubmodule("0".repeat(40)));
+    assertRejected(createSubmodule("1".repeat(64)));
     landOnTip(store, writeText(".gitmodules", ""), createSubmodule("1".repeat(40)));
   }
 
   @Test
-  void importsRefusedEntriesAndLetsThemBeRenamedAndDeleted() {
+  void importsRejectedEntriesAndLetsThemBeRenamedAndDeleted() {
     uploadBlob(store, new byte[0]);
     BlobRef empty = BlobWriter.writeBlob(new byte[0], _ -> {});
     List<FileChange> files =
@@ -148,13 +148,13 @@ class WriteValidationTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesRequiredPathThatIsAbsentAndLooksLikePattern() {
+  void rejectsRequiredPathThatIsAbsentAndLooksLikePattern() {
     landOnTip(store, writeText("pages/[id].tsx", "1"), writeText("old/[id].tsx", "1"));
     ChangesetId base = landOnTip(store, deleteFile("old/[id].tsx"));
 
     for (String pattern :
         List.of("src/*.c", "src/**", "a?", "[ab].c", "{a,b}", "src/...", ":!a", "!a")) {
-      assertRefused(
+      assertRejected(
           ErrorCode.INVALID_REQUEST,
           pattern,
           new Change(base, "author", "message", List.of(writeText("f", "1")), toPaths(pattern)));
@@ -172,15 +172,15 @@ class WriteValidationTest extends ClusterTestBase {
 
   @Test
   @Timeout(20)
-  void refusesChangeWithTooManyDirectories() {
+  void rejectsChangeWithTooManyDirectories() {
     List<FileEdit> deepFiles = createFiles(1000, 2000);
-    assertRefused(
+    assertRejected(
         ErrorCode.TOO_LARGE, "directories", Change.of(GENESIS, "author", "message", deepFiles));
-    assertRefused(
+    assertRejected(
         ErrorCode.TOO_LARGE,
         "directories",
         Change.of(GENESIS, "author", "message", createFiles(20_000, 30)));
-    assertRefused(
+    assertRejected(
         ErrorCode.TOO_LARGE,
         "directories",
         new Change(
@@ -222,14 +222,14 @@ class WriteValidationTest extends ClusterTestBase {
         RepositoryPath.of("module"), new TreeValue.Submodule(new GitCommitId(commit)), null);
   }
 
-  private void assertRefused(FileEdit edit) {
-    assertRefused(
+  private void assertRejected(FileEdit edit) {
+    assertRejected(
         ErrorCode.INVALID_REQUEST,
         edit.path().toString(),
         createChange(store.readMain().changeset(), edit));
   }
 
-  private void assertRefused(ErrorCode code, String expectedText, Change change) {
+  private void assertRejected(ErrorCode code, String expectedText, Change change) {
     for (ThrowingCallable write :
         List.<ThrowingCallable>of(
             () -> store.land(ADMIN, createRequest(change)),

@@ -31,19 +31,19 @@ class ModuleDependencyTest {
     "model, ''",
     "io, ''",
     "api, model",
-    "history, model api",
+    "query, model api",
     "client, model api",
     "consensus, io",
     "config, io model",
     "security, io model api config",
-    "store, io model api history consensus",
-    "cache, io model api history",
-    "workspace, model api history",
-    "git, model api history",
-    "server, io model api history client consensus store cache security config",
+    "store, io model api query consensus",
+    "cache, io model api query",
+    "workspace, model api query",
+    "git, model api query",
+    "server, io model api query client consensus store cache security config",
     "cluster, io model api client security config",
-    "cli, io model api history client consensus store cache security config server workspace git cluster",
-    "sim, io model api history client cache workspace git cluster security config cli.framework",
+    "cli, io model api query client consensus store cache security config server workspace git cluster",
+    "sim, io model api query client cache workspace git cluster security config cli.framework",
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
     String[] allowedPackages = getPackages(module + " " + allowedModules);
@@ -118,7 +118,7 @@ class ModuleDependencyTest {
   @Test
   void codeThatRunsInTheDaemonUsesNoProcessState() {
     noClasses()
-        .that(resideInAnyPackage(getPackage("cli"), getPackage("workspace"), getPackage("history")))
+        .that(resideInAnyPackage(getPackage("cli"), getPackage("workspace"), getPackage("query")))
         .and()
         .doNotHaveFullyQualifiedName("dev.piton.cli.Main")
         .should()

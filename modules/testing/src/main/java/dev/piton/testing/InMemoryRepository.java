@@ -179,7 +179,7 @@ public class InMemoryRepository implements Repository, FeedSource {
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     fetchCount.incrementAndGet();
-    Walker.answerFetch(wants, this::getObject, Tree::decode, sink);
+    Walker.serveFetch(wants, this::getObject, Tree::decode, sink);
   }
 
   @Override
@@ -232,7 +232,7 @@ public class InMemoryRepository implements Repository, FeedSource {
           .forEachRemaining(_ -> {});
       PathSelection paths =
           PathSelection.of(getFiles(files).stream().map(FileChange::path).toList());
-      Walker.answerFetch(
+      Walker.serveFetch(
           List.of(new Want.Walk(tip.root(), paths, Want.Depth.CONTENT)),
           this::getObject,
           Tree::decode,

@@ -177,7 +177,7 @@ class CheckoutTest {
   }
 
   @Test
-  void refusesAnEditMadeDuringTheDownload() {
+  void rejectsAnEditMadeDuringTheDownload() {
     checkOut(false);
     repository.landFiles(FileEdit.writeText("a/x", "new"));
     Download.Progress editor =
@@ -196,7 +196,7 @@ class CheckoutTest {
   }
 
   @Test
-  void cleanRefusesADirectoryThatIsNoWorkspace() throws IOException {
+  void cleanRejectsADirectoryThatIsNoWorkspace() throws IOException {
     writeFile(target, ".piton/unrelated", "data");
     writeFile(target, "document", "data");
     assertThatThrownBy(() -> Checkout.checkOut(repository, createRequest(false, true)))

@@ -162,7 +162,7 @@ class DownloadTest {
   }
 
   @Test
-  void neverAnswersWithTheRecentTipWhenMainIsUnavailable() {
+  void neverReturnsTheRecentTipWhenMainIsUnavailable() {
     AtomicBoolean isAvailable = new AtomicBoolean(true);
     TestRepository repository =
         new TestRepository() {

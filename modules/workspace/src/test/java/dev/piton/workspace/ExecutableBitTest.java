@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piton.api.Revision;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
-import dev.piton.workspace.commit.Lander;
+import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.update.UpdateRequest;
 import java.io.IOException;
@@ -34,7 +34,7 @@ class ExecutableBitTest extends WorkspaceFixture {
     writeFile("tool", "2");
     writeFile("new", "3");
     Files.move(getRoot().resolve("moved"), getRoot().resolve("renamed"));
-    runCommand(calls, workspace -> Lander.landChanges(workspace, createCommit("m")));
+    runCommand(calls, workspace -> WorkspaceLander.landChanges(workspace, createCommit("m")));
 
     assertThat(readMainFiles())
         .isEqualTo(

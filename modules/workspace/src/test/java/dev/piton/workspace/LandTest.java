@@ -12,7 +12,7 @@ import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.LandOutcome;
-import dev.piton.workspace.commit.Lander;
+import dev.piton.workspace.commit.WorkspaceLander;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,7 +107,8 @@ class LandTest extends WorkspaceFixture {
       wasReached =
           failpoint.runCommand(() ->
               runCommand(
-                  failpoint, workspace -> Lander.landChanges(workspace, createCommit(content))));
+                  failpoint,
+                  workspace -> WorkspaceLander.landChanges(workspace, createCommit(content))));
       assertThat(land(createCommit(content)))
           .as("call %d", callIndex)
           .usingRecursiveComparison()

@@ -3,8 +3,8 @@ package dev.piton.workspace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Revision;
-import dev.piton.history.RepositoryQueries;
 import dev.piton.model.ChangesetId;
+import dev.piton.query.RepositoryQueries;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;

@@ -62,7 +62,7 @@ class MalformedTreeTest {
         new Tree.Shard("b", "b", 1, createTree(new Tree.Entry("x", second))));
   }
 
-  private void assertRefused(TreeValue.Directory root) {
+  private void assertRejected(TreeValue.Directory root) {
     StoredObject header =
         new Changeset(
                 Changeset.GENESIS_ID,
@@ -76,7 +76,7 @@ class MalformedTreeTest {
         new InMemoryRepository() {
           @Override
           public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-            Walker.answerFetch(wants, id -> requireNonNull(objects.get(id)), Tree::decode, sink);
+            Walker.serveFetch(wants, id -> requireNonNull(objects.get(id)), Tree::decode, sink);
           }
         };
     CheckoutRequest request =
@@ -94,17 +94,17 @@ class MalformedTreeTest {
   }
 
   @Test
-  void directoryNamedLikeAnEarlierSymlinkIsRefused() {
-    assertRefused(
+  void directoryNamedLikeAnEarlierSymlinkIsRejected() {
+    assertRejected(
         createRepeatedName(
             createFile(FileMode.SYMLINK, outside.toString()),
             createTree(new Tree.Entry("file", createFile(FileMode.FILE, "1")))));
   }
 
   @Test
-  void fileNamedLikeAnEarlierSymlinkIsRefused() {
+  void fileNamedLikeAnEarlierSymlinkIsRejected() {
     for (int sizeBytes : List.of(1, Limits.MAX_OBJECT_BYTES + 1)) {
-      assertRefused(
+      assertRejected(
           createRepeatedName(
               createFile(FileMode.SYMLINK, outside.resolve("file").toString()),
               createFile(FileMode.FILE, "x".repeat(sizeBytes))));
@@ -112,9 +112,9 @@ class MalformedTreeTest {
   }
 
   @Test
-  void entryWithTheWrongSizeIsRefused() {
+  void entryWithTheWrongSizeIsRejected() {
     BlobId blob = createFile(FileMode.FILE, "1").blob().id();
-    assertRefused(
+    assertRejected(
         createTree(
             new Tree.Entry("file", new TreeValue.File(FileMode.FILE, new BlobRef(blob, 2, null)))));
   }

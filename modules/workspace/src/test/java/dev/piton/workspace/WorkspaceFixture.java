@@ -7,7 +7,7 @@ import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.LandOutcome;
-import dev.piton.workspace.commit.Lander;
+import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
@@ -82,6 +82,6 @@ abstract class WorkspaceFixture {
   }
 
   LandOutcome land(CommitRequest request) {
-    return runCommand(workspace -> Lander.landChanges(workspace, request));
+    return runCommand(workspace -> WorkspaceLander.landChanges(workspace, request));
   }
 }

@@ -1,6 +1,6 @@
 package dev.piton.api.visibility;
 
-import static dev.piton.api.visibility.Fixtures.convertMillis;
+import static dev.piton.api.visibility.VisibilityFixtures.convertMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;

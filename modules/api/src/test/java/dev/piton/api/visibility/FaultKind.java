@@ -1,6 +1,6 @@
 package dev.piton.api.visibility;
 
-/** What {@link FaultInjector} can do to a cluster. */
+/** What {@link VisibilityFaultInjector} can do to a cluster. */
 enum FaultKind {
   FREEZE,
   PAUSE,

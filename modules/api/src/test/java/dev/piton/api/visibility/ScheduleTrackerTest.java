@@ -1,7 +1,7 @@
 package dev.piton.api.visibility;
 
-import static dev.piton.api.visibility.Fixtures.convertMillis;
-import static dev.piton.api.visibility.Fixtures.createTip;
+import static dev.piton.api.visibility.VisibilityFixtures.convertMillis;
+import static dev.piton.api.visibility.VisibilityFixtures.createTip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Horizon;
@@ -49,7 +49,7 @@ final class ScheduleTrackerTest {
   }
 
   @Test
-  void answersOnlyWithinTheNewestResponse() {
+  void servesOnlyWithinTheNewestResponse() {
     receiveResponse(tracker, createSchedule(ID, 1000), 80);
     assertThat(tracker.findLocalTip(new Horizon(ID, 1100))).isNotNull();
     assertThat(tracker.findLocalTip(new Horizon(ID, 1101))).isNull();
@@ -80,7 +80,7 @@ final class ScheduleTrackerTest {
   }
 
   @Test
-  void answersNoReadOutsideADeclaredRegion() {
+  void servesNoReadOutsideADeclaredRegion() {
     ScheduleTracker central = new ScheduleTracker(() -> nowNanos, ScheduleTracker.NO_REGION);
     receiveResponse(central, createSchedule(ID, 1000), 200);
 

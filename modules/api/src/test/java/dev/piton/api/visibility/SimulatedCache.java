@@ -1,6 +1,6 @@
 package dev.piton.api.visibility;
 
-import static dev.piton.api.visibility.Fixtures.convertMillis;
+import static dev.piton.api.visibility.VisibilityFixtures.convertMillis;
 
 import dev.piton.api.Horizon;
 import dev.piton.api.Schedule;
@@ -92,7 +92,7 @@ final class SimulatedCache implements SimulatedNode {
     Horizon horizon = hostHorizon == null ? null : beginLocalRead(hostHorizon);
     if (horizon == null) {
       queueRead(callback);
-    } else if (answerLocally(horizon, callback)) {
+    } else if (serveLocally(horizon, callback)) {
       localReadCount++;
     } else {
       IncompleteRead read = new IncompleteRead(horizon, callback);
@@ -111,7 +111,7 @@ final class SimulatedCache implements SimulatedNode {
     private final Horizon horizon;
     private final Consumer<ReadResult> callback;
     private final long timeoutNanos = machine.readClock() + convertMillis(500);
-    private boolean isAnswered;
+    private boolean isCompleted;
 
     IncompleteRead(Horizon horizon, Consumer<ReadResult> callback) {
       this.horizon = horizon;
@@ -119,15 +119,15 @@ final class SimulatedCache implements SimulatedNode {
     }
 
     void retryLocally() {
-      isAnswered = isAnswered || answerLocally(horizon, callback);
-      if (!isAnswered && machine.readClock() < timeoutNanos) {
+      isCompleted = isCompleted || serveLocally(horizon, callback);
+      if (!isCompleted && machine.readClock() < timeoutNanos) {
         incompleteReads.add(this::retryLocally);
       }
     }
 
     void acceptResponse(ReadResult response) {
-      if (!isAnswered) {
-        isAnswered = true;
+      if (!isCompleted) {
+        isCompleted = true;
         callback.accept(response);
       }
     }
@@ -148,7 +148,7 @@ final class SimulatedCache implements SimulatedNode {
         : horizon;
   }
 
-  private boolean answerLocally(Horizon horizon, Consumer<ReadResult> callback) {
+  private boolean serveLocally(Horizon horizon, Consumer<ReadResult> callback) {
     TimedTip local = tracker.findLocalTip(horizon);
     if (local != null) {
       machine.runAtClock(

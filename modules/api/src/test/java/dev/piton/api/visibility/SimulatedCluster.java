@@ -1,6 +1,6 @@
 package dev.piton.api.visibility;
 
-import static dev.piton.api.visibility.Fixtures.convertMillis;
+import static dev.piton.api.visibility.VisibilityFixtures.convertMillis;
 
 import dev.piton.api.visibility.SimulatedCache.Tier;
 import java.util.ArrayList;
@@ -31,8 +31,8 @@ final class SimulatedCluster {
     context =
         new SimulationContext(
             loop,
-            new SimulatedNetwork(loop, scenario),
-            new HistoryChecker(loop, scenario, this::readInRegion),
+            new SimulatedTransport(loop, scenario),
+            new VisibilityChecker(loop, scenario, this::readInRegion),
             fault);
     raft = new SimulatedRaft(loop);
     for (int index = 0; index < 3; index++) {

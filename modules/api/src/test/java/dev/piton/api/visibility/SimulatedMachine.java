@@ -1,6 +1,6 @@
 package dev.piton.api.visibility;
 
-import static dev.piton.api.visibility.Fixtures.convertMillis;
+import static dev.piton.api.visibility.VisibilityFixtures.convertMillis;
 
 import java.util.List;
 

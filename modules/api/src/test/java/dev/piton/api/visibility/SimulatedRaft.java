@@ -1,7 +1,7 @@
 package dev.piton.api.visibility;
 
-import static dev.piton.api.visibility.Fixtures.convertMillis;
-import static dev.piton.api.visibility.Fixtures.createTip;
+import static dev.piton.api.visibility.VisibilityFixtures.convertMillis;
+import static dev.piton.api.visibility.VisibilityFixtures.createTip;
 
 import dev.piton.api.Tip;
 import java.util.ArrayList;

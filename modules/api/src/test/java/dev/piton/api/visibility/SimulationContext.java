@@ -2,7 +2,7 @@ package dev.piton.api.visibility;
 
 /** What the nodes of one simulation share. */
 record SimulationContext(
-    EventLoop loop, SimulatedNetwork network, HistoryChecker checker, PlantedFault fault) {
+    EventLoop loop, SimulatedTransport network, VisibilityChecker checker, PlantedFault fault) {
   boolean hasFault(PlantedFault expected) {
     return fault == expected;
   }

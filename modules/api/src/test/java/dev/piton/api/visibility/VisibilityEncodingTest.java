@@ -1,7 +1,7 @@
 package dev.piton.api.visibility;
 
-import static dev.piton.api.visibility.Fixtures.convertMillis;
-import static dev.piton.api.visibility.Fixtures.createTip;
+import static dev.piton.api.visibility.VisibilityFixtures.convertMillis;
+import static dev.piton.api.visibility.VisibilityFixtures.createTip;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 

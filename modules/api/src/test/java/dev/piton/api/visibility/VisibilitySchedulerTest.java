@@ -1,6 +1,6 @@
 package dev.piton.api.visibility;
 
-import static dev.piton.api.visibility.Fixtures.createTip;
+import static dev.piton.api.visibility.VisibilityFixtures.createTip;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 

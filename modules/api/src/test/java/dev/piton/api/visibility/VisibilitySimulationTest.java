@@ -1,9 +1,9 @@
 package dev.piton.api.visibility;
 
-import static dev.piton.api.visibility.Fixtures.convertMillis;
+import static dev.piton.api.visibility.VisibilityFixtures.convertMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.piton.api.visibility.HistoryChecker.StaleReadError;
+import dev.piton.api.visibility.VisibilityChecker.StaleReadError;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -44,7 +44,7 @@ final class VisibilitySimulationTest {
   }
 
   @Test
-  void answersRemoteReadsLocallyWithoutFaults() {
+  void servesRemoteReadsLocallyWithoutFaults() {
     EventLoop loop = new EventLoop(1);
     SimulatedCluster cluster =
         new SimulatedCluster(loop, Scenario.createNominal(), PlantedFault.NONE);
@@ -86,7 +86,7 @@ final class VisibilitySimulationTest {
     EventLoop loop = new EventLoop(seed);
     Scenario scenario = Scenario.drawScenario(loop);
     SimulatedCluster cluster = new SimulatedCluster(loop, scenario, fault);
-    FaultInjector injector = new FaultInjector(cluster, scenario);
+    VisibilityFaultInjector injector = new VisibilityFaultInjector(cluster, scenario);
     loop.runFor(convertMillis(500));
     injector.startFaults(selectFaultKinds(loop, fault));
     loop.runFor(convertMillis(4000));
@@ -99,7 +99,7 @@ final class VisibilitySimulationTest {
     }
     injector.stopFaults();
 
-    HistoryChecker checker = cluster.context.checker();
+    VisibilityChecker checker = cluster.context.checker();
     long sequence = checker.getAcknowledgedSequence();
     long readCount = checker.getReadCount();
     while (checker.getAcknowledgedSequence() == sequence || checker.getReadCount() == readCount) {

@@ -110,7 +110,7 @@ final class BlameVersions {
    */
   @Nullable List<HistoryEntry> findTouches(
       @Nullable Version version, RepositoryPath path, long sequence) {
-    long afterSequence = version == null ? history.getFloor() : version.throughSequence.get();
+    long afterSequence = version == null ? history.getLowerBound() : version.throughSequence.get();
     if (sequence <= afterSequence) {
       return List.of();
     }

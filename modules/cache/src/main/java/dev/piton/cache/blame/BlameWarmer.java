@@ -104,9 +104,9 @@ public final class BlameWarmer implements Runnable {
     if (tip == null) {
       return;
     }
-    if (tip.sequence() - extendedSequence > (tip.sequence() - history.getFloor()) / 2) {
+    if (tip.sequence() - extendedSequence > (tip.sequence() - history.getLowerBound()) / 2) {
       tracker.versions.extendVersions(tip.sequence(), extendedSequence);
-      needsScan |= extendedSequence < history.getFloor();
+      needsScan |= extendedSequence < history.getLowerBound();
       extendedSequence = tip.sequence();
     }
     Set<RepositoryPath> files =

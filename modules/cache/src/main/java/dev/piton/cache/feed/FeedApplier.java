@@ -84,7 +84,7 @@ public final class FeedApplier {
 
   public synchronized void recordDisconnection(FeedSubscription subscription) {
     if (sources.remove(subscription) != null && sources.isEmpty()) {
-      tips.setFedTip(null);
+      tips.setFeedPosition(null);
     }
   }
 
@@ -104,7 +104,7 @@ public final class FeedApplier {
         applyChangesets(event);
       }
     }
-    tips.setFedTip(position);
+    tips.setFeedPosition(position);
     if (event.isPending()) {
       tips.observePendingTip(decodeTip(event.changesets().getLast()));
     } else if (!event.changesets().isEmpty()) {

@@ -38,7 +38,7 @@ public final class RecentHistory {
   private final Map<RepositoryPath, Deque<HistoryEntry>> entriesByPath = new HashMap<>();
 
   private long entryCount;
-  private long floor;
+  private long lowerBound;
   private long through;
 
   public RecentHistory(long maxBytes) {
@@ -50,7 +50,7 @@ public final class RecentHistory {
     changesets.clear();
     entriesByPath.clear();
     entryCount = 0;
-    floor = sequence;
+    lowerBound = sequence;
     through = sequence;
   }
 
@@ -97,12 +97,12 @@ public final class RecentHistory {
       }
     }
     entryCount -= oldest.paths().size();
-    floor = oldest.entry().sequence();
+    lowerBound = oldest.entry().sequence();
   }
 
   /** Returns the sequence after which every changeset is indexed. */
-  public synchronized long getFloor() {
-    return floor;
+  public synchronized long getLowerBound() {
+    return lowerBound;
   }
 
   /**
@@ -111,7 +111,7 @@ public final class RecentHistory {
    */
   public synchronized @Nullable Set<RepositoryPath> findWrittenFiles(
       long afterSequence, long throughSequence, int maxCount) {
-    if (afterSequence < floor || throughSequence > through) {
+    if (afterSequence < lowerBound || throughSequence > through) {
       return null;
     }
     Set<RepositoryPath> files = new HashSet<>();
@@ -128,7 +128,7 @@ public final class RecentHistory {
 
   /** Returns the answer, or null if it depends on changesets outside the range. */
   public synchronized @Nullable List<HistoryEntry> findHistory(HistoryQuery query) {
-    boolean isCovered = query.afterSequence() >= floor;
+    boolean isCovered = query.afterSequence() >= lowerBound;
     if (query.throughSequence() > through || (!isCovered && !query.isNewestFirst())) {
       return null;
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a fetch from the cache. Hits stream straight to the sink; at a miss, the walk pauses and
- * a {@link Window} of what follows is loaded in a few batches. Thread-safe.
+ * a {@link FetchBuffer} of what follows is loaded in a few batches. Thread-safe.
  */
 public final class Fetcher {
   private static final long INITIAL_UNKNOWN_SIZE_BYTES = 4 << 10;
@@ -46,14 +46,14 @@ public final class Fetcher {
   }
 
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    new Fetch(wants).streamAnswer(sink);
+    new Fetch(wants).streamResponse(sink);
   }
 
   /** Loads the first window of {@code want}, which bounds the cost of a wrong guess. */
   public void prefetch(Want want) {
     Fetch fetch = new Fetch(List.of(want));
-    try (Window window = new Window(freeTransferBytes)) {
-      fetch.fillWindow(window);
+    try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
+      fetch.fillBuffer(fetchBuffer);
     }
   }
 
@@ -62,8 +62,8 @@ public final class Fetcher {
     if (cached != null) {
       return cached;
     }
-    try (Window window = new Window(freeTransferBytes)) {
-      return new Fetch(List.of(new Want.Single(id))).fillWindow(window);
+    try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
+      return new Fetch(List.of(new Want.Single(id))).fillBuffer(fetchBuffer);
     }
   }
 
@@ -80,12 +80,12 @@ public final class Fetcher {
       this.walker = new Walker(wants, null, _ -> requireNonNull(current).getTree());
     }
 
-    void streamAnswer(Consumer<StoredObject> sink) {
+    void streamResponse(Consumer<StoredObject> sink) {
       streamObjects(objects::findObject, sink);
       while (walker.getNextId() != null) {
-        try (Window window = new Window(freeTransferBytes)) {
-          fillWindow(window);
-          streamObjects(window::findObject, sink);
+        try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
+          fillBuffer(fetchBuffer);
+          streamObjects(fetchBuffer::findObject, sink);
         }
         streamObjects(objects::findObject, sink);
       }
@@ -111,18 +111,18 @@ public final class Fetcher {
     }
 
     private boolean tryStreamSubtree(WalkStep.Directory step, Consumer<StoredObject> sink) {
-      List<StoredObject> answer = policyState.findSubtree(step);
-      if (answer == null) {
+      List<StoredObject> response = policyState.findSubtree(step);
+      if (response == null) {
 
         return false;
       }
       walker.skipStep();
-      answer.forEach(sink);
+      response.forEach(sink);
       return true;
     }
 
     /** Returns the walk's next object, which the window then holds. */
-    CachedObject fillWindow(Window window) {
+    CachedObject fillBuffer(FetchBuffer fetchBuffer) {
       ObjectId nextId = requireNonNull(walker.getNextId());
       if (!(nextId instanceof BlobId)) {
         tips.awaitFeed();
@@ -133,12 +133,13 @@ public final class Fetcher {
       List<ObjectLoader.Miss> misses;
       do {
         misses =
-            new MissScanner(objects, window, coldPaths, unknownSizeBytes)
+            new MissScanner(objects, fetchBuffer, coldPaths, unknownSizeBytes)
                 .scanSteps(walker.iteratePendingSteps());
-        loader.loadMisses(misses, window);
-        unknownSizeBytes = window.getMeanObjectBytes(unknownSizeBytes);
-      } while (!misses.isEmpty() && !(window.isFull() && window.findObject(nextId) != null));
-      return requireNonNull(window.findObject(nextId));
+        loader.loadMisses(misses, fetchBuffer);
+        unknownSizeBytes = fetchBuffer.getMeanObjectBytes(unknownSizeBytes);
+      } while (!misses.isEmpty()
+          && !(fetchBuffer.isFull() && fetchBuffer.findObject(nextId) != null));
+      return requireNonNull(fetchBuffer.findObject(nextId));
     }
   }
 }

@@ -28,7 +28,7 @@ final class MissScanner {
   private static final int FILE_OVERHEAD_BYTES = 600;
 
   private final ObjectCache objects;
-  private final Window window;
+  private final FetchBuffer fetchBuffer;
   private final PathSelection coldPaths;
   private final long unknownSizeBytes;
   private final Map<ObjectId, ObjectLoader.Miss> misses = new LinkedHashMap<>();
@@ -39,9 +39,13 @@ final class MissScanner {
    *     requested with their trees
    * @param unknownSizeBytes the estimate for an object of unknown size
    */
-  MissScanner(ObjectCache objects, Window window, PathSelection coldPaths, long unknownSizeBytes) {
+  MissScanner(
+      ObjectCache objects,
+      FetchBuffer fetchBuffer,
+      PathSelection coldPaths,
+      long unknownSizeBytes) {
     this.objects = objects;
-    this.window = window;
+    this.fetchBuffer = fetchBuffer;
     this.coldPaths = coldPaths;
     this.unknownSizeBytes = unknownSizeBytes;
   }
@@ -66,10 +70,10 @@ final class MissScanner {
 
   /** Returns the steps that follow from {@code step}, or none if its object is missing. */
   private List<WalkStep> scanStep(WalkStep.Read step) {
-    CachedObject cached = window.findObject(step.id());
+    CachedObject cached = fetchBuffer.findObject(step.id());
     if (cached == null && !misses.containsKey(step.id())) {
       cached = objects.findObject(step.id());
-      if (!window.addIfPresent(cached)) {
+      if (!fetchBuffer.addIfPresent(cached)) {
         misses.put(step.id(), new ObjectLoader.Miss(step.id(), planWants(step)));
       }
     }
@@ -139,6 +143,6 @@ final class MissScanner {
   }
 
   private long getFreeBytes() {
-    return window.getFreeBytes() - missingBytes;
+    return fetchBuffer.getFreeBytes() - missingBytes;
   }
 }

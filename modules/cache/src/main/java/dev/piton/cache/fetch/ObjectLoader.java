@@ -29,10 +29,10 @@ public final class ObjectLoader {
   record Miss(ObjectId id, List<Want> wants) {}
 
   /** Ends an upstream answer that has outgrown its window. */
-  private static final class WindowFullException extends RuntimeException {
+  private static final class BufferFullException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    WindowFullException() {
+    BufferFullException() {
       super(null, null, false, false);
     }
   }
@@ -49,10 +49,10 @@ public final class ObjectLoader {
   }
 
   /**
-   * Adds {@code misses}, whose ids are distinct, to {@code window}: the first, and the others while
-   * it has capacity. A miss whose load another request cancelled is left for the next call.
+   * Adds {@code misses}, whose ids are distinct, to {@code fetchBuffer}: the first, and the others
+   * while it has capacity. A miss whose load another request cancelled is left for the next call.
    */
-  void loadMisses(List<Miss> misses, Window window) {
+  void loadMisses(List<Miss> misses, FetchBuffer fetchBuffer) {
     if (misses.isEmpty()) {
       return;
     }
@@ -66,52 +66,52 @@ public final class ObjectLoader {
         CompletableFuture<@Nullable CachedObject> running = loads.putIfAbsent(miss.id(), load);
         (running == null ? owned : joined).put(miss.id(), running == null ? load : running);
         // A load may have ended between the miss and the claim.
-        if (running == null && !window.addIfPresent(objects.peekObject(miss.id()))) {
+        if (running == null && !fetchBuffer.addIfPresent(objects.peekObject(miss.id()))) {
           ownMisses.add(miss);
         }
       }
-      fetchMisses(ownMisses, window, owned);
+      fetchMisses(ownMisses, fetchBuffer, owned);
     } catch (RuntimeException e) {
       owned.values().forEach(load -> SharedLoads.shareFailure(load, e));
       throw e;
     } finally {
       owned.forEach((id, load) -> {
         loads.remove(id, load);
-        load.complete(window.findObject(id));
+        load.complete(fetchBuffer.findObject(id));
       });
     }
     List<Miss> unresolved = new ArrayList<>();
     for (Miss miss : misses) {
       CompletableFuture<@Nullable CachedObject> load = joined.get(miss.id());
       if (load != null
-          && (!window.isFull() || miss.equals(misses.getFirst()))
-          && !window.addIfPresent(SharedLoads.joinLoad(load, deadline, "an upstream fetch"))
+          && (!fetchBuffer.isFull() || miss.equals(misses.getFirst()))
+          && !fetchBuffer.addIfPresent(SharedLoads.joinLoad(load, deadline, "an upstream fetch"))
           && !load.isCancelled()) {
         unresolved.add(miss);
       }
     }
-    fetchMisses(unresolved, window, Map.of());
+    fetchMisses(unresolved, fetchBuffer, Map.of());
   }
 
   private void fetchMisses(
       List<Miss> misses,
-      Window window,
+      FetchBuffer fetchBuffer,
       Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
     if (misses.isEmpty()) {
       return;
     }
     missCount.add(misses.size());
     try {
-      fetchOnce(misses, window, owned);
+      fetchOnce(misses, fetchBuffer, owned);
     } catch (CorruptDataException _) {
       // The upstream verified its copy, so the damage was in transit or in memory.
-      fetchOnce(misses, window, owned);
+      fetchOnce(misses, fetchBuffer, owned);
     }
   }
 
   private void fetchOnce(
       List<Miss> misses,
-      Window window,
+      FetchBuffer fetchBuffer,
       Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
     List<Want> wants = new ArrayList<>(misses.size());
 
@@ -129,7 +129,7 @@ public final class ObjectLoader {
                 upstream.recordObject(object);
                 CachedObject cached = objects.verifyObject(object);
                 received.add(cached);
-                window.addIfPresent(cached);
+                fetchBuffer.addIfPresent(cached);
                 // Those who wait for the start of a walk wake at its end, so that they do not
                 // request the rest again.
                 CompletableFuture<@Nullable CachedObject> load =
@@ -137,11 +137,11 @@ public final class ObjectLoader {
                 if (load != null) {
                   load.complete(cached);
                 }
-                if (window.isOverflowing()) {
-                  throw new WindowFullException();
+                if (fetchBuffer.isOverflowing()) {
+                  throw new BufferFullException();
                 }
               });
-    } catch (WindowFullException _) {
+    } catch (BufferFullException _) {
       // The next window requests the rest.
     } finally {
       // Parents last: a walk that found a parent early would overrun this answer and request its
@@ -149,7 +149,7 @@ public final class ObjectLoader {
       received.reversed().forEach(objects::admitObject);
     }
     Decoder.check(
-        window.findObject(misses.getFirst().id()) != null,
+        fetchBuffer.findObject(misses.getFirst().id()) != null,
         "an upstream answer lacks its first object");
   }
 }

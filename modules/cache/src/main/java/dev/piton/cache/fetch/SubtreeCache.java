@@ -29,15 +29,15 @@ public final class SubtreeCache implements FetchPolicy {
   private static final Duration LIFETIME = Duration.ofSeconds(10);
 
   private final ObjectCache objects;
-  private final Cache<TreeId, List<StoredObject>> answers;
+  private final Cache<TreeId, List<StoredObject>> responses;
 
   /** An answer keeps evicted objects reachable, so their bytes count toward {@code maxBytes}. */
   public SubtreeCache(ObjectCache objects, long maxBytes) {
     this.objects = objects;
-    answers =
+    responses =
         Caffeine.newBuilder()
             .maximumWeight(maxBytes)
-            .<TreeId, List<StoredObject>>weigher((_, answer) -> estimateHeapBytes(answer))
+            .<TreeId, List<StoredObject>>weigher((_, response) -> estimateHeapBytes(response))
             .expireAfterWrite(LIFETIME)
             .executor(Runnable::run)
             .build();
@@ -53,11 +53,11 @@ public final class SubtreeCache implements FetchPolicy {
         if (failureCount >= MAX_FAILURE_COUNT || !SmallSubtrees.isSmall(step)) {
           return null;
         }
-        List<StoredObject> answer = findAnswer(step);
-        if (answer == null) {
+        List<StoredObject> response = findResponse(step);
+        if (response == null) {
           failureCount++;
         }
-        return answer;
+        return response;
       }
     };
   }
@@ -66,22 +66,22 @@ public final class SubtreeCache implements FetchPolicy {
    * Returns the objects of a small {@code step} and of all that follows from it, or null if one is
    * not local or they are too many.
    */
-  private @Nullable List<StoredObject> findAnswer(WalkStep.Directory step) {
-    List<StoredObject> answer = answers.getIfPresent(step.id());
-    if (answer != null) {
-      objects.memoryHitCount.add(answer.size());
-      return answer;
+  private @Nullable List<StoredObject> findResponse(WalkStep.Directory step) {
+    List<StoredObject> response = responses.getIfPresent(step.id());
+    if (response != null) {
+      objects.memoryHitCount.add(response.size());
+      return response;
     }
-    answer = new ArrayList<>(2 * (int) step.fileCount());
-    if (collectObjects(step, answer)) {
-      objects.memoryHitCount.add(answer.size());
+    response = new ArrayList<>(2 * (int) step.fileCount());
+    if (collectObjects(step, response)) {
+      objects.memoryHitCount.add(response.size());
     } else {
-      answer = objects.hasDisk() ? SmallSubtrees.readInParallel(step, this::findExpansion) : null;
+      response = objects.hasDisk() ? SmallSubtrees.readInParallel(step, this::findExpansion) : null;
     }
-    if (answer != null) {
-      answers.put(step.id(), answer);
+    if (response != null) {
+      responses.put(step.id(), response);
     }
-    return answer;
+    return response;
   }
 
   private SmallSubtrees.@Nullable Expansion findExpansion(WalkStep.Read step) {
@@ -92,24 +92,24 @@ public final class SubtreeCache implements FetchPolicy {
   }
 
   /** Looks only in memory, where a lookup costs less than handing it to another thread. */
-  private boolean collectObjects(WalkStep.Read step, List<StoredObject> answer) {
+  private boolean collectObjects(WalkStep.Read step, List<StoredObject> response) {
     CachedObject cached =
-        answer.size() < SmallSubtrees.MAX_OBJECT_COUNT ? objects.findInMemory(step.id()) : null;
+        response.size() < SmallSubtrees.MAX_OBJECT_COUNT ? objects.findInMemory(step.id()) : null;
     if (cached == null) {
       return false;
     }
-    answer.add(cached.object());
+    response.add(cached.object());
     for (WalkStep child : cached.expandStep(step)) {
-      if (child instanceof WalkStep.Read read && !collectObjects(read, answer)) {
+      if (child instanceof WalkStep.Read read && !collectObjects(read, response)) {
         return false;
       }
     }
     return true;
   }
 
-  private static int estimateHeapBytes(List<StoredObject> answer) {
+  private static int estimateHeapBytes(List<StoredObject> response) {
     int sizeBytes = 0;
-    for (StoredObject object : answer) {
+    for (StoredObject object : response) {
       sizeBytes += OBJECT_OVERHEAD_BYTES + object.encoded().length;
     }
     return sizeBytes;

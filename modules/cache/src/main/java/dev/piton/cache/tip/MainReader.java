@@ -41,7 +41,7 @@ public final class MainReader {
    * Once the upstream is late, more requests would only add to its backlog, so the interval grows
    * with the delay.
    */
-  private static final long LATE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final long MAX_PACING_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -185,15 +185,16 @@ public final class MainReader {
     if (started.isEmpty()) {
       return 0;
     }
-    long lateNanos = lastStartNanos - started.firstEntry().getValue().startNanos() - LATE_NANOS;
+    long overdueNanos =
+        lastStartNanos - started.firstEntry().getValue().startNanos() - OVERDUE_NANOS;
     return lastStartNanos
-        + Math.clamp(lateNanos / 4, PACING_NANOS, MAX_PACING_NANOS)
+        + Math.clamp(overdueNanos / 4, PACING_NANOS, MAX_PACING_NANOS)
         - System.nanoTime();
   }
 
   /** An answer also serves every earlier batch, so one slow request delays nobody past the next. */
   private void endBatch(long number, @Nullable TipBundle response) {
-    List<Batch> answered = new ArrayList<>();
+    List<Batch> completed = new ArrayList<>();
     lock.lock();
     try {
       inFlightCount--;
@@ -202,11 +203,11 @@ public final class MainReader {
         started.remove(number);
       }
       Map<Long, Batch> served = started.headMap(response == null ? 0 : number + 1);
-      answered.addAll(served.values());
+      completed.addAll(served.values());
       served.clear();
     } finally {
       lock.unlock();
     }
-    answered.forEach(earlier -> earlier.result().complete(response));
+    completed.forEach(earlier -> earlier.result().complete(response));
   }
 }

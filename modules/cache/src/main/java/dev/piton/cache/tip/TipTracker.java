@@ -33,7 +33,7 @@ public final class TipTracker {
   private volatile Deadline recentUntil = Deadline.after(Duration.ZERO);
 
   /** The newest tip whose objects the feed has delivered; null while there is no feed. */
-  private volatile @Nullable Tip fedTip;
+  private volatile @Nullable Tip feedPosition;
 
   /**
    * The last sequence for which a wait timed out. No reader waits until the feed has reached it.
@@ -46,18 +46,18 @@ public final class TipTracker {
 
   /** Returns the best tip to prefetch at, or null if none was seen lately. */
   public @Nullable Tip findRecentTip() {
-    Tip fed = fedTip;
+    Tip position = feedPosition;
     Tip newest = newestTip;
-    if (fed != null) {
-      return fed.sequence() < newest.sequence() ? fed : newest;
+    if (position != null) {
+      return position.sequence() < newest.sequence() ? position : newest;
     }
     return recentUntil.isExpired() ? null : newest;
   }
 
   /** Returns the newest tip of either kind. It must not be shown. */
   public Tip getWarmingTip() {
-    Tip fed = fedTip;
-    return fed == null ? newestTip : Tip.selectNewer(newestTip, fed);
+    Tip position = feedPosition;
+    return position == null ? newestTip : Tip.selectNewer(newestTip, position);
   }
 
   /** Records a changeset of the feed that only a read of main can show to be visible. */
@@ -75,12 +75,12 @@ public final class TipTracker {
   }
 
   public boolean hasFeed() {
-    return fedTip != null;
+    return feedPosition != null;
   }
 
   public long getFeedLag() {
-    Tip fed = fedTip;
-    return fed == null ? 0 : Math.max(0, newestTip.sequence() - fed.sequence());
+    Tip position = feedPosition;
+    return position == null ? 0 : Math.max(0, newestTip.sequence() - position.sequence());
   }
 
   public void observeTip(Tip tip) {
@@ -95,8 +95,8 @@ public final class TipTracker {
     landedSequence.accumulateAndGet(sequence, Math::max);
   }
 
-  public void setFedTip(@Nullable Tip tip) {
-    signalAfter(() -> fedTip = tip, feedAdvanced);
+  public void setFeedPosition(@Nullable Tip tip) {
+    signalAfter(() -> feedPosition = tip, feedAdvanced);
   }
 
   /** Returns the newest tip once it has passed {@code afterSequence}, or at the deadline. */
@@ -125,8 +125,8 @@ public final class TipTracker {
   }
 
   private boolean isFeedBehind(long sequence) {
-    Tip fed = fedTip;
-    return fed != null && fed.sequence() < sequence;
+    Tip position = feedPosition;
+    return position != null && position.sequence() < sequence;
   }
 
   private void signalAfter(Runnable update, Condition condition) {

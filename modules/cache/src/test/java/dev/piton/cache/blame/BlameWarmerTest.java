@@ -131,7 +131,7 @@ class BlameWarmerTest {
       runWarmer();
     }
 
-    assertThat(history.getFloor()).isGreaterThan(first.sequence());
+    assertThat(history.getLowerBound()).isGreaterThan(first.sequence());
     checkBlame(origin.readMain(), RepositoryPath.of("cold"));
     checkBlame(origin.readMain(), RepositoryPath.of("hot"));
     assertThat(blameCount).isEqualTo(2);

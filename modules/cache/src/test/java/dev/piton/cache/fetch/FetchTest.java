@@ -53,7 +53,7 @@ class FetchTest {
   private final InMemoryRepository origin = new InMemoryRepository();
 
   @Property(tries = 25, seed = "2")
-  void answersEveryWalkAsTheOriginDoesThroughTwoTinyCaches(@ForAll long seed) {
+  void servesEveryWalkAsTheOriginDoesThroughTwoTinyCaches(@ForAll long seed) {
     Random random = new Random(seed);
     InMemoryRepository repository = new InMemoryRepository();
     CacheRepository upper =
@@ -86,7 +86,7 @@ class FetchTest {
   }
 
   @Test
-  void regionAnswersRepeatedWalksAsTheOriginDoesWhileSubtreesChange() {
+  void regionServesRepeatedWalksAsTheOriginDoesWhileSubtreesChange() {
     origin.landFiles(createFiles("a", 400));
     try (CacheRepository region = openRegion(origin)) {
       for (int round = 0; round < 10; round++) {
@@ -181,10 +181,10 @@ class FetchTest {
     Want walk = createWalk(origin.landFiles(createFiles(DEEP_DIRECTORY, 300)), DEEP_DIRECTORY);
     CacheRepository host = openHost(origin);
 
-    List<List<ObjectId>> answers = runConcurrently(500, _ -> fetchIds(host, walk));
+    List<List<ObjectId>> responses = runConcurrently(500, _ -> fetchIds(host, walk));
 
-    assertThat(answers).containsOnly(fetchIds(origin, walk));
-    assertThat(host.getStatus().upstreamObjects()).isEqualTo(answers.getFirst().size());
+    assertThat(responses).containsOnly(fetchIds(origin, walk));
+    assertThat(host.getStatus().upstreamObjects()).isEqualTo(responses.getFirst().size());
   }
 
   @Test

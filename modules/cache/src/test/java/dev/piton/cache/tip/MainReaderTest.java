@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class MainReaderTest {
   @Test
   void readThatArrivesDuringARequestSeesALaterLand() {
-    CountDownLatch answered = new CountDownLatch(1);
+    CountDownLatch responded = new CountDownLatch(1);
     CountDownLatch released = new CountDownLatch(1);
     InMemoryRepository origin =
         new InMemoryRepository() {
@@ -42,7 +42,7 @@ class MainReaderTest {
           public Tip readMain() {
             Tip tip = super.readMain();
             if (tip.sequence() == 0) {
-              answered.countDown();
+              responded.countDown();
               awaitLatch(released);
             }
             return tip;
@@ -51,7 +51,7 @@ class MainReaderTest {
     CacheRepository host = openHost(origin);
     CompletableFuture<Tip> first =
         CompletableFuture.supplyAsync(host::readMain, Thread::startVirtualThread);
-    awaitLatch(answered);
+    awaitLatch(responded);
     Tip landed = origin.landFiles(FileEdit.writeText("f", "1"));
 
     assertThat(host.readMain()).isEqualTo(landed);
@@ -92,7 +92,7 @@ class MainReaderTest {
   @Test
   void readFailsAtItsRequestsDeadlineAndReadsResumeAfterTheOutage() {
     CountDownLatch recovered = new CountDownLatch(1);
-    CacheRepository host = openHost(createSilentOrigin(recovered));
+    CacheRepository host = openHost(createUnresponsiveOrigin(recovered));
     Deadline deadline = Deadline.after(Duration.ofMillis(100));
     Deadline defaultDeadline = Deadline.after(RequestContext.TIMEOUT);
 
@@ -107,9 +107,9 @@ class MainReaderTest {
   }
 
   @Test
-  void silentUpstreamGetsFewRequests() {
+  void unresponsiveUpstreamGetsFewRequests() {
     CountDownLatch recovered = new CountDownLatch(1);
-    Upstream upstream = new Upstream(createSilentOrigin(recovered));
+    Upstream upstream = new Upstream(createUnresponsiveOrigin(recovered));
     TipTracker tips = new TipTracker();
     MainReader reader =
         new MainReader(
@@ -133,7 +133,7 @@ class MainReaderTest {
     assertThat(reads).allMatch(read -> reader.awaitRead(read).tip().equals(Tip.GENESIS));
   }
 
-  private static InMemoryRepository createSilentOrigin(CountDownLatch recovered) {
+  private static InMemoryRepository createUnresponsiveOrigin(CountDownLatch recovered) {
     return new InMemoryRepository() {
       @Override
       public Tip readMain() {

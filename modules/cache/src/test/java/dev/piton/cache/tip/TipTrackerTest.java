@@ -20,7 +20,7 @@ class TipTrackerTest {
         IntStream.range(0, 3)
             .mapToObj(index -> origin.landFiles(FileEdit.writeText("file", "v" + index)))
             .toList();
-    tracker.setFedTip(tips.get(0));
+    tracker.setFeedPosition(tips.get(0));
     tracker.observeTip(tips.get(1));
     tracker.awaitFeed(Long.MAX_VALUE);
     assertThatThrownBy(this::awaitFeedInterrupted).hasMessageContaining("interrupted");
@@ -29,7 +29,7 @@ class TipTrackerTest {
     tracker.observeTip(tips.get(2));
     assertThatCode(this::awaitFeedInterrupted).doesNotThrowAnyException();
 
-    tracker.setFedTip(tips.get(1));
+    tracker.setFeedPosition(tips.get(1));
     assertThatThrownBy(this::awaitFeedInterrupted).hasMessageContaining("interrupted");
   }
 

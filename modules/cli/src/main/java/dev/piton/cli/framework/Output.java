@@ -68,7 +68,7 @@ public final class Output {
 
   /** Prints {@code value} as one line of JSON. Record components get snake_case names. */
   public synchronized void printJson(Object value) {
-    Json.MAPPER.writeValue(stream, value);
+    CommandJson.MAPPER.writeValue(stream, value);
     print("\n");
   }
 

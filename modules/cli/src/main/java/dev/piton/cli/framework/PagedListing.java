@@ -31,7 +31,7 @@ public record PagedListing<P extends Continuable, T>(
   /** Prints the JSON of the HTTP API, with the items of every page and without {@code next}. */
   public void printJson(Output output) {
     // After a failure the generator is not closed, since that would complete a partial document.
-    JsonGenerator generator = Json.MAPPER.createGenerator(output.getStream());
+    JsonGenerator generator = CommandJson.MAPPER.createGenerator(output.getStream());
     visitItems(output, firstPage -> writeHeader(generator, firstPage), generator::writePOJO);
     generator.writeEndArray().writeEndObject().close();
     output.print("\n");
@@ -52,7 +52,7 @@ public record PagedListing<P extends Continuable, T>(
 
   private void writeHeader(JsonGenerator generator, P page) {
     generator.writeStartObject();
-    for (Map.Entry<String, JsonNode> field : Json.MAPPER.valueToTree(page).properties()) {
+    for (Map.Entry<String, JsonNode> field : CommandJson.MAPPER.valueToTree(page).properties()) {
       if (!field.getKey().equals(itemsField) && !field.getKey().equals("next")) {
         generator.writePOJOProperty(field.getKey(), field.getValue());
       }

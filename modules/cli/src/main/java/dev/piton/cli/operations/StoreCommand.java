@@ -5,7 +5,7 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.client.PitonClient;
-import dev.piton.server.Membership;
+import dev.piton.server.store.Membership;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -2,7 +2,7 @@ package dev.piton.cli.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piton.cli.framework.Json;
+import dev.piton.cli.framework.CommandJson;
 import dev.piton.cli.framework.Output;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
@@ -38,7 +38,8 @@ final class FileJsonPrinter {
   void printHeader(TreeValue.File file) {
     sizeBytes = file.sizeBytes();
     String object =
-        Json.formatValue(new Header(changeset, path, file.mode(), file.blob().id(), sizeBytes));
+        CommandJson.formatValue(
+            new Header(changeset, path, file.mode(), file.blob().id(), sizeBytes));
     output.print(object.substring(0, object.length() - 1));
   }
 
@@ -46,7 +47,7 @@ final class FileJsonPrinter {
     if (chunk.length == sizeBytes) {
       String text = new String(chunk, UTF_8);
       if (Arrays.equals(text.getBytes(UTF_8), chunk)) {
-        output.print(",\"content\":" + Json.formatValue(text));
+        output.print(",\"content\":" + CommandJson.formatValue(text));
         return;
       }
     }

@@ -2,9 +2,9 @@ package dev.piton.cli.read;
 
 import dev.piton.api.Revision;
 import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.CommandJson;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
-import dev.piton.cli.framework.Json;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
@@ -53,7 +53,9 @@ public final class WatchCommand implements Subcommand {
             paths,
             entry -> {
               output.printLine(
-                  json.isEnabled() ? Json.formatValue(entry) : ChangesetText.formatSummary(entry));
+                  json.isEnabled()
+                      ? CommandJson.formatValue(entry)
+                      : ChangesetText.formatSummary(entry));
               output.flush();
             });
   }

@@ -10,9 +10,9 @@ import dev.piton.api.query.Continuable;
 import dev.piton.api.query.DraftPathsPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.CommandJson;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
-import dev.piton.cli.framework.Json;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.PagedListing;
@@ -143,7 +143,7 @@ public final class DraftsCommand implements Subcommand {
           for (DraftEvents.Event event : events.events()) {
             output.printLine(
                 json.isEnabled()
-                    ? Json.formatValue(event)
+                    ? CommandJson.formatValue(event)
                     : event.id() + " " + formatEntry(event.draft()));
           }
           output.flush();

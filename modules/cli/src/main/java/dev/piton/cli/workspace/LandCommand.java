@@ -12,7 +12,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.LandOutcome;
-import dev.piton.workspace.commit.Lander;
+import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.List;
@@ -52,7 +52,7 @@ public final class LandCommand implements Subcommand {
               .land(
                   invocation.getCaller(),
                   new LandRequest.OfDraft(
-                      Lander.createDraftRequest(draft).idempotencyKey(),
+                      WorkspaceLander.createDraftRequest(draft).idempotencyKey(),
                       draft,
                       options.getRequireUnchanged())),
           draft);
@@ -62,7 +62,7 @@ public final class LandCommand implements Subcommand {
       CommitRequest request = options.createRequest(invocation);
       Workspaces.createRebases(invocation, workspace).finishRebase(request);
       Base base = workspace.getState().base();
-      LandOutcome outcome = Lander.landChanges(workspace, request);
+      LandOutcome outcome = WorkspaceLander.landChanges(workspace, request);
       printResult(invocation, outcome.result(), base.isDraft() ? base.changeset() : null);
       if (outcome.warning() != null) {
         invocation.printWarning(outcome.warning());

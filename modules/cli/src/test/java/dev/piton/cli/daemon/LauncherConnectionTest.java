@@ -52,7 +52,7 @@ class LauncherConnectionTest {
   }
 
   @Test
-  void oversizedRequestIsRefusedBeforeItIsRead() throws IOException {
+  void oversizedRequestIsRejectedBeforeItIsRead() throws IOException {
     writeHeader(1, Integer.MAX_VALUE);
     assertThatThrownBy(connection::readRequest).hasMessageContaining("maxSizeBytes");
   }

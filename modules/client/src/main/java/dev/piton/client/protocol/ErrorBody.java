@@ -65,7 +65,7 @@ public record ErrorBody(Detail error) {
    * Returns the refusal in {@code body}, or null if the body is not one or leaves a land's outcome
    * unknown.
    */
-  public static @Nullable PitonException parseRefusal(byte[] body) {
+  public static @Nullable PitonException parseRejection(byte[] body) {
     Detail detail;
     try {
       detail =

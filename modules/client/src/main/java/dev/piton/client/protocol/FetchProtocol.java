@@ -102,7 +102,7 @@ public final class FetchProtocol {
     }
     if (tag == ERROR_TAG) {
       PitonException error =
-          ErrorBody.parseRefusal(Frames.readFrame(input, StoredObject.MAX_ENCODED_BYTES));
+          ErrorBody.parseRejection(Frames.readFrame(input, StoredObject.MAX_ENCODED_BYTES));
       throw error != null
           ? error
           : new CorruptDataException("a fetch ended with a malformed error");

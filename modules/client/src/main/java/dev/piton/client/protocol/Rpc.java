@@ -31,7 +31,7 @@ import java.util.List;
  * Errors are {@link ErrorBody}. The client and the server share these definitions.
  */
 public record Rpc<Q, A>(
-    String path, Kind kind, Codec<Q> requestCodec, Codec<A> answerCodec, Handler<Q, A> handler) {
+    String path, Kind kind, Codec<Q> requestCodec, Codec<A> responseCodec, Handler<Q, A> handler) {
   /** What a call costs a node, which decides its connection, its hedging and when it is shed. */
   public enum Kind {
     MAIN,
@@ -249,13 +249,17 @@ public record Rpc<Q, A>(
           READ_DRAFT_EVENTS);
 
   private static <Q, A> Rpc<Q, A> create(
-      String name, Kind kind, Codec<Q> requestCodec, Codec<A> answerCodec, Handler<Q, A> handler) {
-    return new Rpc<>("/v1/rpc/" + name, kind, requestCodec, answerCodec, handler);
+      String name,
+      Kind kind,
+      Codec<Q> requestCodec,
+      Codec<A> responseCodec,
+      Handler<Q, A> handler) {
+    return new Rpc<>("/v1/rpc/" + name, kind, requestCodec, responseCodec, handler);
   }
 
   /** The server side: returns the answer's body for a request's body. */
   public byte[] serveRequest(Repository repository, Caller caller, byte[] body) {
-    return answerCodec.encode(
+    return responseCodec.encode(
         handler.handleRequest(repository, caller, requestCodec.decodeRequest(body)));
   }
 }

@@ -3,7 +3,7 @@ package dev.piton.client.routing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.piton.api.LandRefusals;
+import dev.piton.api.LandRejections;
 import dev.piton.client.routing.RoutingPolicy.Retry;
 import dev.piton.client.transport.Call;
 import dev.piton.model.ErrorCode;
@@ -43,9 +43,9 @@ final class AttemptPlanner<E> {
    * A short call is hedged before its delay is over if a probe of its node is this late. A read of
    * main from another region would otherwise wait for longer than the round trip between regions.
    */
-  private static final long LATE_PROBE_NANOS = Duration.ofMillis(30).toNanos();
+  private static final long OVERDUE_PROBE_NANOS = Duration.ofMillis(30).toNanos();
 
-  private static final long LATE_PROBE_CHECK_NANOS = Duration.ofMillis(40).toNanos();
+  private static final long OVERDUE_PROBE_CHECK_NANOS = Duration.ofMillis(40).toNanos();
 
   /** A call that is too costly to hedge checks this often whether its node is down. */
   private static final long FAILOVER_CHECK_NANOS = Duration.ofMillis(250).toNanos();
@@ -63,15 +63,15 @@ final class AttemptPlanner<E> {
   private final Map<E, Long> pending = new LinkedHashMap<>();
 
   private final List<E> attempted = new ArrayList<>();
-  private final List<E> refusing = new ArrayList<>();
+  private final List<E> failedEndpoints = new ArrayList<>();
   private List<E> ranked = List.of();
   private long originNanos;
   private long timeoutNanos;
   private long nextAttemptNanos;
   private long hedgeNanos;
-  private boolean hasUnansweredAttempt;
+  private boolean hasAttemptWithoutResponse;
   private @Nullable PitonException lastError;
-  private @Nullable PitonException finalRefusal;
+  private @Nullable PitonException finalRejection;
 
   /** If {@code onlyEndpoint} is not null, the call goes to no other node. */
   AttemptPlanner(
@@ -111,7 +111,7 @@ final class AttemptPlanner<E> {
     }
     nextAttemptNanos = mayHedge ? hedgeNanos : NEVER;
     if (mayHedge && call.kind().isHedged && getElapsedNanos() < HedgeBudget.MIN_DELAY_NANOS) {
-      nextAttemptNanos = Math.min(hedgeNanos, getElapsedNanos() + LATE_PROBE_CHECK_NANOS);
+      nextAttemptNanos = Math.min(hedgeNanos, getElapsedNanos() + OVERDUE_PROBE_CHECK_NANOS);
     }
     return endpoint;
   }
@@ -130,12 +130,12 @@ final class AttemptPlanner<E> {
         return next;
       }
     }
-    boolean isLate =
+    boolean isOverdue =
         getElapsedNanos() >= hedgeNanos
             || pending.keySet().stream()
-                .allMatch(current -> selector.getProbeDelayNanos(current) > LATE_PROBE_NANOS);
+                .allMatch(current -> selector.getProbeDelayNanos(current) > OVERDUE_PROBE_NANOS);
     boolean isHedged =
-        isLate && !candidates.isEmpty() && call.kind().isHedged && tryAcquireExtraAttempt();
+        isOverdue && !candidates.isEmpty() && call.kind().isHedged && tryAcquireExtraAttempt();
     return isHedged ? candidates.getFirst() : null;
   }
 
@@ -161,8 +161,10 @@ final class AttemptPlanner<E> {
    * A node that refused, or was asked earlier, is at fault, since the tiers above it served this.
    */
   void recordSuccess(E winner) {
-    pending.keySet().stream().takeWhile(other -> !other.equals(winner)).forEach(refusing::add);
-    for (E endpoint : refusing) {
+    pending.keySet().stream()
+        .takeWhile(other -> !other.equals(winner))
+        .forEach(failedEndpoints::add);
+    for (E endpoint : failedEndpoints) {
       if (!endpoint.equals(winner)) {
         selector.recordFailure(endpoint);
       }
@@ -173,10 +175,10 @@ final class AttemptPlanner<E> {
   /** {@code hasBegun} is whether the node may have received the request. */
   void recordFailure(E endpoint, IOException failure, boolean hasBegun) {
     endAttempt(endpoint);
-    hasUnansweredAttempt |= hasBegun;
+    hasAttemptWithoutResponse |= hasBegun;
     selector.recordFailure(endpoint);
     // A node's own refusal says more than a later failure to reach another node.
-    if (refusing.isEmpty()) {
+    if (failedEndpoints.isEmpty()) {
       String reason = requireNonNullElse(failure.getMessage(), failure.toString());
       lastError = PitonException.unavailable("no answer from " + endpoint + ": " + reason, failure);
     }
@@ -184,37 +186,37 @@ final class AttemptPlanner<E> {
     scheduleAttempt(hasBegun, retry != Retry.NONE || attempted.size() <= ranked.size());
   }
 
-  /** Throws {@code refusal} if it ends the call. */
-  void recordRefusal(E endpoint, PitonException refusal) {
+  /** Throws {@code rejection} if it ends the call. */
+  void recordRejection(E endpoint, PitonException rejection) {
     endAttempt(endpoint);
     selector.recordResponse(endpoint);
     // Each node verifies a token with its own clock and key set, so one other node is asked.
     boolean isTokenRechecked =
-        refusal.getCode() == ErrorCode.UNAUTHENTICATED
-            && refusing.isEmpty()
+        rejection.getCode() == ErrorCode.UNAUTHENTICATED
+            && failedEndpoints.isEmpty()
             && hasAlternativeTo(endpoint);
-    if (finalRefusal == null && !refusal.getCode().isTransient() && !isTokenRechecked) {
-      if (call.kind() != Call.Kind.LAND || LandRefusals.isFinal(refusal, !pending.isEmpty())) {
-        throw refusal;
+    if (finalRejection == null && !rejection.getCode().isTransient() && !isTokenRechecked) {
+      if (call.kind() != Call.Kind.LAND || LandRejections.isFinal(rejection, !pending.isEmpty())) {
+        throw rejection;
       }
       // An abandoned hedge would make the outcome unknown, so its response is awaited.
-      finalRefusal = refusal;
+      finalRejection = rejection;
       timeoutNanos = Math.min(timeoutNanos, getElapsedNanos() + SETTLE_NANOS);
     }
-    lastError = refusal;
-    refusing.add(endpoint);
-    if (retry == Retry.UNAVAILABLE && refusal.getCode() == ErrorCode.UNAVAILABLE) {
+    lastError = rejection;
+    failedEndpoints.add(endpoint);
+    if (retry == Retry.UNAVAILABLE && rejection.getCode() == ErrorCode.UNAVAILABLE) {
       scheduleAttempt(true, true);
       return;
     }
-    boolean isFirstRefusal = finalRefusal == null && refusing.size() == 1;
+    boolean isFirstRejection = finalRejection == null && failedEndpoints.size() == 1;
     scheduleAttempt(
         true,
-        isFirstRefusal && hasUntriedEndpoint() && (isTokenRechecked || tryAcquireExtraAttempt()));
+        isFirstRejection && hasUntriedEndpoint() && (isTokenRechecked || tryAcquireExtraAttempt()));
   }
 
   private void scheduleAttempt(boolean hasBegun, boolean isPermitted) {
-    if (!isPermitted || finalRefusal != null || (call.bodyStream() != null && hasBegun)) {
+    if (!isPermitted || finalRejection != null || (call.bodyStream() != null && hasBegun)) {
       nextAttemptNanos = NEVER;
       return;
     }
@@ -235,7 +237,7 @@ final class AttemptPlanner<E> {
       return;
     }
     pending.keySet().forEach(selector::recordFailure);
-    PitonException error = finalRefusal != null ? finalRefusal : lastError;
+    PitonException error = finalRejection != null ? finalRejection : lastError;
     if (error != null) {
       throw error;
     }
@@ -246,7 +248,7 @@ final class AttemptPlanner<E> {
 
   /** Ends the call, whatever its outcome. The caller aborts the pending attempts. */
   void endCall() {
-    hasUnansweredAttempt |= !pending.isEmpty();
+    hasAttemptWithoutResponse |= !pending.isEmpty();
     List.copyOf(pending.keySet()).forEach(this::endAttempt);
   }
 
@@ -258,8 +260,8 @@ final class AttemptPlanner<E> {
   /**
    * After {@link #endCall}: returns whether a node may have received the call and not refused it.
    */
-  boolean hasUnansweredAttempt() {
-    return hasUnansweredAttempt;
+  boolean hasAttemptWithoutResponse() {
+    return hasAttemptWithoutResponse;
   }
 
   /** Returns whether a node other than {@code endpoint} could still serve the call. */

@@ -83,8 +83,8 @@ public final class CallExecutor {
   }
 
   /** After a failure: returns whether a node may have received the call and not refused it. */
-  public boolean hasUnansweredAttempt() {
-    return planner.hasUnansweredAttempt();
+  public boolean hasAttemptWithoutResponse() {
+    return planner.hasAttemptWithoutResponse();
   }
 
   private <T> T runAttempts(ResponseReader<T> reader) {
@@ -136,11 +136,11 @@ public final class CallExecutor {
     try {
       int status = attempt.getStatus();
       if (status / 100 != 2) {
-        PitonException refusal = ErrorBody.parseRefusal(readBody(attempt));
-        if (refusal == null) {
+        PitonException rejection = ErrorBody.parseRejection(readBody(attempt));
+        if (rejection == null) {
           throw new IOException("unexpected answer with status=" + status);
         }
-        planner.recordRefusal(endpoint, refusal);
+        planner.recordRejection(endpoint, rejection);
         return null;
       }
       planner.recordHeaders(endpoint);

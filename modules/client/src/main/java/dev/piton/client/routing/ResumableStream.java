@@ -16,7 +16,7 @@ public final class ResumableStream {
   public interface Reader {
     Call createCall();
 
-    void readAnswer(InputStream input) throws IOException;
+    void readResponse(InputStream input) throws IOException;
 
     /** Returns a number that grows with every unit read. */
     long getProgress();
@@ -40,7 +40,7 @@ public final class ResumableStream {
         if (failureCount == 0 && router.getEndpointCount() > 1) {
           attempt.setReplaceable(() -> router.shouldFailOver(attempt.getEndpoint()));
         }
-        reader.readAnswer(attempt);
+        reader.readResponse(attempt);
         return;
       } catch (IOException e) {
         router.recordFailure(attempt.getEndpoint());

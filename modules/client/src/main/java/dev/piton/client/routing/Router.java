@@ -85,7 +85,7 @@ public final class Router implements AutoCloseable {
       while (true) {
         for (Endpoint endpoint : endpoints) {
           selector.requestProbe(endpoint);
-          endpoint.warmDataLanes();
+          endpoint.openDataConnections();
         }
         sendDueProbes();
         long delayMillis =

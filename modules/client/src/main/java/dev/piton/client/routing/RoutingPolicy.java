@@ -13,14 +13,14 @@ public enum RoutingPolicy {
   /** A store's client of one other store. */
   STORE_PEER(Retry.NONE, Probing.AFTER_FAILURE, Duration.ZERO, 1),
 
-  HOST(Retry.UNANSWERED, Probing.WITH_CALLS, Duration.ofSeconds(10), 1),
+  HOST(Retry.NO_RESPONSE, Probing.WITH_CALLS, Duration.ofSeconds(10), 1),
 
   /**
    * A response to a read of main also serves the earlier readers. So with two connections, one that
    * stalls, after a lost packet or while BBR measures its round trip, delays nobody past the next
    * read.
    */
-  REGION(Retry.UNANSWERED, Probing.CONTINUOUS, Duration.ofSeconds(10), 2),
+  REGION(Retry.NO_RESPONSE, Probing.CONTINUOUS, Duration.ofSeconds(10), 2),
 
   CENTRAL(Retry.UNAVAILABLE, Probing.CONTINUOUS, Duration.ZERO, 1);
 
@@ -28,7 +28,7 @@ public enum RoutingPolicy {
   enum Retry {
     NONE,
     /** Failures to get a response, which put no load on the upstream. */
-    UNANSWERED,
+    NO_RESPONSE,
     /** Also UNAVAILABLE responses. Only one tier does this, so retries do not multiply. */
     UNAVAILABLE
   }

@@ -30,10 +30,10 @@ public final class Attempt extends InputStream {
   private static final int UPLOAD_BUFFER_BYTES = 64 << 10;
   private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofSeconds(20);
 
-  private static final long SILENCE_CHECK_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long IDLE_CHECK_NANOS = Duration.ofMillis(25).toNanos();
 
   private final Endpoint endpoint;
-  private final LanePool pool;
+  private final ConnectionPool pool;
   private final Request request;
   private final AtomicBoolean isReported = new AtomicBoolean();
   private final CountDownLatch connectedOrFailed = new CountDownLatch(1);
@@ -51,7 +51,9 @@ public final class Attempt extends InputStream {
       throws InterruptedException {
     Attempt attempt =
         new Attempt(
-            endpoint, endpoint.getPool(call.kind().lane), endpoint.createRequest(call, timeout));
+            endpoint,
+            endpoint.getPool(call.kind().trafficClass),
+            endpoint.createRequest(call, timeout));
     if (call.bodyStream() == null) {
       attempt.sendRequest(completions);
     } else {
@@ -60,7 +62,7 @@ public final class Attempt extends InputStream {
     return attempt;
   }
 
-  private Attempt(Endpoint endpoint, LanePool pool, Request request) {
+  private Attempt(Endpoint endpoint, ConnectionPool pool, Request request) {
     this.endpoint = endpoint;
     this.pool = pool;
     this.request = request;
@@ -216,7 +218,7 @@ public final class Attempt extends InputStream {
 
   private void awaitSignal() throws InterruptedException, SocketTimeoutException {
     long waitStartNanos = System.nanoTime();
-    long intervalNanos = isReplaceable == null ? Long.MAX_VALUE : SILENCE_CHECK_NANOS;
+    long intervalNanos = isReplaceable == null ? Long.MAX_VALUE : IDLE_CHECK_NANOS;
     while (!contentSignal.tryAcquire(
         Math.min(readTimeoutNanos, intervalNanos), TimeUnit.NANOSECONDS)) {
       long waitedNanos = System.nanoTime() - waitStartNanos;

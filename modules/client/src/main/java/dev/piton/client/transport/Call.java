@@ -29,7 +29,7 @@ public record Call(
   /**
    * A set of connections. Small messages have their own, so that they never queue behind bulk data.
    */
-  public enum Lane {
+  public enum TrafficClass {
     CONTROL,
     FETCH,
     FEED,
@@ -38,21 +38,21 @@ public record Call(
 
   /** Calls of one kind have similar latency. Only a short call that is safe to repeat is hedged. */
   public enum Kind {
-    MAIN(Lane.CONTROL, true),
-    LOOKUP(Lane.CONTROL, true),
-    LAND(Lane.CONTROL, true),
-    LONG_POLL(Lane.CONTROL, false),
-    FETCH(Lane.FETCH, true),
-    QUERY(Lane.FETCH, true),
-    WATCH(Lane.BULK, true),
-    FEED(Lane.FEED, false),
-    BULK(Lane.BULK, false);
+    MAIN(TrafficClass.CONTROL, true),
+    LOOKUP(TrafficClass.CONTROL, true),
+    LAND(TrafficClass.CONTROL, true),
+    LONG_POLL(TrafficClass.CONTROL, false),
+    FETCH(TrafficClass.FETCH, true),
+    QUERY(TrafficClass.FETCH, true),
+    WATCH(TrafficClass.BULK, true),
+    FEED(TrafficClass.FEED, false),
+    BULK(TrafficClass.BULK, false);
 
-    final Lane lane;
+    final TrafficClass trafficClass;
     public final boolean isHedged;
 
-    Kind(Lane lane, boolean isHedged) {
-      this.lane = lane;
+    Kind(TrafficClass trafficClass, boolean isHedged) {
+      this.trafficClass = trafficClass;
       this.isHedged = isHedged;
     }
   }

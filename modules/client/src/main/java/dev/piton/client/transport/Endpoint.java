@@ -52,16 +52,19 @@ public final class Endpoint {
   private final String url;
   private final Options options;
   private final HttpClient client;
-  private final Map<Call.Lane, LanePool> pools = new EnumMap<>(Call.Lane.class);
+  private final Map<Call.TrafficClass, ConnectionPool> pools =
+      new EnumMap<>(Call.TrafficClass.class);
 
   /** The lanes that jobs wait on, other than the control lane, which carries the health probes. */
-  private final List<Call.Lane> dataLanes;
+  private final List<Call.TrafficClass> dataPools;
 
   private volatile boolean hasLostConnection;
 
   public Endpoint(String url, Options options, HttpClients clients) {
-    this.dataLanes =
-        options.isMonitored() ? List.of(Call.Lane.FETCH, Call.Lane.FEED) : List.of(Call.Lane.FETCH);
+    this.dataPools =
+        options.isMonitored()
+            ? List.of(Call.TrafficClass.FETCH, Call.TrafficClass.FEED)
+            : List.of(Call.TrafficClass.FETCH);
     this.url = url;
     this.options = options;
     String unixPrefix = "unix://";
@@ -70,10 +73,10 @@ public final class Endpoint {
     Path socket = isUnix ? Path.of(url.substring(unixPrefix.length())) : null;
     Transport transport = socket != null ? new Transport.TCPUnix(socket) : Transport.TCP_IP;
     this.client = clients.getClient(origin.getScheme().equalsIgnoreCase("https"));
-    for (Call.Lane lane : Call.Lane.values()) {
+    for (Call.TrafficClass trafficClass : Call.TrafficClass.values()) {
       pools.put(
-          lane,
-          new LanePool(
+          trafficClass,
+          new ConnectionPool(
               client, target -> client.newRequest(origin).transport(transport).path(target)));
     }
   }
@@ -100,7 +103,8 @@ public final class Endpoint {
 
   /** {@code timeout} is how long the caller will wait for the answer. */
   Request createRequest(Call call, Duration timeout) {
-    Request request = getPool(call.kind().lane).createRequest(call.target()).method(call.method());
+    Request request =
+        getPool(call.kind().trafficClass).createRequest(call.target()).method(call.method());
     request.headers(headers -> headers.add(createHeaders(call, timeout)));
     return call.body() == null
         ? request
@@ -130,22 +134,22 @@ public final class Endpoint {
     return headers;
   }
 
-  public LanePool getPool(Call.Lane lane) {
-    return requireNonNull(pools.get(lane));
+  public ConnectionPool getPool(Call.TrafficClass trafficClass) {
+    return requireNonNull(pools.get(trafficClass));
   }
 
   /** {@code listener} may run on a thread of the transport, and must not block. */
   public void sendProbe(Consumer<ProbeResult> listener) {
-    getPool(Call.Lane.CONTROL)
+    getPool(Call.TrafficClass.CONTROL)
         .sendProbe(result -> {
           if (result.isSucceeded() && hasLostConnection) {
-            client.getExecutor().execute(this::warmDataLanes);
+            client.getExecutor().execute(this::openDataConnections);
           }
           hasLostConnection = !result.isSucceeded();
           // After a partition, TCP's retransmission backoff can keep an old connection idle for
           // minutes.
           if (result.getFailure() instanceof TimeoutException
-              && getIdleNanos() >= LanePool.PROBE_TIMEOUT.toNanos()) {
+              && getIdleNanos() >= ConnectionPool.PROBE_TIMEOUT.toNanos()) {
             client.getExecutor().execute(this::closeIdleConnections);
           }
           listener.accept(parseProbe(result));
@@ -168,12 +172,12 @@ public final class Endpoint {
 
   /** Returns the time since the node last sent part of a response. */
   private long getIdleNanos() {
-    return pools.values().stream().mapToLong(LanePool::getIdleNanos).min().orElseThrow();
+    return pools.values().stream().mapToLong(ConnectionPool::getIdleNanos).min().orElseThrow();
   }
 
   /** Opens or refreshes the connections of the data lanes. */
-  public void warmDataLanes() {
-    dataLanes.forEach(lane -> getPool(lane).sendProbe(_ -> {}));
+  public void openDataConnections() {
+    dataPools.forEach(trafficClass -> getPool(trafficClass).sendProbe(_ -> {}));
   }
 
   /**
@@ -182,24 +186,24 @@ public final class Endpoint {
    * grows with the outage, and the data lanes wait for the control lane. The bulk lane is left
    * alone, since an upload can delay a probe and cannot be repeated.
    */
-  public void repairConnections(boolean isUrgent, Runnable onControlLaneReplaced) {
-    LanePool control = getPool(Call.Lane.CONTROL);
+  public void repairConnections(boolean isUrgent, Runnable onControlPoolReplaced) {
+    ConnectionPool control = getPool(Call.TrafficClass.CONTROL);
     long idleNanos = control.getIdleNanos();
-    boolean isControlLaneIdle = idleNanos > RECONNECT_IDLE_NANOS;
+    boolean isControlPoolIdle = idleNanos > RECONNECT_IDLE_NANOS;
     long intervalNanos =
         isUrgent
             ? Math.clamp(
                 idleNanos / 100, MIN_RECONNECT_INTERVAL_NANOS, MAX_URGENT_RECONNECT_INTERVAL_NANOS)
             : Math.clamp(idleNanos / 5, MIN_RECONNECT_INTERVAL_NANOS, MAX_RECONNECT_INTERVAL_NANOS);
-    if (isControlLaneIdle) {
-      control.reconnect(intervalNanos, onControlLaneReplaced);
+    if (isControlPoolIdle) {
+      control.reconnect(intervalNanos, onControlPoolReplaced);
     }
-    for (Call.Lane lane : dataLanes) {
-      LanePool pool = getPool(lane);
-      if (pool.getIdleNanos() > RECONNECT_IDLE_NANOS && (isUrgent || !isControlLaneIdle)) {
-        pool.reconnect(isControlLaneIdle ? intervalNanos : RECONNECT_IDLE_NANOS, () -> {});
+    for (Call.TrafficClass trafficClass : dataPools) {
+      ConnectionPool pool = getPool(trafficClass);
+      if (pool.getIdleNanos() > RECONNECT_IDLE_NANOS && (isUrgent || !isControlPoolIdle)) {
+        pool.reconnect(isControlPoolIdle ? intervalNanos : RECONNECT_IDLE_NANOS, () -> {});
       }
-      if (!isControlLaneIdle) {
+      if (!isControlPoolIdle) {
         pool.probeIfIdle(IDLE_PROBE_NANOS);
       }
     }
@@ -208,14 +212,14 @@ public final class Endpoint {
   /** Monitoring replaces the other lanes' connections, and closing would end its reconnections. */
   private void closeIdleConnections() {
     if (options.isMonitored()) {
-      getPool(Call.Lane.BULK).closeIdleConnections();
+      getPool(Call.TrafficClass.BULK).closeIdleConnections();
     } else {
-      pools.values().forEach(LanePool::closeIdleConnections);
+      pools.values().forEach(ConnectionPool::closeIdleConnections);
     }
   }
 
   public void closeConnections() {
-    pools.values().forEach(LanePool::closeConnections);
+    pools.values().forEach(ConnectionPool::closeConnections);
   }
 
   @Override

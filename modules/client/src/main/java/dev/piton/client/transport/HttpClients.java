@@ -50,7 +50,7 @@ public final class HttpClients implements AutoCloseable {
         @Override
         public Connection newConnection(EndPoint endPoint, Map<String, Object> context)
             throws IOException {
-          LanePool.recordHandshake(
+          ConnectionPool.recordHandshake(
               (Destination) requireNonNull(context.get(Destination.CONTEXT_KEY)));
           return super.newConnection(endPoint, context);
         }

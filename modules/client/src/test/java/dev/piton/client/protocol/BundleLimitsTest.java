@@ -26,7 +26,7 @@ class BundleLimitsTest {
   }
 
   @Test
-  void refusesCountsPastTheLimits() {
+  void rejectsCountsPastTheLimits() {
     assertThat(decodeRequests(16, 64)).hasSize(16);
     assertThatThrownBy(() -> decodeRequests(17, 1)).hasMessageContaining("bundle request count");
     assertThatThrownBy(() -> decodeRequests(1, 65)).hasMessageContaining("bundle path count");

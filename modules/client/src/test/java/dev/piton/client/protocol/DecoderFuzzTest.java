@@ -205,13 +205,13 @@ class DecoderFuzzTest {
             FileEdit.writeText("a/" + values.createPath(), contents.getFirst()),
             FileEdit.writeText("b", contents.getLast()));
     List<Want> wants = List.of(new Want.Walk(tip.root(), PathSelection.ALL, Want.Depth.CONTENT));
-    ByteArrayOutputStream answer = new ByteArrayOutputStream();
-    FetchProtocol.serveRequest(repository, new FetchProtocol.Request(wants, 0), answer);
+    ByteArrayOutputStream response = new ByteArrayOutputStream();
+    FetchProtocol.serveRequest(repository, new FetchProtocol.Request(wants, 0), response);
 
-    assertThat(readContents(wants, answer.toByteArray())).isEqualTo(contents);
+    assertThat(readContents(wants, response.toByteArray())).isEqualTo(contents);
     fuzzParser(
         values,
-        answer.toByteArray(),
+        response.toByteArray(),
         bytes -> assertThat(readContents(wants, bytes)).isEqualTo(contents));
   }
 
@@ -239,7 +239,7 @@ class DecoderFuzzTest {
         });
   }
 
-  private static List<String> readContents(List<Want> wants, byte[] answer) throws IOException {
+  private static List<String> readContents(List<Want> wants, byte[] response) throws IOException {
     List<String> contents = new ArrayList<>();
     Walker.Visitor visitor =
         new Walker.Visitor() {
@@ -249,7 +249,7 @@ class DecoderFuzzTest {
           }
         };
     Walker walker = new Walker(wants, visitor, Tree::decode);
-    InputStream input = new ByteArrayInputStream(answer);
+    InputStream input = new ByteArrayInputStream(response);
     for (StoredObject object = FetchProtocol.readObject(input);
         object != null;
         object = FetchProtocol.readObject(input)) {
@@ -276,10 +276,10 @@ class DecoderFuzzTest {
         });
   }
 
-  private static <Q, A> void checkRpc(RandomValues values, Rpc<Q, A> rpc, Q request, A answer)
+  private static <Q, A> void checkRpc(RandomValues values, Rpc<Q, A> rpc, Q request, A response)
       throws IOException {
     checkCodec(values, rpc.requestCodec(), request);
-    checkCodec(values, rpc.answerCodec(), answer);
+    checkCodec(values, rpc.responseCodec(), response);
   }
 
   private static <T> void checkCodec(RandomValues values, Codec<T> codec, T value)

@@ -42,8 +42,8 @@ class WireEncodingTest {
   }
 
   @Test
-  void encodesFetchAnswerAfterTheSkippedObjects() throws IOException {
-    assertThat(answerFetch(List.of(TREE, TREE, TREE), 1))
+  void encodesFetchResponseAfterTheSkippedObjects() throws IOException {
+    assertThat(serveFetch(List.of(TREE, TREE, TREE), 1))
         .asHexString()
         .isEqualToIgnoringCase(TREE_FRAME + TREE_FRAME + "00");
   }
@@ -51,14 +51,14 @@ class WireEncodingTest {
   @Test
   void failureAfterTheFirstObjectIsAnErrorFrame() throws IOException {
     List<Want> wants = List.of(TREE, new Want.Single(BlobId.parse("0".repeat(64))));
-    byte[] answer = answerFetch(wants, 0);
-    InputStream input = new ByteArrayInputStream(answer);
+    byte[] response = serveFetch(wants, 0);
+    InputStream input = new ByteArrayInputStream(response);
 
-    assertThat(HexFormat.of().formatHex(answer)).startsWith(TREE_FRAME + "ff0000");
+    assertThat(HexFormat.of().formatHex(response)).startsWith(TREE_FRAME + "ff0000");
     assertThat(FetchProtocol.readObject(input)).isNotNull();
     assertThatThrownBy(() -> FetchProtocol.readObject(input))
         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
-    assertThatThrownBy(() -> answerFetch(wants, 1))
+    assertThatThrownBy(() -> serveFetch(wants, 1))
         .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
   }
 
@@ -83,8 +83,8 @@ class WireEncodingTest {
         "{\"error\":{\"conflicts\":[null]}}",
         "{\"error\":{\"last_known\":\"x\"}}"
       })
-  void malformedErrorBodyIsNoRefusal(String body) {
-    assertThat(ErrorBody.parseRefusal(body.getBytes(UTF_8))).isNull();
+  void malformedErrorBodyIsNoRejection(String body) {
+    assertThat(ErrorBody.parseRejection(body.getBytes(UTF_8))).isNull();
   }
 
   private static byte[] encodeWalks(Integer... pathCounts) {
@@ -103,10 +103,10 @@ class WireEncodingTest {
         .toByteArray();
   }
 
-  private static byte[] answerFetch(List<Want> wants, long skipCount) throws IOException {
-    ByteArrayOutputStream answer = new ByteArrayOutputStream();
+  private static byte[] serveFetch(List<Want> wants, long skipCount) throws IOException {
+    ByteArrayOutputStream response = new ByteArrayOutputStream();
     FetchProtocol.serveRequest(
-        new InMemoryRepository(), new FetchProtocol.Request(wants, skipCount), answer);
-    return answer.toByteArray();
+        new InMemoryRepository(), new FetchProtocol.Request(wants, skipCount), response);
+    return response.toByteArray();
   }
 }

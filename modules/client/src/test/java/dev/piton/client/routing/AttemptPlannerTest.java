@@ -33,7 +33,7 @@ class AttemptPlannerTest {
   }
 
   @Test
-  void lateProbeStartsTheHedgeEarly() {
+  void overdueProbeStartsTheHedgeEarly() {
     ScriptedClient host = new ScriptedClient(HOST, "a", "b");
     host.advanceUntil(() -> host.probed.contains("a"));
     host.advanceMillis(99);
@@ -107,7 +107,7 @@ class AttemptPlannerTest {
       String node = call.pollAttempt();
       if (node != null) {
         attempts.add(node);
-        call.recordRefusal(node, PitonException.unavailable("no leader"));
+        call.recordRejection(node, PitonException.unavailable("no leader"));
       }
     }
     assertThat(attempts).containsOnly("new").hasSizeBetween(3, 12);
@@ -117,7 +117,7 @@ class AttemptPlannerTest {
   }
 
   @Test
-  void hostRetriesUnansweredAttemptsUntilItsTimeout() {
+  void hostRetriesAttemptsWithoutResponseUntilItsTimeout() {
     ScriptedClient host = new ScriptedClient(HOST, "a", "b");
     AttemptPlanner<String> call = host.startCall(Call.Kind.MAIN);
     List<String> attempts = new ArrayList<>();
@@ -134,24 +134,24 @@ class AttemptPlannerTest {
     assertThat(attempts).startsWith("a", "b").hasSizeBetween(35, 70);
     assertThatThrownBy(call::checkProgress).hasMessageContaining("connection refused");
     call.endCall();
-    assertThat(call.hasUnansweredAttempt()).isFalse();
+    assertThat(call.hasAttemptWithoutResponse()).isFalse();
   }
 
   @Test
-  void refusedLandAwaitsItsHedge() {
+  void rejectedLandAwaitsItsHedge() {
     ScriptedClient application = new ScriptedClient(APPLICATION, "a", "b", "c");
     AttemptPlanner<String> call = application.startCall(Call.Kind.LAND);
     application.advanceUntil(() -> "b".equals(call.pollAttempt()));
     PitonException forbidden = new PitonException(ErrorCode.FORBIDDEN, "out of scope");
-    call.recordRefusal("b", forbidden);
+    call.recordRejection("b", forbidden);
     assertThat(countAttempts(application, List.of(call), 2000)).isZero();
     call.checkProgress();
 
-    call.recordRefusal("a", forbidden);
+    call.recordRejection("a", forbidden);
 
     assertThatThrownBy(call::checkProgress).isSameAs(forbidden);
     call.endCall();
-    assertThat(call.hasUnansweredAttempt()).isFalse();
+    assertThat(call.hasAttemptWithoutResponse()).isFalse();
   }
 
   /** Returns how many attempts {@code calls} start within {@code millis}. */

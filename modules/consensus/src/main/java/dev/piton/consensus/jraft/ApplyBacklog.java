@@ -26,7 +26,7 @@ final class ApplyBacklog {
   private final RaftNode raftNode;
   private final RaftStateMachine stateMachine;
   private final RecoveryGate gate;
-  private final Reads reads;
+  private final PendingReadIndexes reads;
   private final TransportClient client;
   private volatile CompletableFuture<Long> firstRead = new CompletableFuture<>();
   private long lastHandoverNanos = System.nanoTime();
@@ -35,7 +35,7 @@ final class ApplyBacklog {
       RaftNode raftNode,
       RaftStateMachine stateMachine,
       RecoveryGate gate,
-      Reads reads,
+      PendingReadIndexes reads,
       TransportClient client) {
     this.raftNode = raftNode;
     this.stateMachine = stateMachine;

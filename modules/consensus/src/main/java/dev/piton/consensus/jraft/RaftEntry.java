@@ -5,7 +5,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.consensus.storage.StoredEntry;
 import java.util.List;
 import java.util.Objects;
@@ -25,9 +25,9 @@ record RaftEntry(LogEntry entry) implements StoredEntry {
   }
 
   @Override
-  public @Nullable Membership findMembership() {
+  public @Nullable RaftConfiguration findMembership() {
     return entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION
-        ? new Membership(
+        ? new RaftConfiguration(
             PeerIds.toNodeIds(entry.getPeers()),
             PeerIds.toNodeIds(Objects.requireNonNullElse(entry.getOldPeers(), List.of())))
         : null;

@@ -56,7 +56,7 @@ final class RaftRequestHandler implements RequestHandler {
     checkAvailable(!lifecycle.isStopped(), "has stopped");
     checkAvailable(type == MessageType.PROBE || gate.acceptsMessages(), "is probing its peers");
     return switch (type) {
-      case PROBE -> CompletableFuture.completedFuture(answerProbe(body));
+      case PROBE -> CompletableFuture.completedFuture(handleProbe(body));
       case HEARTBEAT, APPEND_ENTRIES -> {
         var request = AppendEntriesRequest.parseFrom(body);
         yield flowControl.delayResponse(
@@ -84,9 +84,9 @@ final class RaftRequestHandler implements RequestHandler {
     }
   }
 
-  private byte[] answerProbe(byte[] body) throws IOException {
+  private byte[] handleProbe(byte[] body) throws IOException {
     synchronized (voteLock) {
-      return gate.answerProbe(body);
+      return gate.handleProbe(body);
     }
   }
 
@@ -110,11 +110,11 @@ final class RaftRequestHandler implements RequestHandler {
               raftNode.nodeId,
               storage.getLastPosition(),
               storage.log.listConfigurations());
-      return request.getPreVote() ? answerPreVote(candidateId, admitted) : castVote(admitted);
+      return request.getPreVote() ? handlePreVote(candidateId, admitted) : castVote(admitted);
     }
   }
 
-  private Message answerPreVote(String candidateId, RequestVoteRequest request) {
+  private Message handlePreVote(String candidateId, RequestVoteRequest request) {
     Message response = node.handlePreVoteRequest(request);
     if (isGranted(response)) {
       raftNode.elections.recordGrantedPreVote(candidateId);

@@ -16,7 +16,7 @@ import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.jraft.Proposals.Proposal;
 import dev.piton.consensus.jraft.workaround.CommitNotifier;
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.consensus.storage.SnapshotStore;
 import dev.piton.consensus.storage.StoredSnapshot;
 import java.io.IOException;
@@ -40,7 +40,7 @@ final class RaftStateMachine extends StateMachineAdapter {
   private final RaftNode node;
   private final SnapshotStore snapshots;
   private final CommitNotifier commitNotifier;
-  private final Reads reads;
+  private final PendingReadIndexes reads;
   private final Lifecycle lifecycle;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
 
@@ -57,7 +57,7 @@ final class RaftStateMachine extends StateMachineAdapter {
       RaftNode node,
       SnapshotStore snapshots,
       CommitNotifier commitNotifier,
-      Reads reads,
+      PendingReadIndexes reads,
       Lifecycle lifecycle) {
     this.machine = machine;
     this.node = node;
@@ -137,7 +137,8 @@ final class RaftStateMachine extends StateMachineAdapter {
     SnapshotMeta meta = writer.getCurrentMeta();
     var position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
     var membership =
-        new Membership(parseNodeIds(meta.getPeersList()), parseNodeIds(meta.getOldPeersList()));
+        new RaftConfiguration(
+            parseNodeIds(meta.getPeersList()), parseNodeIds(meta.getOldPeersList()));
     long dataIndex = lastDataIndex;
     long coveredBytes = bytesSinceSnapshot.get();
     Runnable save =

@@ -52,7 +52,7 @@ public final class Replica implements ReplicatedLog {
   private final ApplyBacklog backlog;
   private final CommitLag lag = new CommitLag();
   private final Proposals proposals;
-  private final Reads reads;
+  private final PendingReadIndexes reads;
   private final Administration administration;
   private final Thread gateThread;
   private final ScheduledExecutorService maintenance =
@@ -139,7 +139,7 @@ public final class Replica implements ReplicatedLog {
     raftNode = new RaftNode(options.nodeId(), storage, options.electionTimeout());
     raftNode.setConfiguredStores(options.voters());
     proposals = new Proposals(lifecycle);
-    reads = new Reads(lifecycle);
+    reads = new PendingReadIndexes(lifecycle);
     gate = new RecoveryGate(options, raftNode, client);
     administration = new Administration(raftNode, addressBook, lifecycle, gate::probePeer);
     gateThread = Thread.ofPlatform().daemon().name("raft-recovery-gate").unstarted(this::runGate);

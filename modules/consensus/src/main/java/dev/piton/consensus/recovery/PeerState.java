@@ -1,8 +1,8 @@
 package dev.piton.consensus.recovery;
 
-import dev.piton.consensus.storage.Binary;
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
+import dev.piton.consensus.storage.RecordCodec;
 import java.io.IOException;
 import java.util.List;
 
@@ -20,7 +20,7 @@ public record PeerState(
     long term,
     LogPosition lastPosition,
     long appliedIndex,
-    Membership membership,
+    RaftConfiguration membership,
     boolean recovered,
     boolean leader,
     long timeMillis,
@@ -32,31 +32,32 @@ public record PeerState(
   }
 
   public byte[] encode() {
-    return Binary.encode(output -> {
+    return RecordCodec.encode(output -> {
       output.writeLong(term);
       output.writeLong(lastPosition.term());
       output.writeLong(lastPosition.index());
       output.writeLong(appliedIndex);
-      Binary.writeList(output, membership.voterIds(), output::writeUTF);
-      Binary.writeList(output, membership.oldVoterIds(), output::writeUTF);
+      RecordCodec.writeList(output, membership.voterIds(), output::writeUTF);
+      RecordCodec.writeList(output, membership.oldVoterIds(), output::writeUTF);
       output.writeBoolean(recovered);
       output.writeBoolean(leader);
       output.writeLong(timeMillis);
       output.writeLong(syncedPosition.term());
       output.writeLong(syncedPosition.index());
-      Binary.writeList(output, configuredIds, output::writeUTF);
+      RecordCodec.writeList(output, configuredIds, output::writeUTF);
     });
   }
 
   /** The fields after {@code timeMillis} are optional, so that stores can upgrade one at a time. */
   static PeerState decode(byte[] bytes) throws IOException {
-    var input = Binary.openInput(bytes);
+    var input = RecordCodec.openInput(bytes);
     long term = input.readLong();
     var lastPosition = new LogPosition(input.readLong(), input.readLong());
     long appliedIndex = input.readLong();
     var membership =
-        new Membership(
-            Binary.readList(input, input::readUTF), Binary.readList(input, input::readUTF));
+        new RaftConfiguration(
+            RecordCodec.readList(input, input::readUTF),
+            RecordCodec.readList(input, input::readUTF));
     boolean recovered = input.readBoolean();
     boolean leader = input.readBoolean();
     long timeMillis = input.readLong();
@@ -70,6 +71,6 @@ public record PeerState(
         leader,
         timeMillis,
         extended ? new LogPosition(input.readLong(), input.readLong()) : lastPosition,
-        extended ? Binary.readList(input, input::readUTF) : List.of());
+        extended ? RecordCodec.readList(input, input::readUTF) : List.of());
   }
 }

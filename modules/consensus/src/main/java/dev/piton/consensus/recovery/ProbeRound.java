@@ -1,7 +1,7 @@
 package dev.piton.consensus.recovery;
 
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +21,15 @@ record ProbeRound(
     Map<String, PeerState> states, List<String> initialVoterIds, Set<String> lostPeerIds) {
 
   /** Returns the membership of the most recent log, because the local one may be stale. */
-  private Optional<Membership> findLoggedMembership() {
+  private Optional<RaftConfiguration> findLoggedMembership() {
     return states.values().stream()
         .filter(state -> !state.membership().voterIds().isEmpty())
         .max(Comparator.comparing(PeerState::syncedPosition))
         .map(PeerState::membership);
   }
 
-  Membership getMembership() {
-    return findLoggedMembership().orElse(new Membership(initialVoterIds, List.of()));
+  RaftConfiguration getMembership() {
+    return findLoggedMembership().orElse(new RaftConfiguration(initialVoterIds, List.of()));
   }
 
   /**

@@ -1,6 +1,6 @@
 package dev.piton.consensus.recovery;
 
-import dev.piton.consensus.storage.Binary;
+import dev.piton.consensus.storage.RecordCodec;
 import dev.piton.consensus.transport.MessageType;
 import dev.piton.consensus.transport.TransportClient;
 import java.io.IOException;
@@ -34,7 +34,7 @@ final class Prober {
    */
   CompletableFuture<PeerState> probePeer(String peerId, Set<String> responderIds) {
     byte[] request =
-        Binary.encode(output -> Binary.writeList(output, responderIds, output::writeUTF));
+        RecordCodec.encode(output -> RecordCodec.writeList(output, responderIds, output::writeUTF));
     long startNanos = System.nanoTime();
     return client
         .callPeer(peerId, MessageType.PROBE, request, TIMEOUT)
@@ -63,8 +63,8 @@ final class Prober {
   }
 
   static Set<String> decodeRequest(byte[] request) throws IOException {
-    var input = Binary.openInput(request);
-    return Set.copyOf(Binary.readList(input, input::readUTF));
+    var input = RecordCodec.openInput(request);
+    return Set.copyOf(RecordCodec.readList(input, input::readUTF));
   }
 
   private static PeerState decodeResponse(byte[] response) {
@@ -89,9 +89,9 @@ final class Prober {
                 probePeer(peerId, responderIds)
                     .thenAccept(state -> {
                       states.put(peerId, state);
-                      Map<String, PeerState> answers = Map.copyOf(states);
-                      if (isComplete.test(answers)) {
-                        result.complete(answers);
+                      Map<String, PeerState> responses = Map.copyOf(states);
+                      if (isComplete.test(responses)) {
+                        result.complete(responses);
                       }
                     }))
             .toArray(CompletableFuture<?>[]::new);

@@ -92,7 +92,7 @@ public final class RecoveryGate {
   }
 
   /** Answers a peer's probe. The caller serializes it with the processing of votes. */
-  public byte[] answerProbe(byte[] request) throws IOException {
+  public byte[] handleProbe(byte[] request) throws IOException {
     Set<String> responderIds = Prober.decodeRequest(request);
     if (!responderIds.isEmpty()) {
       fence.fenceAllExcept(responderIds);
@@ -166,7 +166,7 @@ public final class RecoveryGate {
     knownPeerIds.remove(options.nodeId());
     ProbeRound first =
         createRound(
-            awaitAnswers(
+            awaitResponses(
                 prober.probePeers(
                     knownPeerIds, Set.of(), states -> createRound(states).isSufficient())));
     knownPeerIds.addAll(first.getPossibleVoterIds());
@@ -180,7 +180,7 @@ public final class RecoveryGate {
     boolean firstBound = bound == null;
     ProbeRound second =
         createRound(
-            awaitAnswers(
+            awaitResponses(
                 prober.probePeers(peerIds, firstBound ? responderIds : Set.of(), _ -> false)));
     if (hasReachedBound()
         || !checkSufficient(second)
@@ -199,17 +199,18 @@ public final class RecoveryGate {
   }
 
   /** Returns no answers once the bound is reached, so that a silent peer cannot delay the gate. */
-  private Map<String, PeerState> awaitAnswers(CompletableFuture<Map<String, PeerState>> answers) {
-    while (!answers.isDone()) {
+  private Map<String, PeerState> awaitResponses(
+      CompletableFuture<Map<String, PeerState>> responses) {
+    while (!responses.isDone()) {
       if (hasReachedBound()) {
         return Map.of();
       }
-      answers
+      responses
           .copy()
           .completeOnTimeout(Map.of(), CLOSED_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
           .join();
     }
-    return answers.join();
+    return responses.join();
   }
 
   private ProbeRound createRound(Map<String, PeerState> peerStates) {

@@ -36,7 +36,7 @@ public final class ChecksummedFile {
     int sizeBytes = bytes.length - Integer.BYTES;
     if (sizeBytes < 1
         || ByteBuffer.wrap(bytes).getInt(sizeBytes)
-            != Binary.computeChecksum(ByteBuffer.wrap(bytes), 0, sizeBytes)) {
+            != RecordCodec.computeChecksum(ByteBuffer.wrap(bytes), 0, sizeBytes)) {
       throw new CorruptLogException("file=" + file + " fails its checksum");
     }
     return Arrays.copyOf(bytes, sizeBytes);
@@ -45,7 +45,7 @@ public final class ChecksummedFile {
   static byte[] appendChecksum(byte[] content) {
     return ByteBuffer.allocate(content.length + Integer.BYTES)
         .put(content)
-        .putInt(Binary.computeChecksum(ByteBuffer.wrap(content), 0, content.length))
+        .putInt(RecordCodec.computeChecksum(ByteBuffer.wrap(content), 0, content.length))
         .array();
   }
 }

@@ -87,7 +87,7 @@ final class LogSegment implements AutoCloseable {
   private static boolean isValidHeader(ByteBuffer bytes, int offset) {
     return bytes.limit() - offset >= HEADER_BYTES
         && bytes.getInt(offset + HEADER_CHECKSUM_OFFSET)
-            == Binary.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET);
+            == RecordCodec.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET);
   }
 
   private static boolean isValidRecord(ByteBuffer bytes, int offset, long expectedIndex) {
@@ -97,7 +97,7 @@ final class LogSegment implements AutoCloseable {
     int sizeBytes = bytes.getInt(offset);
     return sizeBytes <= bytes.limit() - offset - HEADER_BYTES
         && bytes.getInt(offset + PAYLOAD_CHECKSUM_OFFSET)
-            == Binary.computeChecksum(bytes, offset + HEADER_BYTES, sizeBytes);
+            == RecordCodec.computeChecksum(bytes, offset + HEADER_BYTES, sizeBytes);
   }
 
   /** Appends {@code payloads} with one write and one sync. */
@@ -109,8 +109,8 @@ final class LogSegment implements AutoCloseable {
     for (byte[] payload : payloads) {
       int offset = bytes.position();
       bytes.putInt(payload.length).putLong(index++).putLong(writeIndex);
-      bytes.putInt(Binary.computeChecksum(ByteBuffer.wrap(payload), 0, payload.length));
-      bytes.putInt(Binary.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET));
+      bytes.putInt(RecordCodec.computeChecksum(ByteBuffer.wrap(payload), 0, payload.length));
+      bytes.putInt(RecordCodec.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET));
       bytes.put(payload);
     }
     writer.seek(getSizeBytes());

@@ -67,12 +67,12 @@ public final class ReplicaStorage implements AutoCloseable {
       TermStorage.createFile(directory.resolve("term"));
       ChecksummedFile.write(
           file,
-          Binary.encode(output -> {
+          RecordCodec.encode(output -> {
             output.writeInt(FORMAT_VERSION);
             output.writeUTF(nodeId);
           }));
     }
-    var input = Binary.openInput(ChecksummedFile.read(file));
+    var input = RecordCodec.openInput(ChecksummedFile.read(file));
     int version = input.readInt();
     if (version != FORMAT_VERSION) {
       throw new IOException(
@@ -101,7 +101,7 @@ public final class ReplicaStorage implements AutoCloseable {
       List<String> voterIds = options.voters().stream().map(Voter::nodeId).toList();
       storage.term.writeVote(1, options.nodeId());
       storage.snapshots.saveSnapshot(
-          machine, new LogPosition(1, index), index, new Membership(voterIds, List.of()));
+          machine, new LogPosition(1, index), index, new RaftConfiguration(voterIds, List.of()));
     }
   }
 
@@ -116,13 +116,14 @@ public final class ReplicaStorage implements AutoCloseable {
   }
 
   /** Returns the last synced configuration, committed or not. */
-  public Membership getMembership() {
+  public RaftConfiguration getMembership() {
     StoredSnapshot snapshot = snapshots.peekLatest();
-    Membership logged = log.findMembership(snapshot == null ? 0 : snapshot.getPosition().index());
+    RaftConfiguration logged =
+        log.findMembership(snapshot == null ? 0 : snapshot.getPosition().index());
     if (logged != null) {
       return logged;
     }
-    return snapshot == null ? Membership.EMPTY : snapshot.getMembership();
+    return snapshot == null ? RaftConfiguration.EMPTY : snapshot.getMembership();
   }
 
   @Override

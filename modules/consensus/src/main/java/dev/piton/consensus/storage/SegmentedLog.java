@@ -92,7 +92,7 @@ public final class SegmentedLog implements AutoCloseable {
   }
 
   /** Returns the last synced configuration, unless it precedes {@code minIndex}. */
-  @Nullable Membership findMembership(long minIndex) {
+  @Nullable RaftConfiguration findMembership(long minIndex) {
     Map.Entry<Long, StoredEntry> last = configurations.lastEntry();
     if (last == null || last.getKey() < minIndex) {
       return null;

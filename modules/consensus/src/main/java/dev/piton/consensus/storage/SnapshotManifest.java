@@ -11,15 +11,18 @@ import java.util.List;
  * @param lastDataIndex the last entry up to {@code position} that reached the state machine
  */
 record SnapshotManifest(
-    LogPosition position, long lastDataIndex, Membership membership, List<SnapshotFile> files) {
+    LogPosition position,
+    long lastDataIndex,
+    RaftConfiguration membership,
+    List<SnapshotFile> files) {
   byte[] encode() {
-    return Binary.encode(output -> {
+    return RecordCodec.encode(output -> {
       output.writeLong(position.term());
       output.writeLong(position.index());
       output.writeLong(lastDataIndex);
-      Binary.writeList(output, membership.voterIds(), output::writeUTF);
-      Binary.writeList(output, membership.oldVoterIds(), output::writeUTF);
-      Binary.writeList(
+      RecordCodec.writeList(output, membership.voterIds(), output::writeUTF);
+      RecordCodec.writeList(output, membership.oldVoterIds(), output::writeUTF);
+      RecordCodec.writeList(
           output,
           files,
           file -> {
@@ -31,13 +34,14 @@ record SnapshotManifest(
   }
 
   static SnapshotManifest decode(byte[] bytes) throws IOException {
-    var input = Binary.openInput(bytes);
+    var input = RecordCodec.openInput(bytes);
     return new SnapshotManifest(
         new LogPosition(input.readLong(), input.readLong()),
         input.readLong(),
-        new Membership(
-            Binary.readList(input, input::readUTF), Binary.readList(input, input::readUTF)),
-        Binary.readList(
+        new RaftConfiguration(
+            RecordCodec.readList(input, input::readUTF),
+            RecordCodec.readList(input, input::readUTF)),
+        RecordCodec.readList(
             input, () -> new SnapshotFile(input.readUTF(), input.readLong(), input.readInt())));
   }
 }

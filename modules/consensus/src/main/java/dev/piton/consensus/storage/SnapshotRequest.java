@@ -19,7 +19,7 @@ public record SnapshotRequest(long snapshotIndex, int fileIndex, long offset) {
   static final long VERIFY = -1;
 
   byte[] encode() {
-    return Binary.encode(output -> {
+    return RecordCodec.encode(output -> {
       output.writeLong(snapshotIndex);
       output.writeInt(fileIndex);
       output.writeLong(offset);
@@ -27,7 +27,7 @@ public record SnapshotRequest(long snapshotIndex, int fileIndex, long offset) {
   }
 
   public static SnapshotRequest decode(byte[] bytes) throws IOException {
-    var input = Binary.openInput(bytes);
+    var input = RecordCodec.openInput(bytes);
     return new SnapshotRequest(input.readLong(), input.readInt(), input.readLong());
   }
 

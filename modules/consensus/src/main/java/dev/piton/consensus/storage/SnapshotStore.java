@@ -98,7 +98,7 @@ public final class SnapshotStore implements AutoCloseable {
       ReplicatedStateMachine machine,
       LogPosition position,
       long lastDataIndex,
-      Membership membership)
+      RaftConfiguration membership)
       throws IOException {
     StoredSnapshot previous = latest;
     if (previous != null && previous.getPosition().index() >= position.index()) {

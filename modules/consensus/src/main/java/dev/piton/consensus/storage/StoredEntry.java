@@ -12,7 +12,7 @@ public interface StoredEntry {
   LogPosition getPosition();
 
   /** Returns null unless the entry is a configuration. */
-  @Nullable Membership findMembership();
+  @Nullable RaftConfiguration findMembership();
 
   byte[] encode();
 }

@@ -27,7 +27,7 @@ public final class StoredSnapshot {
     return manifest.position();
   }
 
-  public Membership getMembership() {
+  public RaftConfiguration getMembership() {
     return manifest.membership();
   }
 

@@ -16,7 +16,7 @@ public final class TermStorage {
   private record Vote(long term, String candidateId) {
     byte[] encode() {
       byte[] fields =
-          Binary.encode(output -> {
+          RecordCodec.encode(output -> {
             output.writeLong(term);
             output.writeUTF(candidateId);
           });
@@ -31,7 +31,7 @@ public final class TermStorage {
   TermStorage(Path file, Consumer<Throwable> failureHandler) throws IOException {
     this.file = file;
     this.failureHandler = failureHandler;
-    var input = Binary.openInput(ChecksummedFile.read(file));
+    var input = RecordCodec.openInput(ChecksummedFile.read(file));
     vote = new Vote(input.readLong(), input.readUTF());
     // After a failed write, the page cache holds a vote that the disk lacks.
     writeVote(vote.term(), vote.candidateId());

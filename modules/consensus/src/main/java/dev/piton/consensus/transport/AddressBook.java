@@ -1,8 +1,8 @@
 package dev.piton.consensus.transport;
 
 import dev.piton.consensus.Voter;
-import dev.piton.consensus.storage.Binary;
 import dev.piton.consensus.storage.ChecksummedFile;
+import dev.piton.consensus.storage.RecordCodec;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -28,7 +28,7 @@ public final class AddressBook {
     this.configuredAddresses = configuredAddresses;
     Map<String, Voter> loaded = new HashMap<>();
     if (Files.exists(file)) {
-      readAddresses(Binary.openInput(ChecksummedFile.read(file)))
+      readAddresses(RecordCodec.openInput(ChecksummedFile.read(file)))
           .forEach(voter -> loaded.put(voter.nodeId(), voter));
     }
     configuredAddresses.forEach(voter -> loaded.put(voter.nodeId(), voter));
@@ -67,13 +67,13 @@ public final class AddressBook {
     configuredAddresses.forEach(voter -> merged.put(voter.nodeId(), voter));
     if (!merged.equals(addresses)) {
       ChecksummedFile.write(
-          file, Binary.encode(output -> writeAddresses(output, List.copyOf(merged.values()))));
+          file, RecordCodec.encode(output -> writeAddresses(output, List.copyOf(merged.values()))));
       addresses = Map.copyOf(merged);
     }
   }
 
   static void writeAddresses(DataOutput output, List<Voter> voters) throws IOException {
-    Binary.writeList(
+    RecordCodec.writeList(
         output,
         voters,
         voter -> {
@@ -84,7 +84,7 @@ public final class AddressBook {
   }
 
   static List<Voter> readAddresses(DataInput input) throws IOException {
-    return Binary.readList(
+    return RecordCodec.readList(
         input, () -> new Voter(input.readUTF(), input.readUTF(), input.readInt()));
   }
 }

@@ -1,7 +1,7 @@
 package dev.piton.consensus.transport;
 
 import dev.piton.consensus.Voter;
-import dev.piton.consensus.storage.Binary;
+import dev.piton.consensus.storage.RecordCodec;
 import dev.piton.consensus.transport.FrameChannel.Frame;
 import java.io.IOException;
 import java.util.List;
@@ -16,7 +16,7 @@ record Handshake(String senderId, String receiverId, List<Voter> addresses) {
 
   Frame encode() {
     byte[] body =
-        Binary.encode(output -> {
+        RecordCodec.encode(output -> {
           output.writeInt(PROTOCOL_VERSION);
           output.writeUTF(senderId);
           output.writeUTF(receiverId);
@@ -27,7 +27,7 @@ record Handshake(String senderId, String receiverId, List<Voter> addresses) {
 
   /** Decodes {@code frame}, and checks that it is addressed to {@code nodeId}. */
   static Handshake decode(Frame frame, String nodeId) throws IOException {
-    var input = Binary.openInput(frame.body());
+    var input = RecordCodec.openInput(frame.body());
     int version = input.readInt();
     if (frame.type() != MessageType.HANDSHAKE || version != PROTOCOL_VERSION) {
       throw new IOException("protocolVersion=" + version + ", expected " + PROTOCOL_VERSION);

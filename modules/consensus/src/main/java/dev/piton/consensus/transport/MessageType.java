@@ -4,31 +4,31 @@ import java.io.IOException;
 
 /** The type of a frame. The codes are part of the wire format. */
 public enum MessageType {
-  HANDSHAKE(0, Lane.CONTROL),
-  RESPONSE(1, Lane.CONTROL),
-  ERROR(2, Lane.CONTROL),
-  HEARTBEAT(3, Lane.CONTROL),
-  APPEND_ENTRIES(4, Lane.LOG),
-  REQUEST_VOTE(5, Lane.CONTROL),
-  TIMEOUT_NOW(6, Lane.CONTROL),
-  READ_INDEX(7, Lane.CONTROL),
-  INSTALL_SNAPSHOT(8, Lane.CONTROL),
-  PROBE(9, Lane.CONTROL),
-  READ_SNAPSHOT(10, Lane.SNAPSHOT);
+  HANDSHAKE(0, TrafficClass.CONTROL),
+  RESPONSE(1, TrafficClass.CONTROL),
+  ERROR(2, TrafficClass.CONTROL),
+  HEARTBEAT(3, TrafficClass.CONTROL),
+  APPEND_ENTRIES(4, TrafficClass.LOG),
+  REQUEST_VOTE(5, TrafficClass.CONTROL),
+  TIMEOUT_NOW(6, TrafficClass.CONTROL),
+  READ_INDEX(7, TrafficClass.CONTROL),
+  INSTALL_SNAPSHOT(8, TrafficClass.CONTROL),
+  PROBE(9, TrafficClass.CONTROL),
+  READ_SNAPSHOT(10, TrafficClass.SNAPSHOT);
 
   /** Each lane has its own connection, so that heartbeats never queue behind bulk data. */
-  enum Lane {
+  enum TrafficClass {
     CONTROL,
     LOG,
     SNAPSHOT
   }
 
   final int code;
-  final Lane lane;
+  final TrafficClass trafficClass;
 
-  MessageType(int code, Lane lane) {
+  MessageType(int code, TrafficClass trafficClass) {
     this.code = code;
-    this.lane = lane;
+    this.trafficClass = trafficClass;
   }
 
   static MessageType fromCode(int code) throws IOException {

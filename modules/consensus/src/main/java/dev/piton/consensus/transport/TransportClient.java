@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>The transport uses platform threads, so that busy virtual threads cannot delay heartbeats.
  */
 public final class TransportClient implements AutoCloseable {
-  private record Route(String peerId, MessageType.Lane lane) {}
+  private record Route(String peerId, MessageType.TrafficClass trafficClass) {}
 
   private final String nodeId;
   private final MutualTls tls;
@@ -39,7 +39,7 @@ public final class TransportClient implements AutoCloseable {
       Duration timeout,
       CompletableFuture<byte[]> response)
       throws IOException {
-    getConnection(new Route(peerId, type.lane)).startCall(type, body, timeout, response);
+    getConnection(new Route(peerId, type.trafficClass)).startCall(type, body, timeout, response);
   }
 
   /** Sends a request, and returns its response. */
@@ -71,7 +71,7 @@ public final class TransportClient implements AutoCloseable {
     connections.put(route, connection);
     Thread.ofPlatform()
         .daemon()
-        .name("raft-client-" + peer.nodeId() + "-" + route.lane())
+        .name("raft-client-" + peer.nodeId() + "-" + route.trafficClass())
         .start(() -> connection.run(nodeId, tls, addressBook));
     return connection;
   }

@@ -26,7 +26,7 @@ public final class TransportServer implements AutoCloseable {
   private final MutualTls tls;
   private final AddressBook addressBook;
   private final ServerSocket listener;
-  private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
+  private final Set<String> loggedRejections = ConcurrentHashMap.newKeySet();
   private final Set<FrameChannel> channels = ConcurrentHashMap.newKeySet();
 
   /** Binds {@code bindAddress}. Connections wait in the backlog until {@link #start}. */
@@ -93,7 +93,7 @@ public final class TransportServer implements AutoCloseable {
     try {
       return Handshake.decode(frame, nodeId);
     } catch (IOException e) {
-      if (loggedRefusals.size() < MAX_CONNECTIONS && loggedRefusals.add(e.toString())) {
+      if (loggedRejections.size() < MAX_CONNECTIONS && loggedRejections.add(e.toString())) {
         LOG.warn("refusing a Raft connection: {}", e.getMessage());
       }
       throw e;

@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import dev.piton.consensus.ReplicatedLogOptions;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.consensus.storage.StoredEntry;
 import java.io.IOException;
@@ -14,7 +14,7 @@ import java.util.List;
 public final class TestLogs {
   private TestLogs() {}
 
-  public static StoredEntry createConfiguration(long index, Membership membership) {
+  public static StoredEntry createConfiguration(long index, RaftConfiguration membership) {
     var entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
     entry.setId(new LogId(index, 1));
     entry.setPeers(membership.voterIds().stream().map(PeerIds::toPeerId).toList());
@@ -23,11 +23,11 @@ public final class TestLogs {
   }
 
   /** Creates a data directory whose log has one entry of term 1 for each membership. */
-  public static void writeLog(ReplicatedLogOptions options, List<Membership> memberships)
+  public static void writeLog(ReplicatedLogOptions options, List<RaftConfiguration> memberships)
       throws IOException {
     try (var storage = new ReplicaStorage(options, RaftEntry::decode, TestLogs::rethrowFailure)) {
       storage.term.tryWriteVote(1, options.nodeId());
-      for (Membership membership : memberships) {
+      for (RaftConfiguration membership : memberships) {
         storage.log.appendEntry(createConfiguration(storage.log.getLastLogIndex() + 1, membership));
       }
     }

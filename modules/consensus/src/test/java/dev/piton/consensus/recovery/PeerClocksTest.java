@@ -26,7 +26,7 @@ class PeerClocksTest {
   }
 
   @Test
-  void oneSkewedPeerLeavesTheTimeInDoubtUntilAnotherAnswers() {
+  void oneSkewedPeerLeavesTheTimeInDoubtUntilAnotherResponds() {
     clocks.recordSample("a", TIME_MILLIS + SKEW.toMillis(), 0, 0);
     assertThat(clocks.findSkew(VOTER_IDS, TIME_MILLIS, 0)).isEmpty();
 

@@ -3,7 +3,7 @@ package dev.piton.consensus.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -14,16 +14,26 @@ class PeerStateTest {
   private static final int EXTENSION_BYTES = 16 + 4 + 3;
 
   @Test
-  void recognizesTheProbeAnswerOfAnEarlierRelease() throws IOException {
+  void recognizesTheProbeResponseOfAnEarlierRelease() throws IOException {
     var position = new LogPosition(1, 2);
     List<String> ids = List.of("a");
-    byte[] answer =
-        new PeerState(1, position, 2, new Membership(ids, List.of()), true, false, 3, position, ids)
+    byte[] response =
+        new PeerState(
+                1,
+                position,
+                2,
+                new RaftConfiguration(ids, List.of()),
+                true,
+                false,
+                3,
+                position,
+                ids)
             .encode();
 
-    assertThat(PeerState.decode(answer).isOutdated()).isFalse();
+    assertThat(PeerState.decode(response).isOutdated()).isFalse();
     assertThat(
-            PeerState.decode(Arrays.copyOf(answer, answer.length - EXTENSION_BYTES)).isOutdated())
+            PeerState.decode(Arrays.copyOf(response, response.length - EXTENSION_BYTES))
+                .isOutdated())
         .isTrue();
   }
 }

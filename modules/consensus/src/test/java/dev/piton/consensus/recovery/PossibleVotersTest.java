@@ -3,7 +3,7 @@ package dev.piton.consensus.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +24,7 @@ class PossibleVotersTest {
         1,
         position,
         appliedIndex,
-        new Membership(splitIds(voters), List.of()),
+        new RaftConfiguration(splitIds(voters), List.of()),
         false,
         false,
         0,
@@ -53,7 +53,7 @@ class PossibleVotersTest {
             1,
             new LogPosition(1, 9),
             0,
-            new Membership(splitIds("abc"), List.of()),
+            new RaftConfiguration(splitIds("abc"), List.of()),
             true,
             true,
             0,
@@ -88,7 +88,7 @@ class PossibleVotersTest {
   }
 
   @Test
-  void decodesAnswerWithAndWithoutOptionalFields() throws IOException {
+  void decodesResponseWithAndWithoutOptionalFields() throws IOException {
     PeerState full = createState(5, 4, "abc", "abcd");
     PeerState plain = createState(5, 4, "abc", "");
     byte[] bytes = plain.encode();

@@ -3,7 +3,7 @@ package dev.piton.consensus.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +12,18 @@ import org.junit.jupiter.api.Test;
 
 class RecoveryRulesTest {
   private static final List<String> VOTER_IDS = List.of("a", "b", "c", "d", "e");
-  private static final Membership MEMBERSHIP = new Membership(VOTER_IDS, List.of());
+  private static final RaftConfiguration MEMBERSHIP = new RaftConfiguration(VOTER_IDS, List.of());
   private static final PeerState WIPED =
       new PeerState(
-          0, LogPosition.EMPTY, 0, Membership.EMPTY, false, false, 0, LogPosition.EMPTY, VOTER_IDS);
+          0,
+          LogPosition.EMPTY,
+          0,
+          RaftConfiguration.EMPTY,
+          false,
+          false,
+          0,
+          LogPosition.EMPTY,
+          VOTER_IDS);
 
   private static PeerState createRecoveredState(long term, boolean leader) {
     var position = new LogPosition(2, 10);
@@ -45,7 +53,7 @@ class RecoveryRulesTest {
 
   @Test
   void awaitsOldAndNewVotersOfMostRecentLog() {
-    var joint = new Membership(List.of("a", "b", "f"), List.of("a", "b", "c"));
+    var joint = new RaftConfiguration(List.of("a", "b", "f"), List.of("a", "b", "c"));
     var position = new LogPosition(3, 5);
     var recent = new PeerState(3, position, 0, joint, true, false, 0, position, List.of());
 

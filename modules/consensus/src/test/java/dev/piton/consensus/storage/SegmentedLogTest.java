@@ -45,7 +45,7 @@ class SegmentedLogTest {
     }
 
     @Override
-    public Membership findMembership() {
+    public RaftConfiguration findMembership() {
       return null;
     }
 

@@ -36,7 +36,8 @@ class UnconfirmedWriteTest {
     byte[] content = new byte[3 << 20];
     content[content.length - 1] = 1;
     SnapshotFile file = SnapshotFile.describeFile(Files.write(directory.resolve("table"), content));
-    var manifest = new SnapshotManifest(new LogPosition(1, 5), 5, Membership.EMPTY, List.of(file));
+    var manifest =
+        new SnapshotManifest(new LogPosition(1, 5), 5, RaftConfiguration.EMPTY, List.of(file));
     try (var store = new SnapshotStore(directory.resolve("snapshots"))) {
       Path leftover =
           Files.createDirectory(store.downloadDirectory)

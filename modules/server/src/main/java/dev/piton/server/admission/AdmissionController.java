@@ -115,7 +115,7 @@ public final class AdmissionController implements AutoCloseable {
   }
 
   /** Starts, queues or refuses {@code request}, without blocking. */
-  public void submitRequest(Admissible request) {
+  public void submitRequest(AdmissionRequest request) {
     Ticket ticket = new Ticket(this, request);
     if (admitOrQueue(ticket, true)) {
       startTicket(ticket);
@@ -150,7 +150,7 @@ public final class AdmissionController implements AutoCloseable {
       }
     }
     if (dropped != null) {
-      refuseRequest(dropped, "is full, with max_queued=" + limits.maxQueued());
+      rejectRequest(dropped, "is full, with max_queued=" + limits.maxQueued());
     }
     return false;
   }
@@ -351,7 +351,7 @@ public final class AdmissionController implements AutoCloseable {
       }
       queuedCount -= expired.size();
     }
-    expired.forEach(request -> refuseRequest(request, "did not advance in time"));
+    expired.forEach(request -> rejectRequest(request, "did not advance in time"));
     contended.addAll(preempted);
     for (Ticket request : contended) {
       // A preempted query that waits for its client would not notice.
@@ -364,16 +364,16 @@ public final class AdmissionController implements AutoCloseable {
     }
   }
 
-  private static void refuseRequest(Ticket request, String reason) {
+  private static void rejectRequest(Ticket request, String reason) {
     RequestClass requestClass = request.getRequestClass();
-    PitonException refusal =
-        requestClass.createRefusal(
+    PitonException rejection =
+        requestClass.createRejection(
             "the queue of class=" + requestClass.getWireName() + " " + reason);
     CompletableFuture<@Nullable PitonException> readmission = request.getReadmission();
     if (readmission != null) {
-      readmission.complete(refusal);
+      readmission.complete(rejection);
     } else {
-      request.getRequest().refuse(refusal);
+      request.getRequest().reject(rejection);
     }
   }
 }

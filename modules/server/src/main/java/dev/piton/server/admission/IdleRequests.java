@@ -11,15 +11,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class IdleRequests {
   private final int maxCount;
   private final Map<String, Integer> countsBySubject = new HashMap<>();
-  private final AtomicInteger lateCount = new AtomicInteger();
+  private final AtomicInteger overdueCount = new AtomicInteger();
   private int totalCount;
 
   IdleRequests(int maxCount) {
     this.maxCount = maxCount;
   }
 
-  boolean hasLateRequest() {
-    return lateCount.get() > 0;
+  boolean hasOverdueRequest() {
+    return overdueCount.get() > 0;
   }
 
   synchronized int getCount() {
@@ -27,18 +27,19 @@ final class IdleRequests {
   }
 
   /**
-   * Waits for {@code future} until {@code deadline}, and counts as late from {@code lateDeadline}.
-   * Throws UNAVAILABLE at once if too many wait.
+   * Waits for {@code future} until {@code deadline}, and counts as late from {@code
+   * overdueDeadline}. Throws UNAVAILABLE at once if too many wait.
    */
-  void awaitCompletion(String subject, Future<?> future, Deadline lateDeadline, Deadline deadline) {
+  void awaitCompletion(
+      String subject, Future<?> future, Deadline overdueDeadline, Deadline deadline) {
     addRequest(subject);
     try {
-      if (!lateDeadline.awaitCompletion(future)) {
-        lateCount.incrementAndGet();
+      if (!overdueDeadline.awaitCompletion(future)) {
+        overdueCount.incrementAndGet();
         try {
           deadline.awaitCompletion(future);
         } finally {
-          lateCount.decrementAndGet();
+          overdueCount.decrementAndGet();
         }
       }
     } finally {

@@ -76,7 +76,7 @@ final class MemoryBudget {
    */
   void reserveBytes(Ticket request, long sizeBytes) {
     if (!awaitBytes(request, sizeBytes)) {
-      throw request.getRequestClass().createRefusal(describeShortage());
+      throw request.getRequestClass().createRejection(describeShortage());
     }
   }
 

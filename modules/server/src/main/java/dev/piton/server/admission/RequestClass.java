@@ -56,7 +56,7 @@ public enum RequestClass {
   }
 
   /** Misses advance at the pace of the tier above, so their refusal is UNAVAILABLE. */
-  PitonException createRefusal(String message) {
+  PitonException createRejection(String message) {
     return new PitonException(isMiss() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED, message);
   }
 

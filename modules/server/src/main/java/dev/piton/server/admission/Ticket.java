@@ -34,7 +34,7 @@ public final class Ticket implements RequestContext {
   private static final long FREE_STREAM_BYTES = 4 << 10;
 
   private final AdmissionController controller;
-  private final Admissible request;
+  private final AdmissionRequest request;
   private volatile RequestClass requestClass;
   private volatile Deadline deadline;
 
@@ -61,7 +61,7 @@ public final class Ticket implements RequestContext {
     }
   }
 
-  Ticket(AdmissionController controller, Admissible request) {
+  Ticket(AdmissionController controller, AdmissionRequest request) {
     this.controller = controller;
     this.request = request;
     this.requestClass = request.getRequestClass();
@@ -119,7 +119,7 @@ public final class Ticket implements RequestContext {
     IdleRequests idle = controller.getIdleRequests();
     long graceNanos = Math.min(IDLE_GRACE_PERIOD.toNanos(), deadline.getRemainingNanos());
     Deadline graceDeadline = Deadline.after(Duration.ofNanos(graceNanos));
-    if (idle.hasLateRequest() ? future.isDone() : graceDeadline.awaitCompletion(future)) {
+    if (idle.hasOverdueRequest() ? future.isDone() : graceDeadline.awaitCompletion(future)) {
       return deadline.awaitResult(future, subject);
     }
     releaseSlot();
@@ -245,7 +245,7 @@ public final class Ticket implements RequestContext {
     return requestClass;
   }
 
-  Admissible getRequest() {
+  AdmissionRequest getRequest() {
     return request;
   }
 
@@ -283,9 +283,9 @@ public final class Ticket implements RequestContext {
     readmission = decision;
     if (!controller.resubmitTicket(this)) {
       // The controller decides by the deadline.
-      PitonException refusal = decision.join();
-      if (refusal != null) {
-        throw refusal;
+      PitonException rejection = decision.join();
+      if (rejection != null) {
+        throw rejection;
       }
       controller.leaveStartWindow();
     }

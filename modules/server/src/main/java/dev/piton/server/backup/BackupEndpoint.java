@@ -39,7 +39,7 @@ public final class BackupEndpoint {
 
   public static Route createCacheRoute(PitonClient upstream) {
     return createRoute(exchange ->
-        StreamRelay.relayAnswer(
+        StreamRelay.relayResponse(
             upstream,
             BackupProtocol.PATH,
             exchange.readAdminBody(BackupProtocol.Request.class),

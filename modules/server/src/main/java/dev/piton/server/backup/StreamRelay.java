@@ -12,7 +12,7 @@ final class StreamRelay {
 
   private StreamRelay() {}
 
-  static void relayAnswer(
+  static void relayResponse(
       PitonClient node, String path, Object request, Exchange exchange, String contentType)
       throws IOException {
     try (InputStream input = node.openStream(exchange.getCaller(), path, request)) {

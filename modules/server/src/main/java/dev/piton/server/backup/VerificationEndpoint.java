@@ -50,7 +50,7 @@ public final class VerificationEndpoint {
   public static Route createStoreRoute(
       Store store, String storeName, Function<String, PitonClient> peers, Path workDirectory) {
     return createRoute(
-        new VerificationEndpoint(store, storeName, peers, workDirectory)::answerRequest);
+        new VerificationEndpoint(store, storeName, peers, workDirectory)::handleRequest);
   }
 
   public static Route createCacheRoute(PitonClient upstream) {
@@ -64,10 +64,10 @@ public final class VerificationEndpoint {
 
   private static void relayRequest(
       PitonClient node, VerificationReport.Request request, Exchange exchange) throws IOException {
-    StreamRelay.relayAnswer(node, VerificationReport.PATH, request, exchange, CONTENT_TYPE);
+    StreamRelay.relayResponse(node, VerificationReport.PATH, request, exchange, CONTENT_TYPE);
   }
 
-  private void answerRequest(Exchange exchange) throws IOException {
+  private void handleRequest(Exchange exchange) throws IOException {
     VerificationReport.Request request = exchange.readAdminBody(VerificationReport.Request.class);
     if (request.name() != null && !request.name().equals(storeName)) {
       relayRequest(peers.apply(request.name()), request, exchange);

@@ -60,10 +60,10 @@ final class DraftEndpoints {
             findId(parameters, "cursor"));
     DraftPage page =
         exchange.computeWithMemory(() -> {
-          DraftPage answer = repository.getDrafts().listDrafts(query);
+          DraftPage response = repository.getDrafts().listDrafts(query);
           exchange.holdMemory(
-              answer.drafts().stream().mapToLong(DraftEntry::estimateHeapBytes).sum());
-          return answer;
+              response.drafts().stream().mapToLong(DraftEntry::estimateHeapBytes).sum());
+          return response;
         });
     exchange.setHeader("Cache-Control", "no-store");
     exchange.sendJson(page);

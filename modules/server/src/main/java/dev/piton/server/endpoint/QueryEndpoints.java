@@ -174,7 +174,7 @@ public final class QueryEndpoints {
   static void sendResult(Exchange exchange, Supplier<QueryResult> query) throws IOException {
     QueryResult result = exchange.computeWithMemory(query);
     exchange.setRevisionHeaders(result.changeset(), result.sequence());
-    ContentAnswer.setCacheControl(exchange, false);
+    ContentResponse.setCacheControl(exchange, false);
     exchange.sendJson(result);
   }
 }

@@ -46,7 +46,7 @@ public final class ReadEndpoints {
   private void serveMain(Exchange exchange) throws IOException {
     Tip tip = repository.readMain();
     exchange.setRevisionHeaders(tip.changeset(), tip.sequence());
-    ContentAnswer.setCacheControl(exchange, false);
+    ContentResponse.setCacheControl(exchange, false);
     exchange.sendJson(tip);
   }
 
@@ -57,32 +57,32 @@ public final class ReadEndpoints {
           exchange.holdMemory((long) read.encoded().length + read.getSizeBytes());
           return read;
         });
-    ContentAnswer.setCacheControl(exchange, true);
+    ContentResponse.setCacheControl(exchange, true);
     sendObject(exchange, object);
   }
 
   private void serveBlob(Exchange exchange) throws IOException {
     BlobRef blob = repository.findBlob(new BlobId(exchange.getId()));
     exchange.reserveResponseMemory(blob.sizeBytes());
-    ContentAnswer.setCacheControl(exchange, true);
-    ContentAnswer.sendRange(
+    ContentResponse.setCacheControl(exchange, true);
+    ContentResponse.sendRange(
         exchange,
         repository,
         blob,
-        ContentAnswer.beginAnswer(exchange, blob.id().digest(), blob.sizeBytes()));
+        ContentResponse.beginResponse(exchange, blob.id().digest(), blob.sizeBytes()));
   }
 
   private void serveFile(Exchange exchange) throws IOException {
     RepositoryPath path = exchange.getQuery().getPath();
 
     Want.Depth depth =
-        ContentAnswer.needsAllContent(exchange) ? Want.Depth.CONTENT : Want.Depth.PATH;
+        ContentResponse.needsAllContent(exchange) ? Want.Depth.CONTENT : Want.Depth.PATH;
     MainRequest request =
         depth == Want.Depth.CONTENT
             ? MainRequest.ofFile(path)
             : MainRequest.of(MainRequest.Kind.ENTRIES, List.of(path));
     ChangesetId changeset = resolveRevision(exchange, request);
-    FileAnswer.sendFile(exchange, repository, changeset, path, depth);
+    FileResponse.sendFile(exchange, repository, changeset, path, depth);
   }
 
   private void serveArchive(Exchange exchange) throws IOException {
@@ -107,13 +107,13 @@ public final class ReadEndpoints {
   private ChangesetId resolveRevision(Exchange exchange, MainRequest request) {
     Revision revision = exchange.getQuery().getRevision("rev");
     // A restore reuses sequence numbers, so only an id is immutable.
-    ContentAnswer.setCacheControl(exchange, revision instanceof Revision.Id);
+    ContentResponse.setCacheControl(exchange, revision instanceof Revision.Id);
     return revision.resolveId(repository, request);
   }
 
   private static void sendObject(Exchange exchange, StoredObject object) throws IOException {
     byte[] content = object.decode();
-    ByteRange range = ContentAnswer.beginAnswer(exchange, object.id().digest(), content.length);
+    ByteRange range = ContentResponse.beginResponse(exchange, object.id().digest(), content.length);
     if (range.lengthBytes() > 0) {
       exchange
           .openResponse(Headers.BINARY_TYPE)

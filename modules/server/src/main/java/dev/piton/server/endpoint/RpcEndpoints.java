@@ -66,25 +66,25 @@ public final class RpcEndpoints {
     exchange.sendBytes(
         Headers.BINARY_TYPE,
         exchange.computeWithMemory(() -> {
-          byte[] answer = rpc.serveRequest(repository, exchange.getCaller(), body);
-          exchange.holdMemory(answer.length);
-          return answer;
+          byte[] response = rpc.serveRequest(repository, exchange.getCaller(), body);
+          exchange.holdMemory(response.length);
+          return response;
         }));
   }
 
   private <Q, A> void serveWrite(Exchange exchange, Rpc<Q, A> rpc) throws IOException {
     Caller caller = exchange.getWriter();
     Q request = rpc.requestCodec().decodeRequest(exchange.readBodyBytes());
-    A answer = rpc.handler().handleRequest(repository, caller, request);
-    if (answer instanceof LandResult.Landed landed) {
+    A response = rpc.handler().handleRequest(repository, caller, request);
+    if (response instanceof LandResult.Landed landed) {
       exchange.setOutcome(WriteEndpoints.describeLand(landed));
       if (!Headers.RPC_TYPE.equals(exchange.findHeader("Content-Type"))) {
         LandResult unmarked = new LandResult.Landed(landed.changeset(), landed.sequence());
-        exchange.sendBytes(Headers.BINARY_TYPE, Rpc.LAND.answerCodec().encode(unmarked));
+        exchange.sendBytes(Headers.BINARY_TYPE, Rpc.LAND.responseCodec().encode(unmarked));
         return;
       }
     }
-    exchange.sendBytes(Headers.BINARY_TYPE, rpc.answerCodec().encode(answer));
+    exchange.sendBytes(Headers.BINARY_TYPE, rpc.responseCodec().encode(response));
   }
 
   private void serveFetch(Exchange exchange) throws IOException {

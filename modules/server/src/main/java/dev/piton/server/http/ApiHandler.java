@@ -10,8 +10,8 @@ import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.Headers;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
-import dev.piton.server.admission.Admissible;
 import dev.piton.server.admission.AdmissionController;
+import dev.piton.server.admission.AdmissionRequest;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.admission.Ticket;
 import dev.piton.server.http.ConnectionAccount.Peer;
@@ -49,7 +49,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   /** What {@code /healthz} reports. */
   public record Health(boolean isReady, boolean isLeader, boolean isIsolated) {}
 
-  private final Router router;
+  private final RouteTable router;
   private final Authenticator authenticator;
   private final AdmissionController admission;
   private final ConnectionBudget connections;
@@ -66,7 +66,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       ConnectionBudget connections,
       Supplier<Health> health,
       Consumer<RequestRecord> observer) {
-    this.router = new Router(routes);
+    this.router = new RouteTable(routes);
     this.authenticator = authenticator;
     this.admission = admission;
     this.connections = connections;
@@ -93,8 +93,8 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
             callback);
     if ("/healthz".equals(request.getHttpURI().getPath())) {
       // Readiness may wait for a lock of the replicated log.
-      account.beginUnadmittedAnswer();
-      Callback written = Callback.from(account::endUnadmittedAnswer, completion);
+      account.beginUnadmittedResponse();
+      Callback written = Callback.from(account::endUnadmittedResponse, completion);
       Thread.startVirtualThread(() -> reportHealth(request, response, written));
     } else {
       new Call(request, response, completion, account).admitRequest();
@@ -154,7 +154,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   }
 
   /** One request. Admission control orders the handover between the threads that touch it. */
-  private final class Call implements Admissible {
+  private final class Call implements AdmissionRequest {
     private final Request request;
     private final Response response;
     private final Callback callback;
@@ -191,7 +191,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
           throw PitonException.unavailable("the node is shutting down");
         }
       } catch (PitonException e) {
-        refuse(e);
+        reject(e);
         return;
       }
       // Waits for the client have their own timeout, and a long computation is not idleness.
@@ -265,16 +265,16 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       } else if (channel.hasFailed() || response.isCommitted()) {
         abortConnection(failure);
       } else if (failure instanceof PitonException error) {
-        refuse(error);
+        reject(error);
       } else {
         LOG.error("internal error", failure);
         String message = "internal error; the node's log has request_id=" + requestId;
-        refuse(new LandException(new LandResult.Unknown(message)));
+        reject(new LandException(new LandResult.Unknown(message)));
       }
     }
 
     @Override
-    public void refuse(PitonException error) {
+    public void reject(PitonException error) {
       int status = ErrorBody.getStatus(error.getCode());
       try {
         response.reset();
@@ -284,14 +284,14 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         completeRequest(RequestRecord.ABORTED, e);
         return;
       }
-      account.beginUnadmittedAnswer();
+      account.beginUnadmittedResponse();
       BodyDiscarder discarder = new BodyDiscarder(request, response);
       ErrorResponses.sendError(
           request,
           response,
           error,
           Callback.from(
-              account::endUnadmittedAnswer,
+              account::endUnadmittedResponse,
               Callback.from(
                   InvocationType.NON_BLOCKING,
                   () -> discarder.discardBody(() -> completeRequest(status, error)),

@@ -137,10 +137,10 @@ final class ConnectionAccount {
   }
 
   /**
-   * Counts a refusal or a health check until {@link #endUnadmittedAnswer}, and evicts a client that
-   * leaves many unread.
+   * Counts a refusal or a health check until {@link #endUnadmittedResponse}, and evicts a client
+   * that leaves many unread.
    */
-  void beginUnadmittedAnswer() {
+  void beginUnadmittedResponse() {
     synchronized (this) {
       if (++unadmittedCount <= MAX_UNADMITTED_COUNT) {
         return;
@@ -149,7 +149,7 @@ final class ConnectionAccount {
     evictConnection();
   }
 
-  synchronized void endUnadmittedAnswer() {
+  synchronized void endUnadmittedResponse() {
     unadmittedCount--;
   }
 
@@ -181,28 +181,28 @@ final class ConnectionAccount {
 
   /** Closes on another thread, since the caller may hold the locks of its own connection. */
   void evictConnection() {
-    EndPoint refusalEndPoint;
+    EndPoint rejectionEndPoint;
     synchronized (this) {
       if (isClosed || peer == Peer.NODE) {
         return;
       }
       isClosed = true;
-      refusalEndPoint = requestCount == 0 ? http1EndPoint : null;
+      rejectionEndPoint = requestCount == 0 ? http1EndPoint : null;
       budget.recordEviction();
       releaseBytes();
     }
     try {
-      executor.execute(() -> closeConnection(refusalEndPoint));
+      executor.execute(() -> closeConnection(rejectionEndPoint));
     } catch (RejectedExecutionException _) {
       // The server is stopping, and closes every connection.
     }
   }
 
-  private void closeConnection(@Nullable EndPoint refusalEndPoint) {
+  private void closeConnection(@Nullable EndPoint rejectionEndPoint) {
     try {
-      if (refusalEndPoint != null) {
-        refusalEndPoint.flush(
-            ByteBuffer.wrap(ErrorResponses.formatHttp1Refusal(budget.createRefusal())));
+      if (rejectionEndPoint != null) {
+        rejectionEndPoint.flush(
+            ByteBuffer.wrap(ErrorResponses.formatHttp1Rejection(budget.createRejection())));
       }
     } catch (IOException _) {
       // The client has gone.

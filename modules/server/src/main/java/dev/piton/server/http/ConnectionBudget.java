@@ -78,7 +78,7 @@ public final class ConnectionBudget {
     evictedCount.increment();
   }
 
-  PitonException createRefusal() {
+  PitonException createRejection() {
     return PitonException.overloaded(
         "the connection memory of capacity_bytes=" + getLimitBytes() + " is in use");
   }

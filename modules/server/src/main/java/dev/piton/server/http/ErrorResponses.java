@@ -65,7 +65,7 @@ final class ErrorResponses {
   }
 
   /** Returns a whole HTTP/1 answer to a request that has not been parsed, and will not run. */
-  static byte[] formatHttp1Refusal(PitonException error) {
+  static byte[] formatHttp1Rejection(PitonException error) {
     byte[] body = ErrorBody.of(error, "no").toBytes();
     int status = ErrorBody.getStatus(error.getCode());
     return String.join(

@@ -64,7 +64,7 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void fullQueueRefusesTheSubjectWithTheLongestBacklog() {
+  void fullQueueRejectsTheSubjectWithTheLongestBacklog() {
     controller = AdmissionController.start(createLimits(1, 4, NEVER));
     submitRequests(5, BULK, "flood");
     FakeRequest other = submitRequest(BULK, "other");
@@ -74,7 +74,7 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void backlogThatOutlastsBurstIsRefused() {
+  void backlogThatOutlastsBurstIsRejected() {
     controller = AdmissionController.start(createLimits(1, 100, Duration.ofMillis(100)));
     submitRequests(10, BULK, "ci");
     assertThat(requests.subList(1, 10)).noneMatch(FakeRequest::awaitDecision);
@@ -85,20 +85,20 @@ class AdmissionControllerTest {
   @Test
   void overloadShedsExpensiveClassesFirst() {
     controller = AdmissionController.start(createLimits(1, 100, Duration.ZERO));
-    List<RequestClass> refusedClasses = new CopyOnWriteArrayList<>();
-    List<CompletableFuture<?>> refusals = new ArrayList<>();
+    List<RequestClass> rejectedClasses = new CopyOnWriteArrayList<>();
+    List<CompletableFuture<?>> rejections = new ArrayList<>();
     List<RequestClass> expected = List.of(RequestClass.QUERY, BULK, RequestClass.LAND, READ);
     for (RequestClass requestClass : expected) {
       submitRequest(requestClass, "ci").awaitDecision();
     }
     for (RequestClass requestClass : expected) {
-      refusals.add(
+      rejections.add(
           submitRequest(requestClass, "ci")
               .started
-              .thenRun(() -> refusedClasses.add(requestClass)));
+              .thenRun(() -> rejectedClasses.add(requestClass)));
     }
-    refusals.forEach(CompletableFuture::join);
-    assertThat(refusedClasses).isEqualTo(expected);
+    rejections.forEach(CompletableFuture::join);
+    assertThat(rejectedClasses).isEqualTo(expected);
   }
 
   @Test
@@ -113,7 +113,7 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void memoryBudgetAdmitsOversizedRequestAloneAndRefusesAfterTimeout() {
+  void memoryBudgetAdmitsOversizedRequestAloneAndRejectsAfterTimeout() {
     controller = AdmissionController.start(createLimits(1, 100, NEVER));
     MemoryBudget budget = controller.getRequestMemory();
     Ticket large = new Ticket(controller, new FakeRequest(BULK, "ci"));
@@ -131,7 +131,7 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void queuedRequestIsRefusedAtItsDeadline() {
+  void queuedRequestIsRejectedAtItsDeadline() {
     controller = AdmissionController.start(createLimits(1, 100, NEVER));
     submitRequest(BULK, "ci");
 
@@ -155,7 +155,7 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void largeAnswersLeaveTheirSlotsToSmallOnes() {
+  void largeResponsesLeaveTheirSlotsToSmallOnes() {
     controller = AdmissionController.start(createLimits(1, 100, NEVER));
     Consumer<Ticket> large = ticket -> ticket.expectResponseBytes(Ticket.LARGE_RESPONSE_BYTES + 1);
     assertThat(submitWork(NEVER, large).workResult.join()).isEmpty();
@@ -174,10 +174,10 @@ class AdmissionControllerTest {
       assertThat(submitWork(NEVER, ticket -> ticket.awaitWhileIdle(main, "main")).awaitDecision())
           .isTrue();
     }
-    var refusal =
+    var rejection =
         CompletableFuture.anyOf(
             requests.stream().map(request -> request.workResult).toArray(CompletableFuture[]::new));
-    assertThat(refusal.join()).isEqualTo(Optional.of(ErrorCode.UNAVAILABLE));
+    assertThat(rejection.join()).isEqualTo(Optional.of(ErrorCode.UNAVAILABLE));
     assertThat(submitRequest(BULK, "ci").awaitDecision()).isTrue();
     assertThat(controller.getIdleCount()).isEqualTo(2);
 

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A request that runs until it is finished or aborted. */
-final class FakeRequest implements Admissible {
+final class FakeRequest implements AdmissionRequest {
   final CompletableFuture<Boolean> started = new CompletableFuture<>();
   final CompletableFuture<Boolean> finished = new CompletableFuture<>();
 
@@ -59,7 +59,7 @@ final class FakeRequest implements Admissible {
   }
 
   @Override
-  public void refuse(PitonException reason) {
+  public void reject(PitonException reason) {
     started.complete(false);
   }
 

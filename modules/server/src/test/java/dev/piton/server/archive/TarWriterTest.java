@@ -62,7 +62,7 @@ class TarWriterTest {
   }
 
   @Test
-  void refusesContentOfAnotherSize() throws IOException {
+  void rejectsContentOfAnotherSize() throws IOException {
     TarWriter writer = new TarWriter(OutputStream.nullOutputStream(), TIME);
     writer.beginFile(RepositoryPath.of("f"), false, 1);
     assertThatThrownBy(() -> writer.writeContent(new byte[2]))

@@ -115,7 +115,7 @@ class ChangeParserTest {
 
   @ParameterizedTest
   @CsvSource({"ff", "c0af", "eda080", "f4908080", "e080af", "f08080af", "c3"})
-  void refusesMalformedUtf8InContent(String hex) throws IOException {
+  void rejectsMalformedUtf8InContent(String hex) throws IOException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     body.write((HEAD + "\"files\":[{\"path\":\"a\",\"content\":\"").getBytes(UTF_8));
     body.write(HexFormat.of().parseHex(hex));
@@ -157,7 +157,7 @@ class ChangeParserTest {
   }
 
   @Property(seed = "2", tries = 20_000)
-  void mutatedRequestIsParsedOrRefused(@ForAll("seeds") long seed) throws IOException {
+  void mutatedRequestIsParsedOrRejected(@ForAll("seeds") long seed) throws IOException {
     Random random = new Random(seed);
     byte[] body = VALID.getBytes(UTF_8);
     for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {

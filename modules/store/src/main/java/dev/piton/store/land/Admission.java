@@ -1,7 +1,7 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Deadline;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -31,8 +31,8 @@ public final class Admission {
   /** Returns the time after which the outcome of a write of {@code fileCount} files is unknown. */
   public static Duration computeTimeout(long fileCount) {
     return fileCount <= MAX_SMALL_FILE_COUNT
-        ? Quorum.COMMIT_TIMEOUT
-        : Quorum.COMMIT_TIMEOUT.plus(
+        ? LogClient.COMMIT_TIMEOUT
+        : LogClient.COMMIT_TIMEOUT.plus(
             TIMEOUT_PER_FILE.multipliedBy(Math.min(fileCount, Integer.MAX_VALUE)));
   }
 

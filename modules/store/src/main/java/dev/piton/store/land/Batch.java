@@ -4,8 +4,8 @@ import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
-import dev.piton.store.replication.LogEntry;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import java.util.ArrayList;
@@ -19,10 +19,10 @@ final class Batch {
 
   private final ChangesetId expectedTip;
   private final DerivedTrees trees;
-  private final List<LogEntry.Land> entryLands = new ArrayList<>();
+  private final List<StoreCommand.Land> entryLands = new ArrayList<>();
   private final List<QueuedLand> lands = new ArrayList<>();
   private final List<Tip> landedTips = new ArrayList<>();
-  private final CompletableFuture<Quorum.Outcome> outcome = new CompletableFuture<>();
+  private final CompletableFuture<LogClient.Outcome> outcome = new CompletableFuture<>();
   private long sizeBytes;
   private long fileCount;
   private boolean hasDrafts;
@@ -37,7 +37,7 @@ final class Batch {
     return trees;
   }
 
-  CompletableFuture<Quorum.Outcome> getOutcome() {
+  CompletableFuture<LogClient.Outcome> getOutcome() {
     return outcome;
   }
 
@@ -50,7 +50,7 @@ final class Batch {
   }
 
   /** A large land starts a batch of its own, so that those ahead of it do not wait for it. */
-  boolean hasRoomFor(PreparedLand land) {
+  boolean hasCapacityFor(PreparedLand land) {
     return isEmpty()
         || (sizeBytes < TARGET_BYTES && fileCount + land.computeWeight() <= MAX_FILE_COUNT);
   }
@@ -59,7 +59,8 @@ final class Batch {
       QueuedLand queued, List<StoredObject> changesets, List<StagedEdit> stagedEdits, Tip tip) {
     List<StoredObject> objects = queued.land().objects();
     entryLands.add(
-        new LogEntry.Land(queued.key(), queued.fingerprint(), changesets, objects, stagedEdits));
+        new StoreCommand.Land(
+            queued.key(), queued.fingerprint(), changesets, objects, stagedEdits));
     lands.add(queued);
     hasDrafts |= queued.land().commits().getFirst().description().draft() != null;
     landedTips.add(tip);
@@ -69,19 +70,19 @@ final class Batch {
     objects.forEach(object -> sizeBytes += object.encoded().length);
   }
 
-  void proposeTo(Quorum quorum) {
+  void proposeTo(LogClient logClient) {
     trees.finishEditing();
-    boolean indexesDrafts = hasDrafts && quorum.listOutdatedVoters().isEmpty();
+    boolean indexesDrafts = hasDrafts && logClient.listOutdatedVoters().isEmpty();
     var _ =
-        quorum
+        logClient
             .proposeEntry(
-                new LogEntry.Advance(expectedTip, collectionCount, entryLands, indexesDrafts),
+                new StoreCommand.Advance(expectedTip, collectionCount, entryLands, indexesDrafts),
                 trees)
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);
   }
 
-  void completeLands(Quorum.Outcome result) {
+  void completeLands(LogClient.Outcome result) {
     outcome.complete(result);
     for (int index = 0; index < lands.size(); index++) {
       lands
@@ -90,8 +91,8 @@ final class Batch {
           .complete(
               switch (result) {
                 case APPLIED -> new QueuedLand.Landed(landedTips.get(index));
-                case REFUSED ->
-                    new QueuedLand.Refused(
+                case REJECTED ->
+                    new QueuedLand.Rejected(
                         PitonException.unavailable(
                             "an election, a collection of uploads or an abandoned draft preceded the land"));
                 case UNKNOWN -> new QueuedLand.Unknown();

@@ -9,8 +9,8 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
-import dev.piton.store.replication.LogEntry;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
@@ -24,20 +24,20 @@ import java.util.Set;
 public final class DraftUpdater {
   private final ObjectTable objects;
   private final DraftIndex index;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final Admission admission;
 
-  public DraftUpdater(Storage storage, Quorum quorum, Admission admission) {
+  public DraftUpdater(Storage storage, LogClient logClient, Admission admission) {
     this.objects = storage.getObjects();
     this.index = storage.getDrafts();
-    this.quorum = quorum;
+    this.logClient = logClient;
     this.admission = admission;
   }
 
   public void updateDrafts(Caller caller, DraftUpdate update) {
     Runnable release = admission.admitWrite(1);
     try {
-      quorum.readConfirmingAbsence(() -> {
+      logClient.readConfirmingAbsence(() -> {
         switch (update) {
           case DraftUpdate.Abandon abandon -> abandonDraft(caller, abandon);
           case DraftUpdate.Publish publish -> publishDrafts(caller, publish);
@@ -97,8 +97,9 @@ public final class DraftUpdater {
   }
 
   private void commitUpdate(DraftUpdate update) {
-    quorum.checkVotersUpgraded();
-    Quorum.awaitApplied(
-        quorum.proposeEntry(new LogEntry.UpdateDrafts(update), null), Quorum.COMMIT_TIMEOUT);
+    logClient.checkVotersUpgraded();
+    LogClient.awaitApplied(
+        logClient.proposeEntry(new StoreCommand.UpdateDrafts(update), null),
+        LogClient.COMMIT_TIMEOUT);
   }
 }

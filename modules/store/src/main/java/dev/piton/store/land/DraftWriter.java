@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
-import dev.piton.history.read.DraftStack;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -16,8 +15,9 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
-import dev.piton.store.replication.LogEntry;
-import dev.piton.store.replication.Quorum;
+import dev.piton.query.read.DraftStack;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.Storage;
@@ -33,13 +33,13 @@ import java.util.function.BiFunction;
 public final class DraftWriter {
 
   private final Storage storage;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final Uploader uploader;
   private final Admission admission;
 
-  public DraftWriter(Storage storage, Quorum quorum, Uploader uploader, Admission admission) {
+  public DraftWriter(Storage storage, LogClient logClient, Uploader uploader, Admission admission) {
     this.storage = storage;
-    this.quorum = quorum;
+    this.logClient = logClient;
     this.uploader = uploader;
     this.admission = admission;
   }
@@ -57,19 +57,19 @@ public final class DraftWriter {
   public ChangesetId createDraft(Caller caller, Change change, boolean isListed) {
     change.files().forEach(edit -> caller.checkCanDraft(edit.path()));
     if (!isListed) {
-      quorum.checkVotersUpgraded();
+      logClient.checkVotersUpgraded();
     }
     long weight = ChangeSize.measureChange(change).getWeight();
     Runnable release = admission.admitWrite(weight);
     try {
-      return quorum.readConfirmingAbsence(() -> writeDraft(caller, change, weight, isListed));
+      return logClient.readConfirmingAbsence(() -> writeDraft(caller, change, weight, isListed));
     } finally {
       release.run();
     }
   }
 
   private ChangesetId writeDraft(Caller caller, Change change, long weight, boolean isListed) {
-    long collectionCount = quorum.getCollectionCount();
+    long collectionCount = logClient.getCollectionCount();
     DraftStack stack = DraftStack.readStack(storage.getObjects()::readChangeset, change.base());
     Limits.checkLimit(
         "stack draft count", stack.drafts().size() + 1L, Limits.MAX_STACK_DRAFT_COUNT);
@@ -84,7 +84,7 @@ public final class DraftWriter {
     TreeId baseRoot = stack.getTop().root();
     Uploader.Staging staging = uploader.startStaging();
     ChangeResolver resolver = new ChangeResolver(storage);
-    resolver.checkRequiredPaths(change, baseRoot, quorum.getTip());
+    resolver.checkRequiredPaths(change, baseRoot, logClient.getTip());
     List<FileChange> files = resolver.resolveFiles(change, baseRoot, baseRoot, staging);
     boolean hasStagedTrees = weight > PreparedLand.MAX_SMALL_FILE_COUNT;
     DerivedTrees trees = new DerivedTrees(storage);
@@ -126,15 +126,15 @@ public final class DraftWriter {
             : null;
     StoredObject draft =
         encodeDraft.apply(
-            quorum.readTime(), key == null ? Map.of() : Map.of(DraftIndex.KEY_EXTENSION, key));
-    LogEntry entry =
-        new LogEntry.Draft(
+            logClient.readTime(), key == null ? Map.of() : Map.of(DraftIndex.KEY_EXTENSION, key));
+    StoreCommand entry =
+        new StoreCommand.Draft(
             collectionCount,
             draft,
             staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES),
             hasStagedTrees,
             isListed);
-    Quorum.awaitApplied(quorum.proposeEntry(entry, trees), Admission.computeTimeout(weight));
+    LogClient.awaitApplied(logClient.proposeEntry(entry, trees), Admission.computeTimeout(weight));
     return key == null
         ? (ChangesetId) draft.id()
         : requireNonNull(storage.getDrafts().findRowByKey(key)).id();

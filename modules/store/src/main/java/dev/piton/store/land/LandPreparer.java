@@ -6,7 +6,6 @@ import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
-import dev.piton.history.read.DraftStack;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -22,7 +21,8 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
-import dev.piton.store.replication.Quorum;
+import dev.piton.query.read.DraftStack;
+import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.PathHistory;
@@ -53,13 +53,13 @@ final class LandPreparer {
   private final ObjectTable objects;
   private final PathHistory history;
   private final DraftIndex drafts;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final Uploader uploader;
   private final ChangeResolver resolver;
   private final WriteRules rules;
 
-  LandPreparer(Storage storage, Quorum quorum, Uploader uploader) {
-    this.quorum = quorum;
+  LandPreparer(Storage storage, LogClient logClient, Uploader uploader) {
+    this.logClient = logClient;
     this.objects = storage.getObjects();
     this.drafts = storage.getDrafts();
     this.history = storage.getHistory();
@@ -128,7 +128,7 @@ final class LandPreparer {
             Description.of(
                 change.author(),
                 caller.subject(),
-                quorum.readTime(),
+                logClient.readTime(),
                 Text.create(change.message(), staging)),
             FileListWriter.writeFiles(files, staging));
     return acceptLand(paths, size, tip, List.of(commit), staging);
@@ -161,7 +161,7 @@ final class LandPreparer {
     Uploader.Staging staging = uploader.startStaging();
     Set<RepositoryPath> lowerPaths = new HashSet<>();
     List<ImportedCommit> commits = new ArrayList<>();
-    OffsetDateTime time = quorum.readTime();
+    OffsetDateTime time = logClient.readTime();
     stack
         .drafts()
         .forEach(header -> {

@@ -7,7 +7,7 @@ import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
 import dev.piton.model.Digest;
 import dev.piton.model.PitonException;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.storage.MainTable;
 import dev.piton.store.storage.Storage;
@@ -35,7 +35,7 @@ final class LeaderLander implements AutoCloseable {
   private record LargeConflict(Digest key, Digest fingerprint, LandResult result) {}
 
   private final MainTable main;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final Admission admission;
   private final StoreCounters counters;
   private final LandPreparer preparer;
@@ -52,19 +52,19 @@ final class LeaderLander implements AutoCloseable {
 
   LeaderLander(
       Storage storage,
-      Quorum quorum,
+      LogClient logClient,
       LandPreparer preparer,
       Uploader uploader,
       Admission admission,
       StoreCounters counters) {
     this.main = storage.getMain();
-    this.quorum = quorum;
+    this.logClient = logClient;
     this.admission = admission;
     this.counters = counters;
     this.preparer = preparer;
     this.uploader = uploader;
     this.stager = new TreeStager(storage, uploader);
-    this.sequencer = new Sequencer(storage, quorum, this::findOldestCheckedSequence);
+    this.sequencer = new Sequencer(storage, logClient, this::findOldestCheckedSequence);
   }
 
   LandResult land(Caller caller, LandRequest request, long weight, Deadline deadline) {
@@ -100,11 +100,11 @@ final class LeaderLander implements AutoCloseable {
     Digest fingerprint = RequestDigests.computeFingerprint(request);
     // A rejection of stale state is evaluated twice, which would cost more than this read index.
     if (isLarge) {
-      quorum.awaitReadIndex();
+      logClient.awaitReadIndex();
     }
     boolean isStateCurrent = isLarge;
     do {
-      long collectionCount = quorum.getCollectionCount();
+      long collectionCount = logClient.getCollectionCount();
       LandPreparer.Verdict verdict = null;
       PreparedLand land = null;
       try {
@@ -137,7 +137,7 @@ final class LeaderLander implements AutoCloseable {
         return result;
       }
       if (!isStateCurrent) {
-        quorum.awaitReadIndex();
+        logClient.awaitReadIndex();
         isStateCurrent = true;
       }
     } while (!deadline.isExpired());
@@ -147,7 +147,7 @@ final class LeaderLander implements AutoCloseable {
   private LandPreparer.Verdict evaluateRequest(
       Caller caller, LandRequest request, Digest key, Digest fingerprint, Attempt attempt) {
     // The tip is read before the key, so a key that is absent below was unused through this tip.
-    Tip tip = quorum.getTip();
+    Tip tip = logClient.getTip();
     attempt.checkedSequence = tip.sequence();
     MainTable.KeyRecord landed = main.findKeyRecord(key);
     if (landed == null) {
@@ -180,7 +180,7 @@ final class LeaderLander implements AutoCloseable {
         land,
         checkedTip -> {
           attempt.checkedSequence = checkedTip.sequence();
-          Tip tip = quorum.getTip();
+          Tip tip = logClient.getTip();
           return main.findKeyRecord(key) == null ? tip : null;
         });
   }
@@ -198,13 +198,13 @@ final class LeaderLander implements AutoCloseable {
     return switch (queued.outcome().join()) {
       case QueuedLand.Landed(Tip tip) -> new LandResult.Landed(tip.changeset(), tip.sequence());
       case QueuedLand.Recheck _ -> null;
-      case QueuedLand.Refused(RuntimeException error) -> throw error;
+      case QueuedLand.Rejected(RuntimeException error) -> throw error;
       case QueuedLand.Unknown _ -> new LandResult.Unknown("the leader changed during the land");
     };
   }
 
   private long findOldestCheckedSequence() {
-    long appliedSequence = quorum.getTip().sequence();
+    long appliedSequence = logClient.getTip().sequence();
     return attempts.values().stream()
         .mapToLong(attempt -> attempt.checkedSequence)
         .reduce(appliedSequence, Math::min);

@@ -19,7 +19,7 @@ record QueuedLand(
   record Recheck() implements Outcome {}
 
   /** Not appended to the log. */
-  record Refused(RuntimeException error) implements Outcome {}
+  record Rejected(RuntimeException error) implements Outcome {}
 
   record Unknown() implements Outcome {}
 }

@@ -25,14 +25,14 @@ final class RecentTouches {
   private static final class Generation {
     private final List<Land> lands = new ArrayList<>();
     private final List<Land> largeLands = new ArrayList<>();
-    private final long floorSequence;
+    private final long lowerBoundSequence;
     private final Map<RepositoryPath, Long> filesAndDirectories = new HashMap<>();
     private final Map<RepositoryPath, Long> files = new HashMap<>();
 
     private long heapBytes;
 
-    Generation(long floorSequence) {
-      this.floorSequence = floorSequence;
+    Generation(long lowerBoundSequence) {
+      this.lowerBoundSequence = lowerBoundSequence;
     }
 
     boolean hasConflict(List<RepositoryPath> paths, long afterSequence) {
@@ -62,14 +62,14 @@ final class RecentTouches {
   private Generation older;
   private Generation newer;
 
-  RecentTouches(long floorSequence) {
-    older = new Generation(floorSequence);
-    newer = new Generation(floorSequence);
+  RecentTouches(long lowerBoundSequence) {
+    older = new Generation(lowerBoundSequence);
+    newer = new Generation(lowerBoundSequence);
   }
 
   /** Returns false only if no touch after {@code afterSequence} conflicts with {@code paths}. */
   boolean mayConflict(List<RepositoryPath> paths, long afterSequence) {
-    if (afterSequence < older.floorSequence) {
+    if (afterSequence < older.lowerBoundSequence) {
       return true;
     }
     if (paths.size() > PreparedLand.MAX_SMALL_FILE_COUNT) {
@@ -77,7 +77,7 @@ final class RecentTouches {
           .anyMatch(land -> SortedPaths.hasOverlap(land.paths(), paths));
     }
     return newer.hasConflict(paths, afterSequence)
-        || (afterSequence < newer.floorSequence && older.hasConflict(paths, afterSequence));
+        || (afterSequence < newer.lowerBoundSequence && older.hasConflict(paths, afterSequence));
   }
 
   /** {@code afterSequence} must have passed {@link #mayConflict}. */
@@ -130,7 +130,7 @@ final class RecentTouches {
    */
   void dropOldTouches(long tipSequence, LongSupplier oldestCheckedSequence) {
     if (newer.heapBytes >= MIN_GENERATION_BYTES
-        && oldestCheckedSequence.getAsLong() >= newer.floorSequence) {
+        && oldestCheckedSequence.getAsLong() >= newer.lowerBoundSequence) {
       older = newer;
       newer = new Generation(tipSequence);
     }

@@ -10,7 +10,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeSource;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import dev.piton.store.storage.Storage;
@@ -50,7 +50,7 @@ final class Sequencer implements AutoCloseable {
   private static final int MAX_TRACKED_FILE_COUNT = 20_000;
 
   private final Storage storage;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final LongSupplier oldestCheckedSequence;
 
   /** Bounded by {@link Admission}. */
@@ -63,9 +63,9 @@ final class Sequencer implements AutoCloseable {
   private RecentTouches touches = new RecentTouches(0);
   private volatile boolean isClosed;
 
-  Sequencer(Storage storage, Quorum quorum, LongSupplier oldestCheckedSequence) {
+  Sequencer(Storage storage, LogClient logClient, LongSupplier oldestCheckedSequence) {
     this.storage = storage;
-    this.quorum = quorum;
+    this.logClient = logClient;
     this.oldestCheckedSequence = oldestCheckedSequence;
     thread.start();
   }
@@ -73,7 +73,7 @@ final class Sequencer implements AutoCloseable {
   void submitLand(QueuedLand land) {
     queue.add(land);
     if (isClosed) {
-      refuseQueuedLands();
+      rejectQueuedLands();
     }
   }
 
@@ -87,7 +87,7 @@ final class Sequencer implements AutoCloseable {
     } catch (InterruptedException e) {
       LOGGER.debug("the sequencer has stopped");
     } catch (RuntimeException | Error e) {
-      quorum.reportFatalError(e);
+      logClient.reportFatalError(e);
     }
   }
 
@@ -102,12 +102,12 @@ final class Sequencer implements AutoCloseable {
             || batchesInFlight.size() >= MAX_BATCHES_IN_FLIGHT
             || batchesInFlight.getFirst().getOutcome().isDone())) {
       try {
-        hasFailed |= batchesInFlight.removeFirst().getOutcome().get() != Quorum.Outcome.APPLIED;
+        hasFailed |= batchesInFlight.removeFirst().getOutcome().get() != LogClient.Outcome.APPLIED;
       } catch (ExecutionException e) {
         throw new IllegalStateException("the outcome of a batch cannot fail", e);
       }
     }
-    Tip appliedTip = quorum.getTip();
+    Tip appliedTip = logClient.getTip();
     if (batchesInFlight.isEmpty() && (hasFailed || !appliedTip.equals(tip))) {
       tip = appliedTip;
       touches = new RecentTouches(tip.sequence());
@@ -125,7 +125,7 @@ final class Sequencer implements AutoCloseable {
     int landCount =
         Math.max(MIN_BATCH_LIMIT, (queue.size() + countLandsInFlight()) / MAX_BATCHES_IN_FLIGHT);
     for (QueuedLand queued; landCount > 0 && (queued = queue.poll()) != null; landCount--) {
-      if (!batch.hasRoomFor(queued.land())) {
+      if (!batch.hasCapacityFor(queued.land())) {
         queue.addFirst(queued);
         break;
       }
@@ -137,7 +137,7 @@ final class Sequencer implements AutoCloseable {
     }
     if (!batch.isEmpty()) {
       batchesInFlight.addLast(batch);
-      batch.proposeTo(quorum);
+      batch.proposeTo(logClient);
     }
   }
 
@@ -194,7 +194,7 @@ final class Sequencer implements AutoCloseable {
       }
       recordTouches(land, reader, top.sequence());
     } catch (RuntimeException e) {
-      queued.outcome().complete(new QueuedLand.Refused(e));
+      queued.outcome().complete(new QueuedLand.Rejected(e));
       return;
     }
     batch.addLand(queued, changesets, edits, top);
@@ -217,11 +217,11 @@ final class Sequencer implements AutoCloseable {
     }
   }
 
-  private void refuseQueuedLands() {
+  private void rejectQueuedLands() {
     for (QueuedLand queued = queue.poll(); queued != null; queued = queue.poll()) {
       queued
           .outcome()
-          .complete(new QueuedLand.Refused(PitonException.unavailable("the store is stopping")));
+          .complete(new QueuedLand.Rejected(PitonException.unavailable("the store is stopping")));
     }
   }
 
@@ -234,6 +234,6 @@ final class Sequencer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    refuseQueuedLands();
+    rejectQueuedLands();
   }
 }

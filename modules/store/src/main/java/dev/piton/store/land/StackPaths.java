@@ -1,12 +1,12 @@
 package dev.piton.store.land;
 
-import dev.piton.history.read.DraftStack;
-import dev.piton.history.read.LogEntries.Header;
 import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
+import dev.piton.query.read.DraftStack;
+import dev.piton.query.read.LogEntries.Header;
 import dev.piton.store.storage.ObjectTable;
 import java.util.ArrayList;
 import java.util.Collection;

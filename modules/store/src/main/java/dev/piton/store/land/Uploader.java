@@ -11,8 +11,8 @@ import dev.piton.model.FileListId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
-import dev.piton.store.replication.LogEntry;
-import dev.piton.store.replication.Quorum;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.replication.StoreCounters;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,14 +50,14 @@ public final class Uploader {
   private static final Duration YIELD_DURATION = Duration.ofSeconds(1);
   private static final Duration WINDOW_TIMEOUT = Duration.ofSeconds(5);
 
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final DiskReserve diskReserve;
   private final StoreCounters counters;
   private final Semaphore window = new Semaphore(WINDOW_BYTES, true);
   private volatile Deadline yieldDeadline = Deadline.after(Duration.ZERO);
 
-  public Uploader(Quorum quorum, DiskReserve diskReserve, StoreCounters counters) {
-    this.quorum = quorum;
+  public Uploader(LogClient logClient, DiskReserve diskReserve, StoreCounters counters) {
+    this.logClient = logClient;
     this.diskReserve = diskReserve;
     this.counters = counters;
   }
@@ -123,7 +123,7 @@ public final class Uploader {
    * wrong id never becomes visible. Not thread-safe.
    */
   final class Staging implements Consumer<StoredObject> {
-    private final Deque<CompletableFuture<Quorum.Outcome>> proposals = new ArrayDeque<>();
+    private final Deque<CompletableFuture<LogClient.Outcome>> proposals = new ArrayDeque<>();
     private List<StoredObject> objects = new ArrayList<>();
     private int sizeBytes;
     private Deadline pacingDeadline = Deadline.after(Duration.ZERO);
@@ -143,7 +143,7 @@ public final class Uploader {
       if (sizeBytes > maxRemainderBytes) {
         proposeObjects();
       }
-      proposals.forEach(proposal -> Quorum.awaitApplied(proposal, Quorum.COMMIT_TIMEOUT));
+      proposals.forEach(proposal -> LogClient.awaitApplied(proposal, LogClient.COMMIT_TIMEOUT));
       return objects;
     }
 
@@ -172,7 +172,7 @@ public final class Uploader {
     private void proposeObjects() {
       paceEntry();
       while (!proposals.isEmpty() && proposals.getFirst().isDone()) {
-        Quorum.awaitApplied(proposals.removeFirst(), Duration.ZERO);
+        LogClient.awaitApplied(proposals.removeFirst(), Duration.ZERO);
       }
       diskReserve.checkFreeSpace();
       int entryBytes = yieldDeadline.isExpired() ? sizeBytes : computeYieldingCharge();
@@ -181,9 +181,10 @@ public final class Uploader {
             "uploads have filled the log's window for timeout=" + WINDOW_TIMEOUT);
       }
       proposals.add(
-          quorum
+          logClient
               .proposeEntry(
-                  new LogEntry.Upload(quorum.readTime().toInstant().toEpochMilli(), objects), null)
+                  new StoreCommand.Upload(logClient.readTime().toInstant().toEpochMilli(), objects),
+                  null)
               .whenComplete((_, _) -> window.release(entryBytes)));
       objects = new ArrayList<>();
       sizeBytes = 0;

@@ -67,7 +67,7 @@ final class BatchPipeline {
   }
 
   /** {@code advance} is the entry of {@code proposal}, and expects {@link #getTip}. */
-  void startBatch(long index, LogEntry.Advance advance, Proposal proposal) {
+  void startBatch(long index, StoreCommand.Advance advance, Proposal proposal) {
     Tip oldTip = getTip();
     List<Step> steps = decodeSteps(oldTip, advance);
     // An earlier batch may hold a page of a file list, and the backlog's size must be current.
@@ -77,7 +77,8 @@ final class BatchPipeline {
     List<Step> indexedSteps = new ArrayList<>();
     List<HistoryBacklog.Item> deferredItems = new ArrayList<>();
     for (Step step : steps) {
-      if (step.stagedEdit() != null && storage.getBacklog().hasRoomFor(deferredItems.size() + 1)) {
+      if (step.stagedEdit() != null
+          && storage.getBacklog().hasCapacityFor(deferredItems.size() + 1)) {
         deferredItems.add(
             new HistoryBacklog.Item(
                 step.tip().sequence(), step.parent().root(), step.tip().root()));
@@ -109,7 +110,7 @@ final class BatchPipeline {
           counters.batches.increment();
           counters.changesets.add(steps.size());
           visibility.applyTip(tip);
-          proposal.getOutcome().complete(Quorum.Outcome.APPLIED);
+          proposal.getOutcome().complete(LogClient.Outcome.APPLIED);
           if (!deferredItems.isEmpty()) {
             storage.startIndexing();
           }
@@ -177,9 +178,9 @@ final class BatchPipeline {
     }
   }
 
-  private static List<Step> decodeSteps(Tip oldTip, LogEntry.Advance advance) {
+  private static List<Step> decodeSteps(Tip oldTip, StoreCommand.Advance advance) {
     List<Step> steps = new ArrayList<>();
-    for (LogEntry.Land land : advance.lands()) {
+    for (StoreCommand.Land land : advance.lands()) {
       for (int index = 0; index < land.changesets().size(); index++) {
         StoredObject object = land.changesets().get(index);
         Tip parent = steps.isEmpty() ? oldTip : steps.getLast().tip();
@@ -204,9 +205,9 @@ final class BatchPipeline {
   /**
    * Each record follows those that it refers to, because a reader may see a prefix of the write.
    */
-  private void addLands(WriteBuffer buffer, long parentSequence, List<LogEntry.Land> lands) {
+  private void addLands(WriteBuffer buffer, long parentSequence, List<StoreCommand.Land> lands) {
     long sequence = parentSequence;
-    for (LogEntry.Land land : lands) {
+    for (StoreCommand.Land land : lands) {
       land.objects().forEach(object -> storage.getObjects().addObject(buffer, object));
       for (StoredObject changeset : land.changesets()) {
         storage.getObjects().addObject(buffer, changeset);

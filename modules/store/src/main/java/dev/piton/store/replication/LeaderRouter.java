@@ -16,19 +16,19 @@ import java.util.function.Supplier;
  */
 public final class LeaderRouter {
   private final String nodeId;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final Function<String, Repository> peers;
 
-  public LeaderRouter(String nodeId, Quorum quorum, Function<String, Repository> peers) {
+  public LeaderRouter(String nodeId, LogClient logClient, Function<String, Repository> peers) {
     this.nodeId = nodeId;
-    this.quorum = quorum;
+    this.logClient = logClient;
     this.peers = peers;
   }
 
   /** Runs a write that may be repeated, and repeats it during an election. */
   public <T> T routeRepeatable(
       Supplier<T> localWrite, Function<Repository, T> remoteWrite, Deadline deadline) {
-    Deadline retryDeadline = Deadline.after(Quorum.LEADER_TIMEOUT);
+    Deadline retryDeadline = Deadline.after(LogClient.LEADER_TIMEOUT);
     while (true) {
       try {
         String leaderId = awaitLeader(retryDeadline);
@@ -38,30 +38,30 @@ public final class LeaderRouter {
       } catch (PitonException e) {
         if (e.getCode() != ErrorCode.UNAVAILABLE
             || retryDeadline.isExpired()
-            || !quorum.isParticipating()) {
+            || !logClient.isParticipating()) {
           throw e;
         }
-        Deadline.after(Quorum.RETRY_INTERVAL).sleepUntilExpired();
+        Deadline.after(LogClient.RETRY_INTERVAL).sleepUntilExpired();
       }
     }
   }
 
   /** Runs a write that consumes a stream, once and on the calling thread. */
   public <T> T routeOnce(Supplier<T> localWrite, Function<Repository, T> remoteWrite) {
-    String leaderId = awaitLeader(Deadline.after(Quorum.LEADER_TIMEOUT));
+    String leaderId = awaitLeader(Deadline.after(LogClient.LEADER_TIMEOUT));
     return leaderId.equals(nodeId) ? localWrite.get() : remoteWrite.apply(peers.apply(leaderId));
   }
 
   private String awaitLeader(Deadline deadline) {
-    while (!quorum.isLeader()) {
-      Optional<String> leaderId = quorum.getLeaderId().filter(id -> !id.equals(nodeId));
+    while (!logClient.isLeader()) {
+      Optional<String> leaderId = logClient.getLeaderId().filter(id -> !id.equals(nodeId));
       if (leaderId.isPresent()) {
         return leaderId.get();
       }
-      if (deadline.isExpired() || !quorum.isParticipating()) {
+      if (deadline.isExpired() || !logClient.isParticipating()) {
         throw PitonException.unavailable("store=" + nodeId + " knows no leader");
       }
-      Deadline.after(Quorum.RETRY_INTERVAL).sleepUntilExpired();
+      Deadline.after(LogClient.RETRY_INTERVAL).sleepUntilExpired();
     }
     return nodeId;
   }
@@ -71,7 +71,7 @@ public final class LeaderRouter {
     FutureTask<T> call = new FutureTask<>(() -> remoteWrite.apply(peers.apply(leaderId)));
     Thread.startVirtualThread(call);
     try {
-      if (!quorum.awaitUnderLeader(call, Optional.of(leaderId), deadline)) {
+      if (!logClient.awaitUnderLeader(call, Optional.of(leaderId), deadline)) {
         throw PitonException.unavailable("leader=" + leaderId + " did not answer");
       }
     } finally {

@@ -6,16 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes what the leader computed to its own state machine, and the outcome back. */
 final class Proposal {
-  private final LogEntry entry;
+  private final StoreCommand entry;
   private final @Nullable DerivedTrees trees;
-  private final CompletableFuture<Quorum.Outcome> outcome = new CompletableFuture<>();
+  private final CompletableFuture<LogClient.Outcome> outcome = new CompletableFuture<>();
 
-  Proposal(LogEntry entry, @Nullable DerivedTrees trees) {
+  Proposal(StoreCommand entry, @Nullable DerivedTrees trees) {
     this.entry = entry;
     this.trees = trees;
   }
 
-  LogEntry getEntry() {
+  StoreCommand getEntry() {
     return entry;
   }
 
@@ -24,7 +24,7 @@ final class Proposal {
   }
 
   /** The state machine completes it as soon as the entry is applied, ahead of the log's future. */
-  CompletableFuture<Quorum.Outcome> getOutcome() {
+  CompletableFuture<LogClient.Outcome> getOutcome() {
     return outcome;
   }
 }

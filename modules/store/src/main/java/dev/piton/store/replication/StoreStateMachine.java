@@ -117,11 +117,11 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     Proposal proposal =
         committed.attachment() instanceof Proposal own
             ? own
-            : new Proposal(LogEntry.decode(committed.data()), null);
-    boolean isRefused =
-        proposal.getEntry() instanceof LogEntry.Advance advance && landsAbandonedDraft(advance);
-    if (proposal.getEntry() instanceof LogEntry.Advance advance
-        && !isRefused
+            : new Proposal(StoreCommand.decode(committed.data()), null);
+    boolean isRejected =
+        proposal.getEntry() instanceof StoreCommand.Advance advance && landsAbandonedDraft(advance);
+    if (proposal.getEntry() instanceof StoreCommand.Advance advance
+        && !isRejected
         && !isInvalidated(advance)) {
       counters.compareAndSwaps.increment();
       if (advance.expectedTip().equals(batches.getTip().changeset())) {
@@ -131,19 +131,19 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     }
     batches.awaitBatches();
     WriteBuffer buffer = storage.createBuffer();
-    if (isRefused || isInvalidated(proposal.getEntry())) {
+    if (isRejected || isInvalidated(proposal.getEntry())) {
       storage.getMain().setAppliedIndex(buffer, committed.index());
       buffer.writeRecords();
-      proposal.getOutcome().complete(Quorum.Outcome.REFUSED);
+      proposal.getOutcome().complete(LogClient.Outcome.REJECTED);
       return;
     }
     switch (proposal.getEntry()) {
-      case LogEntry.Upload upload ->
+      case StoreCommand.Upload upload ->
           upload
               .objects()
               .forEach(
                   object -> storage.getObjects().addUpload(buffer, object, upload.timeMillis()));
-      case LogEntry.Draft draft -> {
+      case StoreCommand.Draft draft -> {
         addDraft(buffer, draft, proposal.getTrees());
         ChangesetId id = (ChangesetId) draft.changeset().id();
         storage.getReferences().addDraft(buffer, committed.index(), id);
@@ -161,7 +161,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
                           storage.getObjects().createReader(draft.objects())));
         }
       }
-      case LogEntry.UpdateDrafts(DraftUpdate update) -> {
+      case StoreCommand.UpdateDrafts(DraftUpdate update) -> {
         storage.getMain().recordDraftUpdate(buffer);
         storage
             .getDrafts()
@@ -170,29 +170,29 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
                 committed.index(),
                 writer -> writer.applyUpdate(update, storage.getObjects()));
       }
-      case LogEntry.Collect collect -> {
+      case StoreCommand.Collect collect -> {
         collect.uploads().forEach(id -> storage.getUploads().deleteUpload(buffer, id));
         storage.getUploads().setCollectionCount(buffer, collectionCount + 1);
       }
-      case LogEntry.SetVisibility(PolicyRecord policy) ->
+      case StoreCommand.SetVisibility(PolicyRecord policy) ->
           storage.getMain().setVisibilityPolicy(buffer, policy);
-      case LogEntry.Advance _ -> {} // Its expected tip is stale.
+      case StoreCommand.Advance _ -> {} // Its expected tip is stale.
     }
     storage.getMain().setAppliedIndex(buffer, committed.index());
     buffer.writeRecords();
-    if (proposal.getEntry() instanceof LogEntry.Collect) {
+    if (proposal.getEntry() instanceof StoreCommand.Collect) {
       collectionCount = storage.getUploads().readCollectionCount();
     }
-    if (proposal.getEntry() instanceof LogEntry.SetVisibility(PolicyRecord policy)) {
+    if (proposal.getEntry() instanceof StoreCommand.SetVisibility(PolicyRecord policy)) {
       visibility.applyPolicy(policy, getTips().getTip());
     }
-    if (!(proposal.getEntry() instanceof LogEntry.Advance)) {
-      proposal.getOutcome().complete(Quorum.Outcome.APPLIED);
+    if (!(proposal.getEntry() instanceof StoreCommand.Advance)) {
+      proposal.getOutcome().complete(LogClient.Outcome.APPLIED);
     }
   }
 
   /** No batch in flight can abandon a draft, so the answer does not depend on their progress. */
-  private boolean landsAbandonedDraft(LogEntry.Advance advance) {
+  private boolean landsAbandonedDraft(StoreCommand.Advance advance) {
     return advance.lands().stream()
         .flatMap(land -> land.changesets().stream())
         .map(changeset -> Changeset.decode(changeset).description().draft())
@@ -203,20 +203,20 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
    * Returns true for a write prepared before an applied collection, for the reverse, and for a
    * policy whose version is taken.
    */
-  private boolean isInvalidated(LogEntry entry) {
+  private boolean isInvalidated(StoreCommand entry) {
     return switch (entry) {
-      case LogEntry.Upload upload -> !storage.getUploads().hasAllChunks(upload.objects());
-      case LogEntry.Draft draft -> draft.collectionCount() != collectionCount;
-      case LogEntry.Advance advance -> advance.collectionCount() != collectionCount;
-      case LogEntry.Collect collect -> collect.expectedIndex() != getAppliedIndex();
-      case LogEntry.UpdateDrafts _ -> false;
-      case LogEntry.SetVisibility(PolicyRecord policy) ->
+      case StoreCommand.Upload upload -> !storage.getUploads().hasAllChunks(upload.objects());
+      case StoreCommand.Draft draft -> draft.collectionCount() != collectionCount;
+      case StoreCommand.Advance advance -> advance.collectionCount() != collectionCount;
+      case StoreCommand.Collect collect -> collect.expectedIndex() != getAppliedIndex();
+      case StoreCommand.UpdateDrafts _ -> false;
+      case StoreCommand.SetVisibility(PolicyRecord policy) ->
           !policy.isSuccessorOf(visibility.getScheduler().getAppliedPolicy());
     };
   }
 
   private void addDraft(
-      WriteBuffer buffer, LogEntry.Draft draft, @Nullable DerivedTrees leaderTrees) {
+      WriteBuffer buffer, StoreCommand.Draft draft, @Nullable DerivedTrees leaderTrees) {
     DerivedTrees trees = leaderTrees != null ? leaderTrees : new DerivedTrees(storage);
     if (leaderTrees == null && !draft.hasStagedTrees()) {
       Changeset changeset = Changeset.decode(draft.changeset());

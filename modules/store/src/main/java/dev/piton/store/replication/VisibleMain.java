@@ -41,19 +41,19 @@ public final class VisibleMain implements AutoCloseable {
   private final MainTable main;
   private final Visibility visibility;
   private final VisibilityScheduler scheduler;
-  private final Quorum quorum;
+  private final LogClient logClient;
   private final LeaderRouter router;
   private final long startSequence;
   private final List<Thread> threads;
 
   public VisibleMain(
-      Storage storage, StoreStateMachine machine, Quorum quorum, LeaderRouter router) {
+      Storage storage, StoreStateMachine machine, LogClient logClient, LeaderRouter router) {
     main = storage.getMain();
     visibility = machine.getVisibility();
     scheduler = visibility.getScheduler();
-    this.quorum = quorum;
+    this.logClient = logClient;
     this.router = router;
-    startSequence = quorum.getTip().sequence();
+    startSequence = logClient.getTip().sequence();
     threads =
         List.of(
             startLoop("piton-visibility-policy", this::replicatePolicy),
@@ -63,8 +63,8 @@ public final class VisibleMain implements AutoCloseable {
   /** Reads main linearizably. Everything that was committed before the call is applied here. */
   public TipBundle readMain(@Nullable Horizon horizon) {
     try {
-      if (!visibility.isScheduled() || !quorum.isLeader()) {
-        quorum.awaitReadIndex();
+      if (!visibility.isScheduled() || !logClient.isLeader()) {
+        logClient.awaitReadIndex();
         if (!visibility.isScheduled()) {
           return TipBundle.of(getTip());
         }
@@ -72,7 +72,7 @@ public final class VisibleMain implements AutoCloseable {
       return router.routeRepeatable(
           () -> readAsLeader(horizon),
           leader -> leader.readMain(MainRequest.TIP_ONLY.withHorizon(horizon)),
-          Deadline.after(Quorum.LEADER_TIMEOUT));
+          Deadline.after(LogClient.LEADER_TIMEOUT));
     } catch (PitonException e) {
       Tip known = getTip();
       throw new MainUnavailableException(
@@ -84,7 +84,7 @@ public final class VisibleMain implements AutoCloseable {
 
   private TipBundle readAsLeader(@Nullable Horizon horizon) {
     VisibilityScheduler.Read read = scheduler.beginRead();
-    quorum.awaitReadIndex();
+    logClient.awaitReadIndex();
     if (read != null) {
       scheduler.findResponseNanos(read, horizon).ifPresent(VisibleMain::sleepUntil);
       Schedule schedule = scheduler.finishRead(read);
@@ -115,7 +115,7 @@ public final class VisibleMain implements AutoCloseable {
   /** Returns once the applied {@code sequence} may be shown. */
   public void awaitVisible(long sequence) {
     if (getTip().sequence() < sequence
-        && awaitTip(sequence - 1, Deadline.after(Quorum.LEADER_TIMEOUT)).sequence() < sequence) {
+        && awaitTip(sequence - 1, Deadline.after(LogClient.LEADER_TIMEOUT)).sequence() < sequence) {
       throw PitonException.unavailable("no leader confirmed the requested state of main");
     }
   }
@@ -149,14 +149,14 @@ public final class VisibleMain implements AutoCloseable {
    * UNAVAILABLE if the leadership ends first.
    */
   public void awaitAcknowledgeable(long sequence) {
-    Deadline deadline = Deadline.after(Quorum.LEADER_TIMEOUT);
+    Deadline deadline = Deadline.after(LogClient.LEADER_TIMEOUT);
     while (visibility.isScheduled()) {
       OptionalLong nanos = scheduler.findAcknowledgementNanos(sequence);
       if (nanos.isPresent()) {
         sleepUntil(nanos.getAsLong());
         return;
       }
-      if (!quorum.isLeader() || deadline.isExpired()) {
+      if (!logClient.isLeader() || deadline.isExpired()) {
         throw PitonException.unavailable("the leader changed before the write became visible");
       }
       Deadline.after(SCHEDULE_RETRY_INTERVAL).sleepUntilExpired();
@@ -173,16 +173,16 @@ public final class VisibleMain implements AutoCloseable {
 
   private void replicatePolicy() {
     // Read first: in a later term, another leader's schedule may not have expired yet.
-    OptionalLong term = quorum.getLeaderTerm();
+    OptionalLong term = logClient.getLeaderTerm();
     PolicyRecord proposal = scheduler.findProposal();
-    if (proposal == null || !quorum.listOutdatedVoters().isEmpty()) {
-      Deadline.after(visibility.isScheduled() ? Quorum.RETRY_INTERVAL : IDLE_INTERVAL)
+    if (proposal == null || !logClient.listOutdatedVoters().isEmpty()) {
+      Deadline.after(visibility.isScheduled() ? LogClient.RETRY_INTERVAL : IDLE_INTERVAL)
           .sleepUntilExpired();
       return;
     }
-    Quorum.awaitApplied(
-        quorum.proposeEntry(term, new LogEntry.SetVisibility(proposal), null),
-        Quorum.COMMIT_TIMEOUT);
+    LogClient.awaitApplied(
+        logClient.proposeEntry(term, new StoreCommand.SetVisibility(proposal), null),
+        LogClient.COMMIT_TIMEOUT);
     LOG.info("regions with local reads: {}", proposal.policy().minRoundTripNanos().keySet());
   }
 
@@ -197,7 +197,7 @@ public final class VisibleMain implements AutoCloseable {
         visibility.getAppliedTips().awaitTip(visibleSequence, Deadline.after(IDLE_INTERVAL));
     if (applied.sequence() > visibleSequence) {
       Tip confirmed = readMain(null).tip();
-      Tip current = quorum.getTip();
+      Tip current = logClient.getTip();
       visibility.publishVisibleTip(
           confirmed.sequence() <= current.sequence() ? confirmed : current);
     }
@@ -212,7 +212,7 @@ public final class VisibleMain implements AutoCloseable {
               step.run();
             } catch (PitonException _) {
               // There is no leader, which requests and the status report.
-              LockSupport.parkNanos(Quorum.RETRY_INTERVAL.toNanos());
+              LockSupport.parkNanos(LogClient.RETRY_INTERVAL.toNanos());
             }
           }
         });

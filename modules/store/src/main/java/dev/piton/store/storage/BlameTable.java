@@ -1,9 +1,9 @@
 package dev.piton.store.storage;
 
-import dev.piton.history.blame.BlameStorage;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.blame.BlameStorage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

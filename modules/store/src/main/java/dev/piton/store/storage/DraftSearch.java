@@ -7,7 +7,6 @@ import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
-import dev.piton.history.read.LogEntries;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -16,6 +15,7 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
+import dev.piton.query.read.LogEntries;
 import dev.piton.store.storage.DraftIndex.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,9 +41,9 @@ public final class DraftSearch {
   private static final int PATH_POSTING_COUNT = 2048;
 
   /** An answer ends with the entry that reaches this size on the heap. */
-  private static final int TARGET_ANSWER_BYTES = 1 << 20;
+  private static final int TARGET_RESPONSE_BYTES = 1 << 20;
 
-  private static final int MAX_SMALL_ANSWER_BYTES = 8 << 10;
+  private static final int MAX_SMALL_RESPONSE_BYTES = 8 << 10;
 
   /** Successive calls have non-increasing arguments. */
   private interface NumberSet {
@@ -55,7 +55,7 @@ public final class DraftSearch {
   private final DraftIndex index;
   private final ObjectTable objects;
   private long stepCount;
-  private long answerBytes;
+  private long responseBytes;
 
   public DraftSearch(Storage storage) {
     database = storage.getDatabase();
@@ -122,8 +122,8 @@ public final class DraftSearch {
       Changeset draft = objects.readChangeset(row.id());
       if (query.paths().isEmpty() || touchesAny(draft, query.paths())) {
         if (query.mode() != DraftEvents.Mode.BULK
-            && answerBytes + LogEntries.getTextBytes(draft.description().message())
-                > MAX_SMALL_ANSWER_BYTES) {
+            && responseBytes + LogEntries.getTextBytes(draft.description().message())
+                > MAX_SMALL_RESPONSE_BYTES) {
           break;
         }
         events.add(new DraftEvents.Event(event.id(), createEntry(row, draft, event.state())));
@@ -134,7 +134,7 @@ public final class DraftSearch {
   }
 
   private boolean isExhausted() {
-    return stepCount >= MAX_STEP_COUNT || answerBytes >= TARGET_ANSWER_BYTES;
+    return stepCount >= MAX_STEP_COUNT || responseBytes >= TARGET_RESPONSE_BYTES;
   }
 
   /** A cursor is the first draft that the previous page did not examine. */
@@ -205,7 +205,7 @@ public final class DraftSearch {
             objects.readText(description.message()),
             state,
             state == DraftState.LANDED ? row.landedAs() : null);
-    answerBytes += entry.estimateHeapBytes();
+    responseBytes += entry.estimateHeapBytes();
     return entry;
   }
 

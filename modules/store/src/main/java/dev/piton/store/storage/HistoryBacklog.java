@@ -65,7 +65,7 @@ public final class HistoryBacklog {
   }
 
   /** A changeset that exceeds the capacity must be indexed before main moves. */
-  public boolean hasRoomFor(int itemCount) {
+  public boolean hasCapacityFor(int itemCount) {
     return state.items().size() + itemCount <= MAX_CHANGESET_COUNT;
   }
 

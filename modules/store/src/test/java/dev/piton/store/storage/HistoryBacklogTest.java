@@ -40,7 +40,7 @@ class HistoryBacklogTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void answersAreEqualBeforeAndAfterIndexingRestartAndSnapshot(long seed) throws IOException {
+  void resultsAreEqualBeforeAndAfterIndexingRestartAndSnapshot(long seed) throws IOException {
     try (Storage expected = openStorage("expected")) {
       List<Tip> tips = new ArrayList<>(List.of(Tip.GENESIS));
       try (Storage actual = openStorage("actual")) {
@@ -50,17 +50,17 @@ class HistoryBacklogTest {
           appendChangeset(actual, tips.getLast(), files, tips.size() % 2 == 0);
           tips.add(appendChangeset(expected, tips.getLast(), files, false));
         }
-        assertSameAnswers(actual, expected, tips);
+        assertSameResults(actual, expected, tips);
         actual.saveSnapshot(directory.resolve("snapshot"));
       }
       try (Storage restarted = openStorage("actual")) {
         assertThat(countItems(restarted)).isEqualTo(CHANGESET_COUNT / 2);
-        assertSameAnswers(restarted, expected, tips);
+        assertSameResults(restarted, expected, tips);
         restarted.getHistory().indexBacklog();
         assertThat(countItems(restarted)).isZero();
-        assertSameAnswers(restarted, expected, tips);
+        assertSameResults(restarted, expected, tips);
         restarted.loadSnapshot(directory.resolve("snapshot"));
-        assertSameAnswers(restarted, expected, tips);
+        assertSameResults(restarted, expected, tips);
       }
     }
   }
@@ -126,7 +126,7 @@ class HistoryBacklogTest {
     return new Tip((ChangesetId) changeset.id(), sequence, root);
   }
 
-  private static void assertSameAnswers(Storage actual, Storage expected, List<Tip> tips) {
+  private static void assertSameResults(Storage actual, Storage expected, List<Tip> tips) {
     for (Tip tip : tips) {
       for (long after = 0; after < tip.sequence(); after++) {
         assertThat(actual.getHistory().findConflicts(PATHS, after, tip))

@@ -12,8 +12,8 @@ import dev.piton.consensus.Voter;
 import dev.piton.consensus.transport.AddressBook;
 import dev.piton.io.FileOperations;
 import dev.piton.model.Digest;
-import dev.piton.server.StoreRestorer;
 import dev.piton.server.backup.BackupDirectory;
+import dev.piton.server.store.StoreRestorer;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
@@ -44,7 +44,7 @@ import tools.jackson.databind.JsonNode;
  *   <li>{@code snapshot}: a data directory without a database: a Raft snapshot, and the log after
  *       it
  *   <li>{@code responses.json}: the responses that each of those must give
- *   <li>{@code workspaces}: see {@link WorkspaceFixture}
+ *   <li>{@code workspaces}: see {@link StoredWorkspaceFixture}
  *   <li>{@code review}, since 0.2.0: see {@link ReviewFixture}
  *   <li>{@code deployment}: see {@link DeploymentFixture}
  * </ul>
@@ -88,7 +88,7 @@ final class FormatFixture {
     ReviewFixture.writeDrafts(cluster, cluster.getApi(store), directory.resolve("review"));
     writeChanges(cluster.getApi(store)).writeTo(directory.resolve("responses.json"));
     cluster.createCommand("backup", directory.resolve("backup")).runSuccessfully();
-    WorkspaceFixture.writeWorkspaces(cluster, directory.resolve("workspaces"));
+    StoredWorkspaceFixture.writeWorkspaces(cluster, directory.resolve("workspaces"));
     DeploymentFixture.writeDeployment(cluster, directory.resolve("deployment"));
     cluster.stopNode(store, Signal.KILL);
     Files.move(store.dataDirectory(), directory.resolve("data"));

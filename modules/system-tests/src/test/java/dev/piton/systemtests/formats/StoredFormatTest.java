@@ -49,7 +49,7 @@ class StoredFormatTest {
     assertServesFixture(
         createClusterWithData("data"),
         api -> {
-          WorkspaceFixture.assertResumed(
+          StoredWorkspaceFixture.assertResumed(
               directory.resolve("workspaces"),
               workspace -> createClientCommand(api, "land").inDirectory(workspace),
               api);

@@ -37,7 +37,7 @@ class BlameCasesTest {
         .runSuccessfully();
     cluster.createCommand("import", source, "--branch", "main").runSuccessfully();
 
-    try (GitHistory git = new GitHistory(source, cluster.allocatePath());
+    try (GitHistoryFixture git = new GitHistoryFixture(source, cluster.allocatePath());
         PitonClient client =
             PitonClient.connect(cluster.getFirstHost().url().toString(), cluster.getToken())) {
       assertThat(BlameComparison.compareFiles(git, client, 4, new Random(1)))

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Revision;
 import dev.piton.api.query.Queries;
-import dev.piton.history.text.Lines;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.text.Lines;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,8 +35,8 @@ final class BlameComparison {
 
   private BlameComparison() {}
 
-  static Result compareFiles(GitHistory git, Queries queries, int fileCount, Random random) {
-    List<Map.Entry<String, GitHistory.Entry>> files =
+  static Result compareFiles(GitHistoryFixture git, Queries queries, int fileCount, Random random) {
+    List<Map.Entry<String, GitHistoryFixture.Entry>> files =
         new ArrayList<>(git.listFiles("HEAD").entrySet());
     Collections.shuffle(files, random);
     List<String> paths =
@@ -65,7 +65,7 @@ final class BlameComparison {
     return content.length <= Limits.MAX_BLAME_BYTES && !Lines.isBinary(content);
   }
 
-  private static FileResult compareFile(GitHistory git, Queries queries, String path) {
+  private static FileResult compareFile(GitHistoryFixture git, Queries queries, String path) {
     List<Origin> expected = readGitBlame(git, path);
     List<Long> actual = new ArrayList<>();
     queries
@@ -91,7 +91,7 @@ final class BlameComparison {
     return new FileResult(actual.size(), differing.length, note);
   }
 
-  private static List<Origin> readGitBlame(GitHistory git, String path) {
+  private static List<Origin> readGitBlame(GitHistoryFixture git, String path) {
     List<Origin> origins = new ArrayList<>();
     String commit = null;
     String originPath = "";

@@ -46,14 +46,14 @@ class GitComparisonTest {
 
   @AutoClose private final TestCluster cluster = TestCluster.startSmall();
   @AutoClose private final HttpTransport transport = new HttpTransport(null);
-  @AutoClose private final GitHistory git;
+  @AutoClose private final GitHistoryFixture git;
   private final PitonClient client =
       new PitonClient(
           ClientOptions.of(cluster.getFirstHost().url().toString(), cluster.getToken()), transport);
 
   GitComparisonTest() throws IOException {
     git =
-        new GitHistory(
+        new GitHistoryFixture(
             Path.of(requireNonNull(System.getenv(DIRECTORY_VARIABLE))), cluster.allocatePath());
     cluster
         .createCommand(

@@ -61,12 +61,12 @@ final class MergeComparison {
 
   record Result(Replay replay, Outcome outcome, String detail) {}
 
-  private final GitHistory git;
+  private final GitHistoryFixture git;
   private final Repository repository;
   private final Queries queries;
   private final Caller caller;
 
-  MergeComparison(GitHistory git, Repository repository, Queries queries, Caller caller) {
+  MergeComparison(GitHistoryFixture git, Repository repository, Queries queries, Caller caller) {
     this.git = git;
     this.repository = repository;
     this.queries = queries;
@@ -120,7 +120,7 @@ final class MergeComparison {
   private Optional<Result> compareReplay(Replay replay) {
     String base = git.getCommit(replay.base);
     String onto = git.getCommit(replay.onto);
-    Map<String, Optional<GitHistory.Entry>> change = git.diffTrees(base, replay.theirs);
+    Map<String, Optional<GitHistoryFixture.Entry>> change = git.diffTrees(base, replay.theirs);
     if (change.isEmpty() || change.size() > MAX_FILE_COUNT) {
       return Optional.empty();
     }
@@ -129,7 +129,7 @@ final class MergeComparison {
                 "merge-tree", "-z", "--name-only", "--merge-base=" + base, onto, replay.theirs)
             .run();
     assertThat(merge.exitCode()).as(merge.stderr()).isIn(0, 1);
-    List<String> output = GitHistory.splitFields(merge.getStdout());
+    List<String> output = GitHistoryFixture.splitFields(merge.getStdout());
     boolean isClean = merge.exitCode() == 0;
     Map<String, String> actual;
     try {
@@ -149,7 +149,7 @@ final class MergeComparison {
               .toList();
       return Optional.of(new Result(replay, Outcome.ONLY_GIT_CONFLICTS, messages.toString()));
     }
-    Map<String, Optional<GitHistory.Entry>> merged = git.diffTrees(onto, output.getFirst());
+    Map<String, Optional<GitHistoryFixture.Entry>> merged = git.diffTrees(onto, output.getFirst());
     Map<String, String> expected = new TreeMap<>();
     merged.forEach(
         (path, entry) -> expected.put(path, entry.map(git::describeEntry).orElse("deleted")));
@@ -168,7 +168,7 @@ final class MergeComparison {
 
   /** Returns the files of the new draft. */
   private Map<String, String> runReplay(
-      Replay replay, Map<String, Optional<GitHistory.Entry>> change) {
+      Replay replay, Map<String, Optional<GitHistoryFixture.Entry>> change) {
     ChangesetId base = repository.resolveSequence(replay.base);
     Revision onto = new Revision.Sequence(replay.onto);
     Map<String, String> files = new TreeMap<>();
@@ -197,7 +197,7 @@ final class MergeComparison {
   }
 
   private ChangesetId createDraft(
-      ChangesetId base, Map<String, Optional<GitHistory.Entry>> change) {
+      ChangesetId base, Map<String, Optional<GitHistoryFixture.Entry>> change) {
     List<FileEdit> edits = new ArrayList<>();
     change.forEach((path, entry) ->
         edits.add(
@@ -205,7 +205,7 @@ final class MergeComparison {
     return repository.createDraft(caller, Change.of(base, AUTHOR, "Replay", edits));
   }
 
-  private FileEdit createWrite(String path, GitHistory.Entry entry) {
+  private FileEdit createWrite(String path, GitHistoryFixture.Entry entry) {
     FileEdit.Content content =
         entry.mode() == FileMode.SUBMODULE
             ? new FileEdit.Submodule(new GitCommitId(entry.id()))

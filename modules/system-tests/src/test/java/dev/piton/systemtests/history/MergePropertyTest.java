@@ -104,12 +104,12 @@ class MergePropertyTest {
       draft = FIXTURE.createDraft(draft, previous, step);
       previous = step;
     }
-    JsonNode answer = FIXTURE.postRebase(Map.of("draft", draft));
+    JsonNode response = FIXTURE.postRebase(Map.of("draft", draft));
     Set<String> conflictPaths = new TreeSet<>();
-    if (answer.has("error")) {
-      assertThat(answer.at("/error/code").asString()).as("%s", answer).isEqualTo("conflict");
+    if (response.has("error")) {
+      assertThat(response.at("/error/code").asString()).as("%s", response).isEqualTo("conflict");
       List<Map<String, Object>> resolutions = new ArrayList<>();
-      for (JsonNode conflict : answer.at("/error/conflicts")) {
+      for (JsonNode conflict : response.at("/error/conflicts")) {
         String path = conflict.get("path").asString();
         conflictPaths.add(path);
         JsonNode merged = conflict.get("merged");
@@ -122,11 +122,12 @@ class MergePropertyTest {
                     "content",
                     MergeFixture.removeMarkers(FIXTURE.readBlob(merged.asString()))));
       }
-      String onto = answer.at("/error/onto").asString();
-      answer = FIXTURE.postRebase(Map.of("draft", draft, "onto", onto, "resolutions", resolutions));
+      String onto = response.at("/error/onto").asString();
+      response =
+          FIXTURE.postRebase(Map.of("draft", draft, "onto", onto, "resolutions", resolutions));
     }
-    assertThat(answer.has("changeset")).as("%s", answer).isTrue();
-    FIXTURE.landDraft(answer.get("changeset").asString());
+    assertThat(response.has("changeset")).as("%s", response).isTrue();
+    FIXTURE.landDraft(response.get("changeset").asString());
     return conflictPaths;
   }
 

@@ -28,11 +28,11 @@ final class SpeedComparison {
   private static final int DIFF_DISTANCE = 1000;
   private static final int GREP_FILE_COUNT = 500;
 
-  private final GitHistory git;
+  private final GitHistoryFixture git;
   private final Queries queries;
   private final List<String> report = new ArrayList<>();
 
-  SpeedComparison(GitHistory git, Queries queries) {
+  SpeedComparison(GitHistoryFixture git, Queries queries) {
     this.git = git;
     this.queries = queries;
   }

@@ -99,7 +99,7 @@ class CallerFidelityTest {
   void signalStopsTheWorkAndLeavesNoFiles(Signal signal, String daemonSetting, int expectedExitCode)
       throws IOException {
     Path parent = Files.createDirectory(directory.getPath().resolve("parent"));
-    try (SilentServer server = new SilentServer();
+    try (UnresponsiveServer server = new UnresponsiveServer();
         RunningCommand command =
             createScript("exec \"$0\" checkout parent/out", daemonSetting)
                 .withVariable("PITON_URL", server.getUrl())
@@ -118,11 +118,11 @@ class CallerFidelityTest {
 
   @ParameterizedTest
   @CsvSource({"cat src/a.txt, 4", "land -m Edit, 5"})
-  void daemonThatDiesGivesTheExitCodeOfAnUnansweredCommand(String arguments, int expectedExitCode)
-      throws IOException {
+  void daemonThatDiesGivesTheExitCodeOfACommandWithoutResponse(
+      String arguments, int expectedExitCode) throws IOException {
     createScript("\"$0\" checkout out src && echo edit >out/src/a.txt", "on").runSuccessfully();
     assumeFalse(directory.findDaemons().isEmpty(), "no C compiler");
-    try (SilentServer server = new SilentServer();
+    try (UnresponsiveServer server = new UnresponsiveServer();
         RunningCommand command =
             createScript("cd out; \"$0\" " + arguments, "on")
                 .withVariable("PITON_URL", server.getUrl())

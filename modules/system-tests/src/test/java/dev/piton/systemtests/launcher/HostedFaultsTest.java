@@ -80,7 +80,7 @@ class HostedFaultsTest {
   }
 
   @Test
-  void stateThatExpandsInMemoryIsRefused() throws IOException {
+  void stateThatExpandsInMemoryIsRejected() throws IOException {
     createScript("\"$0\" checkout out small; touch out/untracked").runSuccessfully();
     List<RepositoryPath> deepPaths =
         IntStream.range(0, 40)
@@ -103,7 +103,7 @@ class HostedFaultsTest {
   /** The job's only reply is the report of a deferred failure, with a name that is not UTF-8. */
   @ParameterizedTest
   @ValueSource(ints = {5 << 20, 23 << 20})
-  void oversizedReplyIsRefused(int replyBytes) throws IOException {
+  void oversizedReplyIsRejected(int replyBytes) throws IOException {
     byte[] request = "0\0\0\0\0/\0out\0/out\0checkout\0out\0".getBytes(UTF_8);
     int hasParentFlag = 4;
     ByteBuffer body =
@@ -122,7 +122,7 @@ class HostedFaultsTest {
   }
 
   @Test
-  void workspaceThatIsTooLargeIsRefusedBeforeItChanges() {
+  void workspaceThatIsTooLargeIsRejectedBeforeItChanges() {
     createScript("\"$0\" checkout out many small --rev $OLD").runSuccessfully();
     CommandResult result = createScript("\"$0\" checkout out many small --rev $NEW").run();
     assertThat(result.assertExitCode(1).stderr()).contains("too large for the host cache");
@@ -170,7 +170,7 @@ class HostedFaultsTest {
   }
 
   @Test
-  void directoryThatIsNotNamedInUtf8IsRefusedAsInAJvm() {
+  void directoryThatIsNotNamedInUtf8IsRejectedAsInAJvm() {
     for (String program : List.of("\"$0\"", "PITON_DAEMON=off \"$1\"")) {
       CommandResult result = createScript(program + " checkout $'\\xff' small").run();
       assertThat(result.assertExitCode(1).stderr()).contains("is not named in UTF-8");

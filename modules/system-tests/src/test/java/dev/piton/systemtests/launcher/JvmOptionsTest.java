@@ -39,7 +39,7 @@ class JvmOptionsTest {
   }
 
   @Test
-  void nodeRefusesTheOptionsOfAnotherRole() throws IOException {
+  void nodeRejectsTheOptionsOfAnotherRole() throws IOException {
     CommandResult result =
         TestCommand.of(
                 Distribution.getExecutable(),

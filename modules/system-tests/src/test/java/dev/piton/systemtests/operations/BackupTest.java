@@ -108,7 +108,7 @@ class BackupTest {
           .isGreaterThan(api.getJson("/v1/drafts").get("after").asLong());
       assertThat(restoredApi.getJson("/v1/status").get("epoch"))
           .isNotEqualTo(api.getJson("/v1/status").get("epoch"));
-      assertRefused(
+      assertRejected(
           CLUSTER
               .createCommand("backup", backup)
               .withVariable("PITON_URL", restoredApi.url())
@@ -116,7 +116,7 @@ class BackupTest {
           "holds a backup of epoch=");
       restored.kill();
       Path configFile = restored.getNode("store-0").configFile();
-      assertRefused(
+      assertRejected(
           CLUSTER.createCommand("restore", backup, "--config", configFile), "never replaces data");
     } finally {
       restored.kill();
@@ -191,7 +191,7 @@ class BackupTest {
   }
 
   @Test
-  void refusesADamagedOrIncompleteBackupUntilTheNextBackupRepairsIt() throws IOException {
+  void rejectsADamagedOrIncompleteBackupUntilTheNextBackupRepairsIt() throws IOException {
     CLUSTER.getApi().landFiles("text", Map.of("damaged", "1"));
     Path backup = CLUSTER.allocatePath();
     runBackup(backup, CLUSTER.getFirstHost());
@@ -199,20 +199,20 @@ class BackupTest {
     TestCommand restore = CLUSTER.createCommand("restore", backup, "--cluster", directory);
 
     flipBit(findLargestFile(backup));
-    assertRefused(restore, "is damaged");
+    assertRejected(restore, "is damaged");
     runBackup(backup, CLUSTER.getFirstHost());
     CLUSTER.createCommand("backup", "--verify", backup).runSuccessfully();
     Files.delete(findLargestFile(backup));
-    assertRefused(restore, "is missing");
+    assertRejected(restore, "is missing");
     flipBit(backup.resolve("manifest"));
-    assertRefused(restore, "checksum does not match");
+    assertRejected(restore, "checksum does not match");
     Files.delete(backup.resolve("manifest"));
-    assertRefused(restore, "has no manifest");
+    assertRejected(restore, "has no manifest");
     assertThat(directory).doesNotExist();
   }
 
   @Test
-  void refusesATokenWithoutTheAdminScopeAndAnInvalidBody() {
+  void rejectsATokenWithoutTheAdminScopeAndAnInvalidBody() {
     String token =
         CLUSTER
             .createCommand(
@@ -221,7 +221,7 @@ class BackupTest {
             .getStdout()
             .strip();
     for (TestNode node : List.of(CLUSTER.getFirstHost(), CLUSTER.findLeader())) {
-      assertRefused(
+      assertRejected(
           CLUSTER
               .createCommand("backup", CLUSTER.allocatePath())
               .withVariable("PITON_URL", node.url())
@@ -265,7 +265,7 @@ class BackupTest {
         .parseJson();
   }
 
-  private static void assertRefused(TestCommand command, String expectedMessage) {
+  private static void assertRejected(TestCommand command, String expectedMessage) {
     CommandResult result = command.run();
     assertThat(result.stderr()).contains(expectedMessage);
     assertThat(result.exitCode()).isNotZero();

@@ -35,7 +35,7 @@ class ClusterCommandsTest {
   }
 
   @Test
-  void upRefusesAnotherShape() {
+  void upRejectsAnotherShape() {
     CommandResult result =
         CLUSTER.createCommand("cluster", "up", CLUSTER.getDirectory(), "--stores", 7).run();
     assertThat(result.assertExitCode(2).stderr()).contains("omit the options");

@@ -33,20 +33,20 @@ class DamagedBackupTest {
       cluster.waitUntilReady(store);
 
       damageLargestBlobFile(store);
-      assertRefused(cluster, store, backup, "is damaged");
+      assertRejected(cluster, store, backup, "is damaged");
 
       cluster.stopNode(store, Signal.KILL);
       FileOperations.deleteRecursively(store.dataDirectory());
       cluster.startNode(store);
       cluster.waitUntilReady(store);
-      assertRefused(cluster, store, backup, "main lacks changeset=");
+      assertRejected(cluster, store, backup, "main lacks changeset=");
 
       assertThat(backup.resolve("manifest")).hasContent(manifest);
       cluster.createCommand("backup", "--verify", backup).runSuccessfully();
     }
   }
 
-  private static void assertRefused(
+  private static void assertRejected(
       TestCluster cluster, TestNode store, Path backup, String expectedMessage) {
     CommandResult result =
         cluster.createCommand("backup", backup).withVariable("PITON_URL", store.url()).run();

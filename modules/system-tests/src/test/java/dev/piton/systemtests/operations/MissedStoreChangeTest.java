@@ -13,7 +13,7 @@ import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.NodeConfig;
 import dev.piton.io.FileOperations;
 import dev.piton.model.Changeset;
-import dev.piton.server.Membership.Operation;
+import dev.piton.server.store.Membership.Operation;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;

@@ -98,7 +98,7 @@ class StoreMembershipTest {
   }
 
   @Test
-  void refusesRemovalThatLeavesNoHealthyMajority() throws Exception {
+  void rejectsRemovalThatLeavesNoHealthyMajority() throws Exception {
     startNodes("store-0", "store-1", "store-2", "central-0");
     changeMembership("handover", "store-0");
     cluster.killNode("store-2");

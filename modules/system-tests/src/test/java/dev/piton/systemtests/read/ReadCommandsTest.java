@@ -84,7 +84,7 @@ class ReadCommandsTest {
   }
 
   @Test
-  void answersOfSeveralPagesAreComplete() {
+  void resultsOfSeveralPagesAreComplete() {
     assertThat(runText("ls", "-r", "wide").lines().distinct().count()).isEqualTo(WIDE_FILE_COUNT);
     JsonNode changeset = runJson("show", "--rev", 3);
     assertThat(changeset.get("files").size()).isEqualTo(WIDE_FILE_COUNT);

@@ -34,7 +34,7 @@ class UsageErrorsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"log", "grep x", "diff --from 0"})
-  void refusesMorePathsThanAUrlHolds(String command) {
+  void rejectsMorePathsThanAUrlHolds(String command) {
     Object[] arguments =
         Stream.concat(
                 Stream.of(command.split(" ")),

@@ -46,7 +46,7 @@ final class CheckedLoad implements AutoCloseable {
   }
 
   /** Repeats a request while the node is down or refuses it, and returns its 200. */
-  static HttpResponse<byte[]> sendUntilAnswered(
+  static HttpResponse<byte[]> sendUntilSettled(
       HttpApi api, String method, String target, byte[] body) {
     return Polling.waitForValue(
         "an answer to " + method + " " + target,
@@ -55,10 +55,10 @@ final class CheckedLoad implements AutoCloseable {
   }
 
   /** Lands {@code change}, repeating it under its key, and returns the changeset id. */
-  static String landUntilAnswered(HttpApi api, Map<String, Object> change) {
+  static String landUntilSettled(HttpApi api, Map<String, Object> change) {
     byte[] body = JsonMapper.shared().writeValueAsBytes(change);
-    byte[] answer = sendUntilAnswered(api, "POST", "/v1/land", body).body();
-    return JsonMapper.shared().readTree(answer).get("changeset").asString();
+    byte[] result = sendUntilSettled(api, "POST", "/v1/land", body).body();
+    return JsonMapper.shared().readTree(result).get("changeset").asString();
   }
 
   private static Optional<HttpResponse<byte[]>> sendOnce(
@@ -94,7 +94,7 @@ final class CheckedLoad implements AutoCloseable {
   private void landNextVersion() {
     List<?> files = List.of(Map.of("path", "load", "content", "" + changesets.size()));
     changesets.add(
-        landUntilAnswered(cluster.getApi(), Changes.createChange(changesets.getLast(), files)));
+        landUntilSettled(cluster.getApi(), Changes.createChange(changesets.getLast(), files)));
   }
 
   private void checkRead(TestNode node) {
@@ -130,7 +130,7 @@ final class CheckedLoad implements AutoCloseable {
       for (int version = changesets.size() - 1; version >= 0; version -= stride) {
         String target = TARGET + "&rev=" + changesets.get(version);
         assertThat(
-                parseVersion(sendUntilAnswered(cluster.getApi(store), "GET", target, new byte[0])))
+                parseVersion(sendUntilSettled(cluster.getApi(store), "GET", target, new byte[0])))
             .isEqualTo(version);
       }
     }

@@ -26,7 +26,7 @@ class ClockSkewTest {
       Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1");
 
   @Test
-  void leaderWhoseClockPassesTheTokenExpiryKeepsAnsweringAndHandsOver() throws IOException {
+  void leaderWhoseClockPassesTheTokenExpiryKeepsServingAndHandsOver() throws IOException {
     assumeTrue(Files.exists(LIBRARY), "libfaketime is not installed");
     try (TestCluster cluster = TestCluster.startSmall()) {
       TestNode store = cluster.getNodes("store").getFirst();
@@ -71,7 +71,7 @@ class ClockSkewTest {
       while (skewedStore.getJson("/v1/status").get("leader").asBoolean()) {
         assertThat(System.nanoTime() - deadlineNanos).as("timeout of the handover").isNegative();
         List<?> files = List.of(Map.of("path", "file", "content", tip));
-        tip = CheckedLoad.landUntilAnswered(host, Changes.createChange(tip, files));
+        tip = CheckedLoad.landUntilSettled(host, Changes.createChange(tip, files));
       }
 
       cluster.waitForLogMessage(store, "disagrees with a majority of the stores; handing");

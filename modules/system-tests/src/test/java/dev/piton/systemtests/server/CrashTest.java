@@ -51,9 +51,9 @@ class CrashTest {
       Map<String, Object> change =
           Changes.createChange(base, files.stream().map(CrashTest::toInlineEntry).toList());
 
-      killLeaderDuring(() -> CheckedLoad.landUntilAnswered(api, change));
+      killLeaderDuring(() -> CheckedLoad.landUntilSettled(api, change));
 
-      String changeset = CheckedLoad.landUntilAnswered(api, change);
+      String changeset = CheckedLoad.landUntilSettled(api, change);
       assertThat(api.getJson("/v1/show?rev=" + changeset).get("file_count").asInt())
           .isEqualTo(files.size());
       for (TestNode store : CLUSTER.getNodes("store")) {

@@ -67,7 +67,7 @@ class DeepPathTest {
   }
 
   @Test
-  void hostAnswersTheLargestFetchOfDeepPaths() {
+  void hostServesTheLargestFetchOfDeepPaths() {
     List<RepositoryPath> paths =
         IntStream.range(0, 4090)
             .mapToObj(index -> RepositoryPath.of(index + "/d".repeat(2045)))

@@ -36,14 +36,14 @@ class FailedWritebackTest {
           var _ =
               api.startRequest("POST", "/v1/land", JsonMapper.shared().writeValueAsBytes(change));
         } else {
-          CheckedLoad.landUntilAnswered(api, change);
+          CheckedLoad.landUntilSettled(api, change);
           cluster.stopNode(store, Signal.TERM); // Flushes the database.
         }
         Polling.waitUntil(
             "an exit after a failed sync",
             () -> disk.countEvents("fail") > failureCount && !cluster.isRunning(store));
         faultyStore.restart(Signal.KILL);
-        CheckedLoad.landUntilAnswered(api, change);
+        CheckedLoad.landUntilSettled(api, change);
       }
       String tip = api.readTip();
 

@@ -87,8 +87,8 @@ class LargeContentTest {
           changes.stream()
               .<Callable<String>>map(files -> () -> landUntilAdmitted(base, files))
               .toList();
-      for (Future<String> answer : executor.invokeAll(lands)) {
-        assertThat(answer.get()).contains("\"sequence\"");
+      for (Future<String> result : executor.invokeAll(lands)) {
+        assertThat(result.get()).contains("\"sequence\"");
       }
     }
     assertThat(reader.getJson("/v1/list?path=text").at("/entries/0/size").asLong())
@@ -111,10 +111,10 @@ class LargeContentTest {
     byte[] body = JsonMapper.shared().writeValueAsBytes(Changes.createChange(base, files));
     for (int attempt = 1; ; attempt++) {
       HttpResponse<byte[]> response = writer.sendRequest("POST", "/v1/land", body);
-      String answer = new String(response.body(), UTF_8);
+      String result = new String(response.body(), UTF_8);
       if (attempt == 10
-          || (response.statusCode() != 429 && !answer.contains("\"landed\":\"unknown\""))) {
-        return answer;
+          || (response.statusCode() != 429 && !result.contains("\"landed\":\"unknown\""))) {
+        return result;
       }
     }
   }

@@ -70,7 +70,7 @@ class OverloadTest {
   }
 
   @Test
-  void floodIsRefusedExplicitlyAndAnotherSubjectIsServed() {
+  void floodIsRejectedExplicitlyAndAnotherSubjectIsServed() {
     String token =
         CLUSTER
             .createCommand("token", "issue", CLUSTER.getDirectory(), "--subject", "other")
@@ -78,12 +78,12 @@ class OverloadTest {
             .getStdout()
             .strip();
     HttpApi other = new HttpApi(host.url(), token);
-    Map<String, Integer> answerCounts = new ConcurrentHashMap<>();
+    Map<String, Integer> responseCounts = new ConcurrentHashMap<>();
     AtomicBoolean isFlooding = new AtomicBoolean(true);
     Runnable client =
         () -> {
           while (isFlooding.get()) {
-            answerCounts.merge(sendAndDiscard("/v1/archive?path=medium"), 1, Integer::sum);
+            responseCounts.merge(sendAndDiscard("/v1/archive?path=medium"), 1, Integer::sum);
           }
         };
     List<CompletableFuture<Void>> clients =
@@ -96,14 +96,14 @@ class OverloadTest {
           () -> {
             assertThat(other.sendRequest("GET", SMALL_ARCHIVE, NO_BODY).statusCode())
                 .isEqualTo(200);
-            return answerCounts.getOrDefault("429", 0) > 1500;
+            return responseCounts.getOrDefault("429", 0) > 1500;
           });
     } finally {
       isFlooding.set(false);
     }
     clients.forEach(CompletableFuture::join);
 
-    assertThat(answerCounts).containsOnlyKeys("200", "429");
+    assertThat(responseCounts).containsOnlyKeys("200", "429");
   }
 
   @Test

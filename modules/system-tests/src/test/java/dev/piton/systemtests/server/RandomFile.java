@@ -23,15 +23,15 @@ record RandomFile(String path, int sizeBytes) {
 
   void uploadAndLand(HttpApi api, String base) {
     String id = computeId();
-    CheckedLoad.sendUntilAnswered(api, "PUT", "/v1/blobs/" + id, createContent());
-    CheckedLoad.landUntilAnswered(
+    CheckedLoad.sendUntilSettled(api, "PUT", "/v1/blobs/" + id, createContent());
+    CheckedLoad.landUntilSettled(
         api, Changes.createChange(base, List.of(Map.of("path", path, "blob", id))));
   }
 
   /** Checks the first complete answer of {@code api}. */
   void assertServedBy(HttpApi api) {
     byte[] actual =
-        CheckedLoad.sendUntilAnswered(api, "GET", "/v1/file?path=" + path, new byte[0]).body();
+        CheckedLoad.sendUntilSettled(api, "GET", "/v1/file?path=" + path, new byte[0]).body();
     assertThat(Arrays.mismatch(actual, createContent()))
         .as("the first wrong byte of path=%s from %s", path, api.url())
         .isEqualTo(-1);

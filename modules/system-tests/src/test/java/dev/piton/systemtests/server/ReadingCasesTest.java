@@ -41,14 +41,15 @@ class ReadingCasesTest {
     String target = "/v1/file?path=lagging/file";
     assertThat(reader.sendRequest("GET", target, new byte[0]).statusCode()).isEqualTo(404);
     Signal.STOP.sendTo(CLUSTER.getProcess(region));
-    CompletableFuture<HttpResponse<byte[]>> answer;
+    CompletableFuture<HttpResponse<byte[]>> response;
     try {
       writer.landFiles("add", Map.of("lagging/file", "content"));
-      answer = CompletableFuture.supplyAsync(() -> reader.sendRequest("GET", target, new byte[0]));
+      response =
+          CompletableFuture.supplyAsync(() -> reader.sendRequest("GET", target, new byte[0]));
     } finally {
       Signal.CONT.sendTo(CLUSTER.getProcess(region));
     }
-    assertThat(answer.join().body()).asString(UTF_8).isEqualTo("content");
+    assertThat(response.join().body()).asString(UTF_8).isEqualTo("content");
   }
 
   @Test

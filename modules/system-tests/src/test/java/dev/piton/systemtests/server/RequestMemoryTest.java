@@ -127,7 +127,7 @@ class RequestMemoryTest {
   }
 
   @Test
-  void blamesOfManyRangesAreAnswered() throws IOException {
+  void blamesOfManyRangesAreServed() throws IOException {
     for (int index = 0; index < 30; index++) {
       sendText(
           "GET /v1/blame?path=blamed HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n\r\n"
@@ -143,7 +143,7 @@ class RequestMemoryTest {
   }
 
   @Test
-  void historyQueryOfMillionsOfPathsIsRefused() {
+  void historyQueryOfMillionsOfPathsIsRejected() {
     // The version, the count 2^21 as a varint, and that many paths "a".
     byte[] body = ("\1\0\0\0\1" + "\1a".repeat(1 << 21)).getBytes(UTF_8);
     body[1] = body[2] = body[3] = (byte) 0x80;
@@ -160,7 +160,8 @@ class RequestMemoryTest {
   private void sendConcurrently(String target, int requestCount) {
     List<CompletableFuture<Integer>> statuses =
         Stream.generate(() ->
-                host.startRequest("GET", target, NO_BODY).thenApply(answer -> answer.statusCode()))
+                host.startRequest("GET", target, NO_BODY)
+                    .thenApply(response -> response.statusCode()))
             .limit(requestCount)
             .toList();
     checkSmallReadsAreServed();

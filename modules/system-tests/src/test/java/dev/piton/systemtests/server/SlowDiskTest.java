@@ -52,7 +52,7 @@ class SlowDiskTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, FILE_COUNT})
-  void leaderWithHungReadsHandsOverAndAnswersHealthChecks(int coldReadCount) throws Exception {
+  void leaderWithHungReadsHandsOverAndServesHealthChecks(int coldReadCount) throws Exception {
     String directory = "store" + coldReadCount;
     List<String> targets = landFiles(directory);
     TestNode store = CLUSTER.getNodes("store").getLast();
@@ -75,7 +75,7 @@ class SlowDiskTest {
       disk.setMode(Mode.HEALTHY);
     }
     CLUSTER.waitUntilReady(store);
-    assertThat(CheckedLoad.sendUntilAnswered(api, "GET", targets.getFirst(), NO_BODY).body())
+    assertThat(CheckedLoad.sendUntilSettled(api, "GET", targets.getFirst(), NO_BODY).body())
         .asString(UTF_8)
         .isEqualTo(createContent(directory, 0));
   }
@@ -134,14 +134,14 @@ class SlowDiskTest {
             files.entrySet().stream()
                 .map(file -> Map.of("path", file.getKey(), "content", file.getValue()))
                 .toList());
-    String revision = CheckedLoad.landUntilAnswered(CLUSTER.getApi(), change);
+    String revision = CheckedLoad.landUntilSettled(CLUSTER.getApi(), change);
     return IntStream.range(0, FILE_COUNT)
         .mapToObj(index -> "/v1/file?rev=" + revision + "&path=" + directory + "/" + index)
         .toList();
   }
 
   private static String readTip() {
-    CheckedLoad.sendUntilAnswered(CLUSTER.getApi(), "GET", "/v1/main", NO_BODY);
+    CheckedLoad.sendUntilSettled(CLUSTER.getApi(), "GET", "/v1/main", NO_BODY);
     return CLUSTER.getApi().readTip();
   }
 

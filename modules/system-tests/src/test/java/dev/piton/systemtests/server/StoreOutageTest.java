@@ -23,7 +23,7 @@ class StoreOutageTest {
   private static final byte[] NO_BODY = {};
 
   @Test
-  void servesKnownIdsAndRefusesTheRestExplicitly() {
+  void servesKnownIdsAndRejectsTheRestExplicitly() {
     try (TestCluster cluster = TestCluster.start("--regions", 1, "--hosts", 2)) {
       HttpApi warmHost = cluster.getApi();
       HttpApi coldHost = cluster.getApi(cluster.getNodes("host").getLast());
@@ -47,10 +47,10 @@ class StoreOutageTest {
                       "/v1/archive?rev=" + (index % 2 == 0 ? "main" : "%064x".formatted(index)),
                       NO_BODY))
               .toList();
-      var main = startRefusedRequest(coldHost, "GET", "/v1/main", NO_BODY);
-      var miss = startRefusedRequest(coldHost, "GET", "/v1/blobs/" + "1".repeat(64), NO_BODY);
+      var main = startRejectedRequest(coldHost, "GET", "/v1/main", NO_BODY);
+      var miss = startRejectedRequest(coldHost, "GET", "/v1/blobs/" + "1".repeat(64), NO_BODY);
       var land =
-          startRefusedRequest(
+          startRejectedRequest(
               coldHost, "POST", "/v1/land", JsonMapper.shared().writeValueAsBytes(change));
       Polling.waitUntil("the flood", () -> coldHost.readMetric("idle_requests") > 300);
       assertThat(coldHost.sendRequest("GET", "/v1/archive?rev=" + tip, NO_BODY).statusCode())
@@ -69,7 +69,7 @@ class StoreOutageTest {
   }
 
   /** Returns the error of a request that must get a 503 within 10 seconds. */
-  private static CompletableFuture<JsonNode> startRefusedRequest(
+  private static CompletableFuture<JsonNode> startRejectedRequest(
       HttpApi api, String method, String target, byte[] body) {
     return CompletableFuture.supplyAsync(
         () -> {

@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 class SimulatorTest extends SimulatorTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"sdk", "container"})
-  void answersAbsentPathsConflictsAndInvalidMerges(String preferredMode) throws IOException {
+  void reportsAbsentPathsConflictsAndInvalidMerges(String preferredMode) throws IOException {
     String jobMode =
         preferredMode.equals("container") && !JobContainerTest.canCreateNamespaces()
             ? "process"

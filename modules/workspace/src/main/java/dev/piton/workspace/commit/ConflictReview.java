@@ -2,14 +2,14 @@ package dev.piton.workspace.commit;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
-import dev.piton.history.merge.ConflictMarkers;
-import dev.piton.history.merge.PathValues;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
+import dev.piton.query.merge.ConflictMarkers;
+import dev.piton.query.merge.PathValues;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;

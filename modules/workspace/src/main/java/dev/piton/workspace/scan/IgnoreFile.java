@@ -2,7 +2,7 @@ package dev.piton.workspace.scan;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.piton.history.glob.GitPattern;
+import dev.piton.query.glob.GitPattern;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

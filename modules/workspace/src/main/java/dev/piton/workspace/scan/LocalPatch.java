@@ -2,12 +2,12 @@ package dev.piton.workspace.scan;
 
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
-import dev.piton.history.patch.PatchFile;
-import dev.piton.history.patch.PatchWriter;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
+import dev.piton.query.patch.PatchFile;
+import dev.piton.query.patch.PatchWriter;
 import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
-import dev.piton.history.merge.RenameDetector;
-import dev.piton.history.read.BlobPrefetcher;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
+import dev.piton.query.merge.RenameDetector;
+import dev.piton.query.read.BlobPrefetcher;
 import dev.piton.workspace.state.FileVersion;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
 import dev.piton.api.query.Queries;
-import dev.piton.history.RepositoryQueries;
+import dev.piton.query.RepositoryQueries;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;

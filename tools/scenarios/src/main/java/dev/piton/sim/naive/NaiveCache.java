@@ -28,7 +28,7 @@ final class NaiveCache {
 
   /** As {@link Repository#fetch}. */
   void fetch(List<Want> wants, Consumer<StoredObject> sink) {
-    Walker.answerFetch(wants, this::readObject, Tree::decode, sink);
+    Walker.serveFetch(wants, this::readObject, Tree::decode, sink);
   }
 
   /** Returns the number of upstream requests so far, each for one object. */

@@ -12,7 +12,7 @@ import java.time.Duration;
 public final class ElectionTimeout {
   private static final int FREE_POINT_COUNT = 3;
   private static final int MAX_POINT_COUNT = 8;
-  private static final int TIMEOUTS_PER_QUIET_PERIOD = 10;
+  private static final int TIMEOUTS_PER_STABLE_PERIOD = 10;
 
   /** A leader that nobody hears steps down after two timeouts, and is replaced after a third. */
   private static final int MAX_FACTOR = 3;
@@ -38,7 +38,7 @@ public final class ElectionTimeout {
       pointCount = lastTerm < 0 ? 0 : Math.min(points + 1, MAX_POINT_COUNT);
       lastTerm = term;
       lastChangeNanos = nowNanos;
-    } else if (nowNanos - lastChangeNanos > TIMEOUTS_PER_QUIET_PERIOD * baseTimeout.toNanos()) {
+    } else if (nowNanos - lastChangeNanos > TIMEOUTS_PER_STABLE_PERIOD * baseTimeout.toNanos()) {
       pointCount = Math.max(points - 1, 0);
       lastChangeNanos = nowNanos;
     }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.consensus.storage.StoredEntry;
 import java.util.List;
 import java.util.Set;
@@ -58,8 +58,8 @@ public final class VoteRules {
       return request;
     }
     StoredEntry joint = configurations.get(configurations.size() - 2);
-    Membership before = requireNonNull(joint.findMembership());
-    Membership after = requireNonNull(configurations.getLast().findMembership());
+    RaftConfiguration before = requireNonNull(joint.findMembership());
+    RaftConfiguration after = requireNonNull(configurations.getLast().findMembership());
     LogPosition position = LogPosition.max(getCandidatePosition(request), lastPosition);
     return before.oldVoterIds().contains(nodeId)
             && !after.getAllVoterIds().contains(nodeId)

@@ -7,7 +7,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.piton.consensus.jraft.TestLogs;
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.Membership;
+import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.consensus.storage.StoredEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,11 +41,12 @@ class VoteRulesTest {
 
   @Test
   void removedVoterWaivesOnlyEntriesAfterJointConfiguration() {
-    var joint = new Membership(List.of("outsider"), List.of("outsider", "voter"));
+    var joint = new RaftConfiguration(List.of("outsider"), List.of("outsider", "voter"));
     List<StoredEntry> log =
         List.of(
             TestLogs.createConfiguration(10, joint),
-            TestLogs.createConfiguration(11, new Membership(List.of("outsider"), List.of())));
+            TestLogs.createConfiguration(
+                11, new RaftConfiguration(List.of("outsider"), List.of())));
     LogPosition last = log.getLast().getPosition();
     RequestVoteRequest atJoint = createRequest(false, 10).toBuilder().setLastLogTerm(1).build();
     RequestVoteRequest beforeJoint = atJoint.toBuilder().setLastLogIndex(9).build();

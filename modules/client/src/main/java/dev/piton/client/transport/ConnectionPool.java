@@ -1,0 +1,151 @@
+package dev.piton.client.transport;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.eclipse.jetty.client.Destination;
+import org.eclipse.jetty.client.HttpClient;
+import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.client.Result;
+
+/** The connections of one {@link Call.Lane} to one node. Thread-safe. */
+public final class ConnectionPool {
+  static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Jetty keeps one connection pool per distinct tag. */
+  private record PoolTag(ConnectionPool pool, long generation) {}
+
+  private final HttpClient client;
+  private final Function<String, Request> requestFactory;
+  private long generationCount;
+  private volatile PoolTag currentTag = new PoolTag(this, 0);
+  private volatile long resetNanos = System.nanoTime();
+  private volatile long lastDataNanos = resetNanos;
+  private volatile long lastProbeNanos = resetNanos;
+  private volatile long lastHandshakeNanos = resetNanos;
+  private long lastReconnectNanos = resetNanos;
+
+  /** {@code requestFactory} takes the path and the encoded query. */
+  ConnectionPool(HttpClient client, Function<String, Request> requestFactory) {
+    this.client = client;
+    this.requestFactory = requestFactory;
+  }
+
+  Request createRequest(String target) {
+    return requestFactory.apply(target).tag(currentTag);
+  }
+
+  void recordData() {
+    lastDataNanos = System.nanoTime();
+  }
+
+  /** Records that the node accepted a TCP connection, whose TLS handshake starts now. */
+  static void recordHandshake(Destination destination) {
+    if (destination.getOrigin().getTag() instanceof PoolTag tag) {
+      tag.pool().lastHandshakeNanos = System.nanoTime();
+    }
+  }
+
+  /** Returns the time since the node last sent part of a response here. */
+  long getIdleNanos() {
+    return System.nanoTime() - lastDataNanos;
+  }
+
+  /** Probes if there has been neither data nor a probe for {@code intervalNanos}. */
+  void probeIfIdle(long intervalNanos) {
+    if (getIdleNanos() > intervalNanos && System.nanoTime() - lastProbeNanos > intervalNanos) {
+      sendProbe(_ -> {});
+    }
+  }
+
+  void sendProbe(Consumer<Result> listener) {
+    lastProbeNanos = System.nanoTime();
+    createProbe(currentTag).onResponseBegin(_ -> recordData()).send(listener::accept);
+  }
+
+  /**
+   * Probes on a new connection, at most once in {@code intervalNanos}. It replaces the current one
+   * if that has stayed idle meanwhile: after a partition, TCP's retransmission backoff keeps an old
+   * connection idle for up to as long again. Calls on the replaced connection fail, and are
+   * retried.
+   */
+  public synchronized void reconnect(long intervalNanos, Runnable onReplaced) {
+    long startNanos = System.nanoTime();
+    if (startNanos - lastReconnectNanos < intervalNanos || isAwaitingHandshake(startNanos)) {
+      return;
+    }
+    lastReconnectNanos = startNanos;
+    PoolTag tag = new PoolTag(this, ++generationCount);
+    // A request begins after the TLS handshake, which shows that the node responds. The probe's
+    // response would take another round trip.
+    CompletableFuture<Boolean> connection = new CompletableFuture<>();
+    var _ =
+        connection.thenAcceptAsync(
+            isConnected -> {
+              PoolTag unused = isConnected ? replaceIfIdle(tag, startNanos) : tag;
+              closePools(unused::equals);
+              if (!unused.equals(tag)) {
+                onReplaced.run();
+              }
+            },
+            client.getExecutor());
+    createProbe(tag)
+        .onRequestBegin(_ -> connection.complete(true))
+        .send(_ -> connection.complete(false));
+  }
+
+  /**
+   * A node that accepts TCP connections is reachable. If it is slow, as after a restart, each
+   * further handshake takes the CPU that it needs to finish the first, and to elect a leader.
+   */
+  private boolean isAwaitingHandshake(long nowNanos) {
+    return lastHandshakeNanos - lastDataNanos > 0
+        && nowNanos - lastHandshakeNanos < PROBE_TIMEOUT.toNanos();
+  }
+
+  /** Returns the tag that is not current afterwards. */
+  private synchronized PoolTag replaceIfIdle(PoolTag candidate, long sinceNanos) {
+    if (lastDataNanos - sinceNanos >= 0) {
+      return candidate;
+    }
+    PoolTag replaced = currentTag;
+    currentTag = candidate;
+    recordData();
+    return replaced;
+  }
+
+  /**
+   * Closes connections that no longer respond. Those that never answered get longer: when a whole
+   * fleet starts, handshakes queue, and starting them again only lengthens that queue.
+   */
+  void closeIdleConnections() {
+    long ageNanos = System.nanoTime() - resetNanos;
+    if (lastDataNanos - resetNanos > 0 || ageNanos > HANDSHAKE_TIMEOUT.toNanos()) {
+      resetNanos = System.nanoTime();
+      closeConnections();
+    }
+  }
+
+  void closeConnections() {
+    closePools(tag -> tag.pool().equals(this));
+  }
+
+  private Request createProbe(PoolTag tag) {
+    return requestFactory
+        .apply("/healthz")
+        .tag(tag)
+        .timeout(PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void closePools(Predicate<PoolTag> filter) {
+    client.getDestinations().stream()
+        .filter(destination ->
+            destination.getOrigin().getTag() instanceof PoolTag tag && filter.test(tag))
+        .forEach(client::removeDestination);
+  }
+}

@@ -1,4 +1,0 @@
-package dev.piton.history.text;
-
-/** Replaces a half-open range of old lines with a half-open range of new lines. */
-public record Edit(int oldStart, int oldEnd, int newStart, int newEnd) {}

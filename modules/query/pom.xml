@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.piton</groupId>
+    <artifactId>piton-parent</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>piton-query</artifactId>
+  <description>Blame, text diff, grep, three-way merge, rebase and revert on top of a Repository.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.piton</groupId>
+      <artifactId>piton-testing</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

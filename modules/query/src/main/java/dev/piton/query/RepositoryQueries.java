@@ -1,0 +1,147 @@
+package dev.piton.query;
+
+import dev.piton.api.BlameRanges;
+import dev.piton.api.Caller;
+import dev.piton.api.FileEdit;
+import dev.piton.api.MainRequest;
+import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
+import dev.piton.api.Revision;
+import dev.piton.api.query.BlameResult;
+import dev.piton.api.query.DiffPage;
+import dev.piton.api.query.DraftPathsPage;
+import dev.piton.api.query.GrepPage;
+import dev.piton.api.query.ListPage;
+import dev.piton.api.query.LogOptions;
+import dev.piton.api.query.LogPage;
+import dev.piton.api.query.PageRequest;
+import dev.piton.api.query.Queries;
+import dev.piton.api.query.ShowPage;
+import dev.piton.api.query.WatchListener;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.query.merge.DraftRewriter;
+import dev.piton.query.read.Snapshot;
+import dev.piton.query.watch.WatchService;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers {@link Queries} from the primitives of a repository. A node has one instance, which its
+ * watchers share. Each call's memory is bounded; the caller bounds the number of calls.
+ */
+public final class RepositoryQueries implements Queries {
+  private final Repository repository;
+  private final TreeQueries trees;
+  private final ChangesetQueries changesets;
+  private final LogQueries logs;
+  private final WatchService watches;
+  private final DraftRewriter drafts;
+  private final DraftPaths draftPaths;
+
+  /** Cursors are valid within {@code epoch} only. */
+  public RepositoryQueries(Repository repository, String epoch) {
+    this.repository = repository;
+    trees = new TreeQueries(repository, epoch);
+    changesets = new ChangesetQueries(repository, epoch);
+    logs = new LogQueries(repository, trees, epoch);
+    watches = new WatchService(repository);
+    drafts = new DraftRewriter(repository);
+    draftPaths = new DraftPaths(repository, epoch);
+  }
+
+  @Override
+  public ListPage listFiles(
+      Revision revision, RepositoryPath path, boolean isRecursive, PageRequest page) {
+    return trees.listFiles(revision, path, isRecursive, page);
+  }
+
+  @Override
+  public ShowPage showChangeset(Revision revision, PageRequest page) {
+    return changesets.showChangeset(revision, page);
+  }
+
+  @Override
+  public LogPage readLog(
+      Revision revision, List<RepositoryPath> paths, LogOptions options, PageRequest page) {
+    return logs.readLog(revision, selectPaths(paths), options, page);
+  }
+
+  @Override
+  public DraftPathsPage listDraftPaths(ChangesetId draft, PageRequest page) {
+    return draftPaths.listPaths(draft, page);
+  }
+
+  @Override
+  public BlameResult blameFile(Revision revision, RepositoryPath path) {
+    Snapshot snapshot = Snapshot.resolveRevision(repository, revision, MainRequest.ofBlame(path));
+    BlameRanges ranges = repository.readBlame(snapshot.changeset(), path).ranges();
+    RequestContext.getCurrent().holdMemory(ranges.estimateHeapBytes());
+    return BlameResult.of(snapshot.changeset(), snapshot.sequence(), ranges);
+  }
+
+  @Override
+  public DiffPage diffFiles(
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      PageRequest page) {
+    return trees.diffFiles(from, to, selectPaths(paths), findsRenames, page);
+  }
+
+  @Override
+  public void writePatch(
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      OutputStream output)
+      throws IOException {
+    trees.writePatch(from, to, selectPaths(paths), findsRenames, output);
+  }
+
+  @Override
+  public GrepPage grepFiles(
+      Revision revision,
+      List<RepositoryPath> paths,
+      List<RepositoryPath> excludedPaths,
+      String pattern,
+      PageRequest page) {
+    return trees.grepFiles(revision, selectPaths(paths), excludedPaths, pattern, page);
+  }
+
+  @Override
+  public void watchChangesets(
+      long afterSequence, List<RepositoryPath> paths, WatchListener listener) {
+    watches.watchChangesets(afterSequence, selectPaths(paths), listener);
+  }
+
+  @Override
+  public ChangesetId rebaseDraft(
+      Caller caller, ChangesetId draft, Revision onto, List<FileEdit> resolutions) {
+    caller.checkCanWrite();
+    if (!resolutions.isEmpty()) {
+      Queries.checkPinned(onto);
+    }
+    return drafts.rebaseDraft(
+        caller, draft, Snapshot.resolveRevision(repository, onto), resolutions);
+  }
+
+  @Override
+  public ChangesetId revertChangeset(
+      Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
+    caller.checkCanWrite();
+    return drafts.revertChangeset(
+        caller,
+        changeset,
+        Snapshot.resolveRevision(repository, onto),
+        author == null ? caller.subject() : author);
+  }
+
+  private static List<RepositoryPath> selectPaths(List<RepositoryPath> paths) {
+    return paths.isEmpty() ? List.of(RepositoryPath.ROOT) : paths;
+  }
+}

@@ -1,0 +1,181 @@
+package dev.piton.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.MainRequest;
+import dev.piton.api.PrefetchedTrees;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
+import dev.piton.api.query.DiffPage;
+import dev.piton.api.query.GrepPage;
+import dev.piton.api.query.ListPage;
+import dev.piton.api.query.PageRequest;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff.Difference;
+import dev.piton.query.CursorCodec.Cursor;
+import dev.piton.query.grep.GrepScan;
+import dev.piton.query.grep.LinePattern;
+import dev.piton.query.patch.DiffRenames;
+import dev.piton.query.patch.FilePair;
+import dev.piton.query.patch.PatchWriter;
+import dev.piton.query.read.Snapshot;
+import dev.piton.query.read.TreeScanner;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The paged queries that read trees: list, diff and grep. Thread-safe. */
+final class TreeQueries {
+  private record DiffPosition(ChangesetId from, RepositoryPath after) {}
+
+  private final Repository repository;
+  private final CursorCodec<RepositoryPath> listCursors;
+  private final CursorCodec<DiffPosition> diffCursors;
+  private final CursorCodec<GrepScan.Position> grepCursors;
+
+  TreeQueries(Repository repository, String epoch) {
+    this.repository = repository;
+    listCursors = CursorCodec.ofPaths("list", epoch);
+    diffCursors =
+        new CursorCodec<>(
+            "diff",
+            epoch,
+            (position, encoder) ->
+                encoder.writeDigest(position.from.digest()).writePath(position.after),
+            decoder -> new DiffPosition(decoder.readChangesetId(), decoder.readPath()));
+    grepCursors =
+        new CursorCodec<>("grep", epoch, GrepScan.Position::writeTo, GrepScan.Position::readFrom);
+  }
+
+  ListPage listFiles(
+      Revision revision, RepositoryPath path, boolean isRecursive, PageRequest page) {
+    Cursor<RepositoryPath> cursor = listCursors.decodeCursor(page);
+    Snapshot snapshot = resolveSnapshot(revision, cursor, List.of(path));
+    RepositoryPath after = cursor == null ? RepositoryPath.ROOT : cursor.position();
+    TreeScanner.Page files =
+        TreeScanner.listRoot(repository, snapshot.root(), List.of(path), after, isRecursive)
+            .readPage(page.limit());
+    // Only the root can be an empty directory.
+    if (files.differences().isEmpty() && cursor == null && !path.isRoot()) {
+      throw PrefetchedTrees.createAbsentPathError(snapshot.changeset(), path);
+    }
+    List<ListPage.Entry> entries =
+        files.differences().stream()
+            .map(file -> ListPage.Entry.of(file.path(), requireNonNull(file.newValue())))
+            .toList();
+    String next =
+        files.hasMore()
+            ? listCursors.encodeCursor(snapshot.changeset(), entries.getLast().path())
+            : null;
+    return new ListPage(snapshot.changeset(), snapshot.sequence(), entries, next);
+  }
+
+  DiffPage diffFiles(
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      PageRequest page) {
+    Cursor<DiffPosition> cursor = diffCursors.decodeCursor(page);
+    Snapshot newSnapshot = resolveSnapshot(to, cursor, paths);
+    Snapshot oldSnapshot =
+        cursor != null
+            ? Snapshot.readSnapshot(repository, cursor.position().from)
+            : resolveOldSide(from, to, newSnapshot);
+    RepositoryPath after = cursor == null ? RepositoryPath.ROOT : cursor.position().after;
+    TreeScanner.Page differences =
+        TreeScanner.compareRevisions(repository, oldSnapshot, newSnapshot, paths, after)
+            .readPage(page.limit());
+    List<Difference> pageDifferences = differences.differences();
+    List<DiffPage.File> files =
+        findRenames(oldSnapshot, newSnapshot, paths, findsRenames)
+            .pairFiles(pageDifferences)
+            .stream()
+            .map(TreeQueries::toDiffFile)
+            .toList();
+    String next =
+        differences.hasMore()
+            ? encodeDiffCursor(
+                oldSnapshot.changeset(), newSnapshot.changeset(), pageDifferences.getLast().path())
+            : null;
+    return new DiffPage(
+        oldSnapshot.changeset(), newSnapshot.changeset(), newSnapshot.sequence(), files, next);
+  }
+
+  void writePatch(
+      Revision from,
+      Revision to,
+      List<RepositoryPath> paths,
+      boolean findsRenames,
+      OutputStream output)
+      throws IOException {
+    Snapshot newSnapshot = resolveSnapshot(to, null, paths);
+    Snapshot oldSnapshot = resolveOldSide(from, to, newSnapshot);
+    PatchWriter.writePatch(
+        repository,
+        TreeScanner.compareRevisions(
+            repository, oldSnapshot, newSnapshot, paths, RepositoryPath.ROOT),
+        findRenames(oldSnapshot, newSnapshot, paths, findsRenames),
+        output);
+  }
+
+  String encodeDiffCursor(ChangesetId from, ChangesetId to, RepositoryPath after) {
+    return diffCursors.encodeCursor(to, new DiffPosition(from, after));
+  }
+
+  /** Every page pairs the whole diff, so that all pages agree. */
+  private DiffRenames findRenames(
+      Snapshot from, Snapshot to, List<RepositoryPath> paths, boolean isEnabled) {
+    return isEnabled
+        ? DiffRenames.detect(
+            repository,
+            TreeScanner.compareRevisions(repository, from, to, paths, RepositoryPath.ROOT))
+        : DiffRenames.NONE;
+  }
+
+  GrepPage grepFiles(
+      Revision revision,
+      List<RepositoryPath> paths,
+      List<RepositoryPath> excludedPaths,
+      String pattern,
+      PageRequest page) {
+    LinePattern linePattern = new LinePattern(pattern);
+    Cursor<GrepScan.Position> cursor = grepCursors.decodeCursor(page);
+    Snapshot snapshot = resolveSnapshot(revision, cursor, paths);
+    GrepScan scan =
+        new GrepScan(
+            repository,
+            linePattern,
+            cursor == null ? GrepScan.Position.START : cursor.position(),
+            page.limit());
+    GrepScan.Position end = scan.scanFiles(snapshot.root(), paths, excludedPaths);
+    String next = end == null ? null : grepCursors.encodeCursor(snapshot.changeset(), end);
+    return new GrepPage(snapshot.changeset(), snapshot.sequence(), scan.getMatches(), next);
+  }
+
+  private Snapshot resolveSnapshot(
+      Revision revision, @Nullable Cursor<?> cursor, List<RepositoryPath> paths) {
+    return cursor != null
+        ? Snapshot.readSnapshot(repository, cursor.changeset())
+        : Snapshot.resolveRevision(
+            repository, revision, MainRequest.of(MainRequest.Kind.ENTRIES, paths));
+  }
+
+  /** A request resolves main once. */
+  private Snapshot resolveOldSide(Revision from, Revision to, Snapshot newSnapshot) {
+    return from.equals(to) ? newSnapshot : Snapshot.resolveRevision(repository, from);
+  }
+
+  private static DiffPage.File toDiffFile(FilePair difference) {
+    if (difference.isRename()) {
+      return new DiffPage.File(difference.path(), DiffPage.File.RENAMED, difference.oldPath());
+    }
+    String status =
+        difference.oldValue() == null
+            ? DiffPage.File.ADDED
+            : difference.newValue() == null ? DiffPage.File.DELETED : DiffPage.File.MODIFIED;
+    return new DiffPage.File(difference.path(), status);
+  }
+}

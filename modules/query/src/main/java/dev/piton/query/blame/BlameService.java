@@ -1,0 +1,219 @@
+package dev.piton.query.blame;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.piton.api.Blame;
+import dev.piton.api.Blobs;
+import dev.piton.api.PrefetchedTrees;
+import dev.piton.api.Repository;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
+import dev.piton.query.blame.BlameRecords.State;
+import dev.piton.query.blame.FileHistory.Write;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers blame from stored records, and derives those that are missing. It holds two versions of a
+ * file at a time, and stores each result, so an interrupted derivation resumes. The repository
+ * should be local, since each revision costs several calls. Thread-safe.
+ */
+public final class BlameService {
+  private static final int CACHE_BYTES = 16 << 20;
+  private static final int ENTRY_BYTES = 256;
+
+  private record DraftFile(ChangesetId draft, RepositoryPath path) {}
+
+  private final Repository repository;
+  private final FileHistory history;
+  private final BlameRecords records;
+  private final DerivationGate gate = new DerivationGate();
+  private final Cache<Long, Blame.Origin> origins =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHE_BYTES)
+          .<Long, Blame.Origin>weigher((sequence, origin) -> ENTRY_BYTES + origin.author().length())
+          .executor(Runnable::run)
+          .build();
+  private final Cache<DraftFile, Blame> draftBlames =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHE_BYTES / ENTRY_BYTES)
+          .<DraftFile, Blame>weigher((file, blame) -> 1 + blame.ranges().size())
+          .executor(Runnable::run)
+          .build();
+
+  public BlameService(Repository repository, BlameStorage storage) {
+    this.repository = repository;
+    history = new FileHistory(repository);
+    records = new BlameRecords(storage);
+  }
+
+  /** Implements {@link Repository#readBlame}. */
+  public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
+    Write write = path.isRoot() ? null : history.findWrite(changeset, path);
+    if (write == null) {
+      TreeValue value =
+          PrefetchedTrees.fetchPaths(repository, changeset, List.of(path))
+              .requireValue(changeset, path);
+      throw createNoBlameError(path, value.mode().getWireName());
+    }
+    BlameDerivation.checkSize(write.blob().sizeBytes());
+    Blame blame = write.sequence() == null ? readDraftBlame(write) : readLandedBlame(write);
+    if (blame == null) {
+      throw createNoBlameError(path, "binary file");
+    }
+    return blame;
+  }
+
+  /** Stores the blame of each file that the landed changeset {@code id} wrote. Idempotent. */
+  public void deriveChangeset(ChangesetId id) {
+    Changeset changeset = repository.readChangeset(id);
+    changeset
+        .files()
+        .iterateFiles(repository::readObject)
+        .forEachRemaining(change -> {
+          Write write = FileHistory.toWrite(id, changeset, change);
+          if (write != null && write.blob().sizeBytes() <= Limits.MAX_BLAME_BYTES) {
+            loadState(write);
+          }
+        });
+  }
+
+  private static PitonException createNoBlameError(RepositoryPath path, String kind) {
+    return PitonException.invalidRequest(
+        "path="
+            + PitonException.quoteValue(path.toString())
+            + " is a "
+            + kind
+            + ", which has no blame");
+  }
+
+  private @Nullable Blame readLandedBlame(Write write) {
+    State state = loadState(write);
+    return state.isText()
+        ? BlameDerivation.toBlame(
+            new Blame.HistoryPoint(write.changeset(), write.sequence()),
+            state.attribution(),
+            this::readLandedOrigin)
+        : null;
+  }
+
+  private Blame.Origin readLandedOrigin(long sequence) {
+    Blame.Origin origin = origins.getIfPresent(sequence);
+    if (origin == null) {
+      origin = readOrigin(repository.resolveSequence(sequence));
+      origins.put(sequence, origin);
+    }
+    return origin;
+  }
+
+  private Blame.Origin readOrigin(ChangesetId id) {
+    return Blame.Origin.of(id, repository.readChangeset(id));
+  }
+
+  private State loadState(Write write) {
+    return gate.runExclusively(
+        write.path(), () -> records.readState(write.getVersion()), () -> deriveState(write));
+  }
+
+  /** Walks back to a stored version or the file's creation, then derives forward. */
+  private State deriveState(Write target) {
+    Deque<Write> pending = new ArrayDeque<>();
+    Write previous = target;
+    State state = null;
+    while (previous != null && state == null) {
+      pending.push(previous);
+      previous = history.findPredecessor(previous);
+      state = previous == null ? null : records.readState(previous.getVersion());
+    }
+    Derivation derivation = new Derivation(previous, state);
+    while (!pending.isEmpty()) {
+      Write write = pending.pop();
+      state = gate.runStep(2 * write.blob().sizeBytes(), () -> derivation.deriveNext(write));
+    }
+    return requireNonNull(state);
+  }
+
+  /** A draft's blame is not stored: its origins have no sequence, and stacks are short. */
+  private @Nullable Blame readDraftBlame(Write target) {
+    Deque<Write> pending = new ArrayDeque<>();
+    Write previous = target;
+    Blame blame = null;
+    while (previous != null) {
+      blame =
+          previous.sequence() != null
+              ? readLandedBlame(previous)
+              : draftBlames.getIfPresent(new DraftFile(previous.changeset(), previous.path()));
+      if (blame != null || previous.sequence() != null) {
+        break;
+      }
+      pending.push(previous);
+      previous = history.findPredecessor(previous);
+    }
+    for (Write write : pending) {
+      blame = deriveDraftBlame(previous, blame, write);
+      previous = write;
+    }
+    return blame;
+  }
+
+  private @Nullable Blame deriveDraftBlame(
+      @Nullable Write previous, @Nullable Blame previousBlame, Write write) {
+    Optional<Blame> blame =
+        gate.runStep(
+            2 * write.blob().sizeBytes(),
+            () ->
+                Optional.ofNullable(history.readText(write.blob()))
+                    .map(content ->
+                        BlameDerivation.deriveBlame(
+                            previousBlame,
+                            previous == null || previousBlame == null
+                                ? new byte[0]
+                                : Blobs.readBytes(repository, previous.blob()),
+                            content,
+                            readOrigin(write.changeset()))));
+    blame.ifPresent(
+        value -> draftBlames.put(new DraftFile(write.changeset(), write.path()), value));
+    return blame.orElse(null);
+  }
+
+  /** Derives consecutive versions, reading each one's content once. */
+  private final class Derivation {
+    private final @Nullable Write start;
+    private @Nullable State state;
+    private byte @Nullable [] content;
+
+    Derivation(@Nullable Write start, @Nullable State state) {
+      this.start = start;
+      this.state = state;
+    }
+
+    State deriveNext(Write write) {
+      LandedFile version = write.getVersion();
+      byte[] newContent = history.readText(write.blob());
+      if (newContent == null) {
+        state = records.writeSnapshot(version, false, Attribution.EMPTY);
+      } else if (state == null || !state.isText()) {
+        state =
+            records.writeSnapshot(
+                version, true, Attribution.ofNewFile(newContent, version.sequence()));
+      } else {
+        byte[] oldContent =
+            content != null ? content : Blobs.readBytes(repository, requireNonNull(start).blob());
+        state =
+            records.writeSuccessor(
+                state, version, Attribution.ofChange(oldContent, newContent, version.sequence()));
+      }
+      content = newContent;
+      return state;
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package dev.piton.query.blame;
+
+import dev.piton.model.RepositoryPath;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds derived blame records, keyed by a path and the sequence of a changeset that wrote it. A
+ * record may be lost or overwritten at any time, so writes need no sync. Thread-safe.
+ */
+public interface BlameStorage {
+  byte @Nullable [] readRecord(RepositoryPath path, long sequence);
+
+  void writeRecord(RepositoryPath path, long sequence, byte[] record);
+}

@@ -1,0 +1,294 @@
+package dev.piton.query.grep;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.api.Repository;
+import dev.piton.api.query.GrepPage;
+import dev.piton.model.BlobRef;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.model.FileMode;
+import dev.piton.model.Manifest;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff.Difference;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
+import dev.piton.query.read.BlobPrefetcher;
+import dev.piton.query.read.BlobRanges;
+import dev.piton.query.read.Interruptions;
+import dev.piton.query.read.TreeScanner;
+import dev.piton.query.text.Lines;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds one page of matches, within a budget of time and memory. A page can end inside a line, so
+ * no line is too long. Not thread-safe.
+ */
+public final class GrepScan {
+  private static final Duration PAGE_TIME = Duration.ofSeconds(1);
+  private static final Duration TIME_SLICE = Duration.ofMillis(2);
+  private static final int MAX_PAGE_TEXT_LENGTH = 4 << 20;
+  private static final int MAX_TEXT_LENGTH = 4096;
+  private static final int WINDOW_BYTES = 2 * Manifest.CHUNK_BYTES;
+  private static final int MAX_CHARACTER_BYTES = 4;
+
+  /** The matcher consumes about this much between two readings of the clock. */
+  private static final int STEP_BYTES = 1024;
+
+  /** In UTF-8, one byte per char. */
+  private static final String BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
+
+  /**
+   * Line {@code line}, which starts at {@code offset} in the first file after {@code after}. Its
+   * first {@code consumedBytes} took the matcher to {@code state}.
+   */
+  public record Position(
+      RepositoryPath after, long offset, long line, long consumedBytes, BitSet state) {
+    public static final Position START =
+        new Position(RepositoryPath.ROOT, 0, 1, 0, Automaton.START_STATE);
+
+    public void writeTo(Encoder encoder) {
+      encoder.writePath(after).writeVarint(offset).writeVarint(line);
+      encoder.writeVarint(consumedBytes).writeBytes(state.toByteArray());
+    }
+
+    public static Position readFrom(Decoder decoder) {
+      return new Position(
+          decoder.readPath(),
+          decoder.readVarint(),
+          decoder.readVarint(),
+          decoder.readVarint(),
+          BitSet.valueOf(decoder.readBytes()));
+    }
+  }
+
+  /** The part of a file from {@code offset}. {@code text} is {@code content}, one byte per char. */
+  private record Window(
+      RepositoryPath path, BlobRef blob, long offset, byte[] content, String text) {
+    Window(RepositoryPath path, BlobRef blob, long offset, byte[] content) {
+      this(path, blob, offset, content, new String(content, ISO_8859_1));
+    }
+
+    boolean isLast() {
+      return offset + content.length == blob.sizeBytes();
+    }
+  }
+
+  private final Repository repository;
+  private final Prefilter prefilter;
+  private final LineMatcher matcher;
+  private final int limit;
+  private final long deadlineNanos;
+  private final List<GrepPage.Match> matches = new ArrayList<>();
+  private long textLength;
+  private long sliceStartNanos = System.nanoTime();
+  private int bytesSincePoll;
+  private boolean hasAdvanced;
+
+  // The fields of the current position, with the matcher's state.
+  private RepositoryPath after;
+  private long lineOffset;
+  private long line;
+  private long offset;
+
+  public GrepScan(Repository repository, LinePattern pattern, Position start, int limit) {
+    this(repository, pattern, start, limit, PAGE_TIME);
+  }
+
+  GrepScan(
+      Repository repository, LinePattern pattern, Position start, int limit, Duration pageTime) {
+    this.repository = repository;
+    this.limit = limit;
+    prefilter = pattern.getPrefilter();
+    matcher = pattern.getMatcher();
+    deadlineNanos = System.nanoTime() + pageTime.toNanos();
+    after = start.after;
+    lineOffset = start.offset;
+    line = start.line;
+    offset = start.offset + start.consumedBytes;
+    matcher.setState(start.state);
+  }
+
+  public List<GrepPage.Match> getMatches() {
+    return matches;
+  }
+
+  /** Returns where the next page starts, which is past this one's start, or null at the end. */
+  public @Nullable Position scanFiles(
+      TreeId root, List<RepositoryPath> paths, List<RepositoryPath> excludedPaths) {
+    TreeScanner scanner =
+        TreeScanner.listFilesExcept(repository, root, paths, excludedPaths, after);
+    for (List<Difference> files = scanner.readDifferences(TreeScanner.BATCH_COUNT);
+        !files.isEmpty();
+        files = scanner.readDifferences(TreeScanner.BATCH_COUNT)) {
+      BlobPrefetcher blobs =
+          new BlobPrefetcher(repository, files.stream().map(Difference::newValue));
+      for (Difference file : files) {
+        if (pollPageEnd()
+            || (file.newValue() instanceof TreeValue.File value
+                && value.mode() != FileMode.SYMLINK
+                && !scanFile(file.path(), value.blob(), blobs))) {
+          return new Position(after, lineOffset, line, offset - lineOffset, matcher.getState());
+        }
+        after = file.path();
+        startLine(0, 1);
+      }
+    }
+    return null;
+  }
+
+  /** Yields the processor after each time slice, and returns whether the page must end. */
+  private boolean pollPageEnd() {
+    bytesSincePoll = 0;
+    long nowNanos = System.nanoTime();
+    if (nowNanos - sliceStartNanos > TIME_SLICE.toNanos()) {
+      Interruptions.yieldOrCancel("grep");
+      sliceStartNanos = System.nanoTime();
+    }
+    return textLength >= MAX_PAGE_TEXT_LENGTH || (nowNanos - deadlineNanos > 0 && hasAdvanced);
+  }
+
+  private void startLine(long newOffset, long newLine) {
+    lineOffset = newOffset;
+    offset = newOffset;
+    line = newLine;
+    hasAdvanced = true;
+    matcher.startLine();
+  }
+
+  /** Returns whether the scan reached the end of the file. */
+  private boolean scanFile(RepositoryPath path, BlobRef blob, BlobPrefetcher blobs) {
+    if (offset < lineOffset || offset > blob.sizeBytes()) {
+      throw PitonException.invalidRequest("cursor does not belong to a search of these paths");
+    }
+    if (blob.manifest() == null) {
+      byte[] content = blobs.readBytes(blob);
+      return Lines.isBinary(content) || scanWindow(new Window(path, blob, 0, content));
+    }
+    if (offset == 0 && BlobRanges.isBinary(repository, blob)) {
+      return true;
+    }
+    Window window;
+    do {
+      window =
+          new Window(
+              path, blob, offset, BlobRanges.readRange(repository, blob, offset, WINDOW_BYTES));
+      if (!scanWindow(window)) {
+        return false;
+      }
+    } while (!window.isLast() && !pollPageEnd());
+    return window.isLast();
+  }
+
+  /**
+   * Scans to the end of the last window, or to within a step of the end of any other. Returns false
+   * if the page ends first.
+   */
+  private boolean scanWindow(Window window) {
+    int length = window.content.length;
+    int end = window.isLast() ? length : length - STEP_BYTES;
+    IntUnaryOperator candidates = prefilter.createCandidateFinder(window.text);
+    for (int index; (index = (int) (offset - window.offset)) < end; ) {
+      int candidate = offset == lineOffset ? candidates.applyAsInt(index) : index;
+      if (candidate == length && window.isLast()) {
+        break;
+      }
+      // A window's unfinished line is a candidate too, since a literal may follow.
+      int lineStart = candidate == index ? index : window.text.lastIndexOf('\n', candidate - 1) + 1;
+      if (lineStart > index) {
+        startLine(
+            window.offset + lineStart,
+            line + Lines.countTerminators(window.content, index, lineStart));
+      } else if ((bytesSincePoll >= STEP_BYTES && pollPageEnd()) || !scanStep(window, index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Consumes the next part of a line. Returns false if the line matches but the page is full. */
+  private boolean scanStep(Window window, int start) {
+    byte[] content = window.content;
+    int maxEnd = Math.min(content.length, start + STEP_BYTES);
+    int terminator = window.text.indexOf('\n', start, maxEnd);
+    boolean endsLine = terminator >= 0 || maxEnd == content.length;
+    int end = terminator >= 0 ? terminator : endsLine ? maxEnd : findStepEnd(content, maxEnd);
+    if (!matcher.hasMatched()) {
+      BitSet previousState = matcher.getState();
+      boolean hasMark = offset == 0 && window.text.startsWith(BYTE_ORDER_MARK);
+      matcher.consumeText(
+          content,
+          hasMark ? BYTE_ORDER_MARK.length() : start,
+          endsLine && end > start && content[end - 1] == '\r' ? end - 1 : end);
+      if (endsLine) {
+        matcher.endLine();
+      }
+      if (matcher.hasMatched() && !addMatch(window)) {
+        matcher.setState(previousState);
+        return false;
+      }
+    }
+    bytesSincePoll += end - start + 1;
+    if (endsLine) {
+      startLine(window.offset + Math.min(content.length, end + 1), line + 1);
+    } else {
+      offset = window.offset + end;
+      hasAdvanced = true;
+    }
+    return true;
+  }
+
+  /** Returns an index shortly before {@code maxEnd} that splits neither a character nor CRLF. */
+  private static int findStepEnd(byte[] content, int maxEnd) {
+    for (int end = maxEnd - 1; end >= maxEnd - MAX_CHARACTER_BYTES; end--) {
+      if ((content[end] & 0xc0) != 0x80) {
+        return end;
+      }
+    }
+    // No character has this many continuation bytes.
+    return maxEnd - 1;
+  }
+
+  /** Returns false if the page is full. */
+  private boolean addMatch(Window window) {
+    if (matches.size() == limit) {
+      return false;
+    }
+    String text = readLinePrefix(window);
+    boolean isTruncated = text.length() > MAX_TEXT_LENGTH;
+    if (isTruncated) {
+      text = text.substring(0, text.offsetByCodePoints(MAX_TEXT_LENGTH + 1, -1));
+    }
+    matches.add(new GrepPage.Match(window.path, line, text, isTruncated));
+    textLength += text.length();
+    return true;
+  }
+
+  /** Returns the current line, or more than {@link #MAX_TEXT_LENGTH} chars of it. */
+  private String readLinePrefix(Window window) {
+    int maxBytes = MAX_CHARACTER_BYTES * MAX_TEXT_LENGTH;
+    long start = lineOffset - window.offset;
+    if (start < 0 || (!window.isLast() && window.text.indexOf('\n', (int) start) < 0)) {
+      byte[] content = BlobRanges.readRange(repository, window.blob, lineOffset, maxBytes);
+      return decodeLine(new Window(window.path, window.blob, lineOffset, content), 0, maxBytes);
+    }
+    return decodeLine(window, (int) start, maxBytes);
+  }
+
+  private String decodeLine(Window window, int lineStart, int maxBytes) {
+    int maxEnd = Math.min(window.content.length, lineStart + maxBytes);
+    int terminator = window.text.indexOf('\n', lineStart, maxEnd);
+    int end = terminator < 0 ? maxEnd : terminator;
+    boolean hasMark = lineOffset == 0 && window.text.startsWith(BYTE_ORDER_MARK);
+    int start = hasMark ? BYTE_ORDER_MARK.length() : lineStart;
+    int textEnd = end > start && window.content[end - 1] == '\r' ? end - 1 : end;
+    return new String(window.content, start, textEnd - start, UTF_8);
+  }
+}

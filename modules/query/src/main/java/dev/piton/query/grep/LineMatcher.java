@@ -1,0 +1,149 @@
+package dev.piton.query.grep;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.model.PitonException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Runs an {@link Automaton} over a line, a part at a time, as a lazy DFA. The transitions are
+ * cached in about 2 MiB, and forgotten when that is full. Not thread-safe.
+ */
+final class LineMatcher {
+  private static final int ASCII_COUNT = 128;
+  private static final int MAX_STATE_COUNT = 1024;
+  private static final int MAX_OTHER_TRANSITION_COUNT = 16_384;
+
+  // A state is named by the offset of its row in asciiTransitions. The column of LF, which no line
+  // contains, stands for the end of the line.
+  private static final int UNKNOWN = -1;
+  private static final int MATCHED_ROW = 0;
+  private static final int START_ROW = ASCII_COUNT;
+
+  private final Automaton automaton;
+  private final List<BitSet> states = new ArrayList<>();
+  private final Map<BitSet, Integer> rows = new HashMap<>();
+  private final Map<Long, Integer> otherTransitions = new HashMap<>();
+  private int[] asciiTransitions = new int[16 * ASCII_COUNT];
+  private int row = START_ROW;
+
+  LineMatcher(Automaton automaton) {
+    this.automaton = automaton;
+    clearCache();
+  }
+
+  void startLine() {
+    row = START_ROW;
+  }
+
+  BitSet getState() {
+    return states.get(row / ASCII_COUNT);
+  }
+
+  /** Throws INVALID_REQUEST for a state of a larger automaton. */
+  void setState(BitSet state) {
+    if (!automaton.isValidState(state)) {
+      throw PitonException.invalidRequest("cursor does not belong to a search of this pattern");
+    }
+    row = internState(state);
+  }
+
+  boolean hasMatched() {
+    return row == MATCHED_ROW;
+  }
+
+  /** Consumes UTF-8 text without LF, which starts and ends between characters. */
+  void consumeText(byte[] content, int start, int end) {
+    for (int offset = consumeCachedAscii(content, start, end);
+        offset < end && !hasMatched();
+        offset = consumeCachedAscii(content, offset, end)) {
+      int runStart = offset++;
+      if (content[runStart] >= 0) {
+        consumeCodePoint(content[runStart]);
+      } else {
+        while (offset < end && content[offset] < 0) {
+          offset++;
+        }
+        new String(content, runStart, offset - runStart, UTF_8)
+            .codePoints()
+            .forEachOrdered(this::consumeCodePoint);
+      }
+    }
+  }
+
+  void endLine() {
+    consumeCodePoint('\n');
+  }
+
+  /** Returns the offset of the first byte that it did not consume. */
+  private int consumeCachedAscii(byte[] content, int start, int end) {
+    int[] transitions = asciiTransitions;
+    int currentRow = row;
+    int offset = start;
+    for (; offset < end && content[offset] >= 0; offset++) {
+      int nextRow = transitions[currentRow + content[offset]];
+      if (nextRow <= MATCHED_ROW) {
+        break;
+      }
+      currentRow = nextRow;
+    }
+    row = currentRow;
+    return offset;
+  }
+
+  private void consumeCodePoint(int codePoint) {
+    int nextRow =
+        codePoint < ASCII_COUNT
+            ? asciiTransitions[row + codePoint]
+            : otherTransitions.getOrDefault(getTransitionKey(codePoint), UNKNOWN);
+    row = nextRow != UNKNOWN ? nextRow : computeTransition(codePoint);
+  }
+
+  private int computeTransition(int codePoint) {
+    BitSet state = getState();
+    if (states.size() >= MAX_STATE_COUNT || otherTransitions.size() >= MAX_OTHER_TRANSITION_COUNT) {
+      clearCache();
+      row = internState(state);
+    }
+    int nextRow =
+        internState(
+            automaton.advanceState(state, codePoint == '\n' ? Automaton.END_OF_LINE : codePoint));
+    if (codePoint < ASCII_COUNT) {
+      asciiTransitions[row + codePoint] = nextRow;
+    } else {
+      otherTransitions.put(getTransitionKey(codePoint), nextRow);
+    }
+    return nextRow;
+  }
+
+  private long getTransitionKey(int codePoint) {
+    return (long) codePoint * MAX_STATE_COUNT + row / ASCII_COUNT;
+  }
+
+  private int internState(BitSet state) {
+    int newRow = states.size() * ASCII_COUNT;
+    Integer knownRow = rows.putIfAbsent(state, newRow);
+    if (knownRow != null) {
+      return knownRow;
+    }
+    states.add(state);
+    if (newRow == asciiTransitions.length) {
+      asciiTransitions = Arrays.copyOf(asciiTransitions, 2 * newRow);
+    }
+    Arrays.fill(asciiTransitions, newRow, newRow + ASCII_COUNT, UNKNOWN);
+    return newRow;
+  }
+
+  private void clearCache() {
+    states.clear();
+    rows.clear();
+    otherTransitions.clear();
+    internState(Automaton.MATCHED_STATE);
+    internState(Automaton.START_STATE);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.piton.query.grep;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.Utf8;
+
+/** An RE2 pattern that is matched against single lines, and its prefilter. Not thread-safe. */
+public final class LinePattern {
+  private static final int MAX_PATTERN_BYTES = 1024;
+  private static final int MAX_PROGRAM_SIZE = 2500;
+
+  private final LineMatcher matcher;
+  private final Prefilter prefilter;
+
+  /** Throws INVALID_REQUEST for an invalid or too expensive {@code pattern}. */
+  public LinePattern(String pattern) {
+    Limits.checkLimit(
+        "pattern length_bytes", Utf8.countBytes("pattern", pattern), MAX_PATTERN_BYTES);
+    Expression expression = PatternParser.parsePattern(pattern);
+    if (expression.estimateSize() > MAX_PROGRAM_SIZE) {
+      throw createError(
+          pattern, "its repetitions expand to more than " + MAX_PROGRAM_SIZE + " instructions");
+    }
+    try {
+      // RE2/J defines the syntax.
+      Pattern.compile(pattern);
+      matcher = new LineMatcher(new Automaton(expression));
+    } catch (PatternSyntaxException e) {
+      throw createError(pattern, e.getDescription());
+    }
+    prefilter = new Prefilter(expression);
+  }
+
+  private static PitonException createError(String pattern, String reason) {
+    return PitonException.invalidRequest(
+        "pattern=" + PitonException.quoteValue(pattern) + " is invalid: " + reason);
+  }
+
+  LineMatcher getMatcher() {
+    return matcher;
+  }
+
+  Prefilter getPrefilter() {
+    return prefilter;
+  }
+}

@@ -1,0 +1,169 @@
+package dev.piton.query.grep;
+
+import dev.piton.query.grep.Expression.Assertion;
+import dev.piton.query.grep.Expression.Repetition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the structure of an RE2 pattern, whose syntax tree RE2/J does not expose. The result is
+ * arbitrary for an invalid pattern, which RE2/J then refuses. Not thread-safe.
+ */
+final class PatternParser {
+  private static final Pattern REPETITION =
+      Pattern.compile(
+          "(?:([*+?])|\\{(0|[1-9][0-9]{0,8})(?:,(0|[1-9][0-9]{0,8}|))?\\})\\??", Pattern.DOTALL);
+  private static final Pattern GROUP_PREFIX =
+      Pattern.compile("\\?(?:P?<[^>]*>|([a-zA-Z]*)-?([a-zA-Z]*)([:)]))");
+  private static final Pattern ESCAPED_PUNCTUATION = Pattern.compile("\\\\(\\p{Punct})");
+  private static final Pattern NAMED_CLASS =
+      Pattern.compile("\\\\(?:[dDsSwW]|[pP](?:\\{[^}]*\\}|.))");
+  private static final Pattern POSIX_CLASS = Pattern.compile("\\[:\\^?[a-z]+:\\]");
+  private static final Pattern CHARACTER =
+      Pattern.compile("\\\\(?:x\\{[^}]*\\}|x..|[0-7]{1,3}|.)|.", Pattern.DOTALL);
+
+  private final String pattern;
+  private int position;
+
+  /** The flags m, s and U do not affect whether a single line matches. */
+  private boolean foldsCase;
+
+  private PatternParser(String pattern) {
+    this.pattern = pattern;
+  }
+
+  static Expression parsePattern(String pattern) {
+    return new PatternParser(pattern).parseAlternatives();
+  }
+
+  /** Consumes alternatives up to a closing parenthesis or the end. */
+  private Expression parseAlternatives() {
+    List<Expression> branches = new ArrayList<>();
+    do {
+      branches.add(parseSequence());
+    } while (consumeText("|"));
+    return new Expression.Alternatives(branches);
+  }
+
+  private Expression parseSequence() {
+    List<Expression> items = new ArrayList<>();
+    while (position < pattern.length() && "|)".indexOf(pattern.charAt(position)) < 0) {
+      MatchResult repetition = items.isEmpty() ? null : consumeMatch(REPETITION);
+      if (repetition != null) {
+        items.add(createRepetition(items.removeLast(), repetition));
+      } else {
+        parseItems(items);
+      }
+    }
+    return new Expression.Sequence(items);
+  }
+
+  private static Expression createRepetition(Expression item, MatchResult repetition) {
+    String operator = repetition.group(1);
+    if (operator != null) {
+      return new Repetition(
+          item, operator.equals("+") ? 1 : 0, operator.equals("?") ? 1 : Repetition.UNBOUNDED);
+    }
+    int minCount = Integer.parseInt(repetition.group(2));
+    String maxDigits = repetition.group(3);
+    return new Repetition(
+        item,
+        minCount,
+        maxDigits == null
+            ? minCount
+            : maxDigits.isEmpty() ? Repetition.UNBOUNDED : Integer.parseInt(maxDigits));
+  }
+
+  /** Adds no item for a flag group or an empty quotation, which a repetition skips. */
+  private void parseItems(List<Expression> items) {
+    if (consumeText("\\Q")) {
+      while (position < pattern.length() && !consumeText("\\E")) {
+        items.add(parseLiteral());
+      }
+    } else if (consumeText("(")) {
+      parseGroup(items);
+    } else {
+      items.add(parseAtom());
+    }
+  }
+
+  private void parseGroup(List<Expression> items) {
+    boolean outerFoldsCase = foldsCase;
+    MatchResult prefix = consumeMatch(GROUP_PREFIX);
+    if (prefix != null && prefix.group(3) != null) {
+      foldsCase = (foldsCase || prefix.group(1).contains("i")) && !prefix.group(2).contains("i");
+      if (prefix.group(3).equals(")")) {
+        return;
+      }
+    }
+    items.add(parseAlternatives());
+    consumeText(")");
+    foldsCase = outerFoldsCase;
+  }
+
+  private Expression parseAtom() {
+    int start = position;
+    if (consumeText("^") || consumeText("\\A")) {
+      return Assertion.LINE_START;
+    } else if (consumeText("$") || consumeText("\\z")) {
+      return Assertion.LINE_END;
+    } else if (consumeText("\\b")) {
+      return Assertion.WORD_BOUNDARY;
+    } else if (consumeText("\\B")) {
+      return Assertion.NO_WORD_BOUNDARY;
+    } else if (consumeMatch(ESCAPED_PUNCTUATION) != null) {
+      return new Expression.Literal(pattern.charAt(position - 1));
+    } else if (consumeText("[")) {
+      skipBracketExpression();
+    } else if (".\\".indexOf(pattern.charAt(position)) < 0) {
+      return parseLiteral();
+    } else if (consumeMatch(NAMED_CLASS) == null) {
+      consumeMatch(CHARACTER);
+    }
+    return createClass(pattern.substring(start, position));
+  }
+
+  private Expression parseLiteral() {
+    int codePoint = pattern.codePointAt(position);
+    position += Character.charCount(codePoint);
+    return foldsCase
+        ? createClass("\\x{" + Integer.toHexString(codePoint) + "}")
+        : new Expression.Literal(codePoint);
+  }
+
+  private Expression createClass(String source) {
+    return new Expression.CharacterClass(foldsCase ? "(?i)" + source : source);
+  }
+
+  private void skipBracketExpression() {
+    consumeText("^");
+    do {
+      if (consumeMatch(POSIX_CLASS) == null && consumeMatch(NAMED_CLASS) == null) {
+        consumeMatch(CHARACTER);
+        // The end of a range is one character, even if it looks like the start of a named class.
+        if (!pattern.startsWith("-]", position) && consumeText("-")) {
+          consumeMatch(CHARACTER);
+        }
+      }
+    } while (position < pattern.length() && !consumeText("]"));
+  }
+
+  private boolean consumeText(String text) {
+    boolean isPresent = pattern.startsWith(text, position);
+    position += isPresent ? text.length() : 0;
+    return isPresent;
+  }
+
+  private @Nullable MatchResult consumeMatch(Pattern token) {
+    Matcher matcher = token.matcher(pattern).region(position, pattern.length());
+    if (!matcher.lookingAt()) {
+      return null;
+    }
+    position = matcher.end();
+    return matcher;
+  }
+}

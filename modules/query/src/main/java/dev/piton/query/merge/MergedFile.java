@@ -1,0 +1,26 @@
+package dev.piton.query.merge;
+
+import dev.piton.api.query.ConflictException;
+import dev.piton.model.TreeValue;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a merge at one path.
+ *
+ * @param value null for no file. In a conflict, the version from which to resolve it
+ * @param conflict null if the file merged
+ */
+public record MergedFile(
+    FileMerge inputs, @Nullable TreeValue value, @Nullable ConflictReason conflict) {
+  ConflictException.Conflict toConflict() {
+    return new ConflictException.Conflict(
+        inputs.path(),
+        Objects.requireNonNull(conflict).getWireName(),
+        FileMerge.formatId(inputs.base()),
+        FileMerge.formatId(inputs.ours()),
+        FileMerge.formatId(inputs.theirs()),
+        FileMerge.formatId(value),
+        value == null ? null : value.mode());
+  }
+}

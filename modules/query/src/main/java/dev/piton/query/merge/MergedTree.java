@@ -1,0 +1,101 @@
+package dev.piton.query.merge;
+
+import dev.piton.api.FileEdit;
+import dev.piton.api.Repository;
+import dev.piton.model.Limits;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
+import dev.piton.query.read.TreeScanner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Our tree with the files of a merge, before any draft holds it. Not thread-safe. */
+final class MergedTree {
+  private final Repository repository;
+  private final PathValues ours;
+  private final NavigableMap<RepositoryPath, MergedFile> files = new TreeMap<>();
+
+  MergedTree(Repository repository, PathValues ours, Map<RepositoryPath, MergedFile> files) {
+    this.repository = repository;
+    this.ours = ours;
+    this.files.putAll(files);
+  }
+
+  @Nullable TreeValue getFile(RepositoryPath path) {
+    MergedFile file = files.get(path);
+    return file != null ? file.value() : ours.getFile(path);
+  }
+
+  /** Replaces files. A file also replaces a directory at its path, and a file above it. */
+  void replaceFiles(Map<RepositoryPath, MergedFile> replacements) {
+    files.putAll(replacements);
+    List<RepositoryPath> writtenPaths =
+        replacements.keySet().stream().filter(path -> getFile(path) != null).toList();
+    Set<RepositoryPath> obstacles = new TreeSet<>();
+    for (RepositoryPath path : writtenPaths) {
+      for (RepositoryPath above = path.getParent(); !above.isRoot(); above = above.getParent()) {
+        obstacles.add(above);
+      }
+      files.tailMap(path, false).keySet().stream()
+          .takeWhile(below -> below.isBelow(path))
+          .forEach(obstacles::add);
+    }
+    obstacles.addAll(
+        listOurFiles(
+            writtenPaths.stream().filter(path -> ours.getDirectory(path) != null).toList()));
+    for (RepositoryPath path : obstacles) {
+      if (getFile(path) != null) {
+        MergedFile replacement = replacements.get(path);
+        if (replacement != null && replacement.conflict() == null) {
+          throw Resolutions.createError(path, "would be both a file and a directory");
+        }
+        files.put(path, new MergedFile(FileMerge.of(path, null, null, null), null, null));
+      }
+    }
+  }
+
+  private List<RepositoryPath> listOurFiles(List<RepositoryPath> directories) {
+    if (directories.isEmpty()) {
+      return List.of();
+    }
+    List<RepositoryPath> paths = new ArrayList<>();
+    TreeScanner.listRoot(repository, ours.getRoot(), directories, RepositoryPath.ROOT, true)
+        .readDifferences(TreeMerge.MAX_FILE_COUNT + 1)
+        .forEach(file -> paths.add(file.path()));
+    Limits.checkLimit("replaced files count", paths.size(), TreeMerge.MAX_FILE_COUNT);
+    ours.loadPaths(paths);
+    return paths;
+  }
+
+  /**
+   * Returns the edits that turn {@code parent}, which overlays the same tree, into this one. {@code
+   * copySources} are preferred to those of the merge.
+   */
+  NavigableMap<RepositoryPath, FileEdit> listEdits(
+      MergedTree parent, Map<RepositoryPath, RepositoryPath> copySources) {
+    Set<RepositoryPath> paths = new TreeSet<>(files.keySet());
+    paths.addAll(parent.files.keySet());
+    NavigableMap<RepositoryPath, FileEdit> edits = new TreeMap<>();
+    for (RepositoryPath path : paths) {
+      if (!FileMerge.isSame(getFile(path), parent.getFile(path))) {
+        MergedFile file = files.get(path);
+        RepositoryPath source = parent.findCopyable(copySources.get(path));
+        if (source == null && file != null && parent.getFile(path) == null) {
+          source = parent.findCopyable(file.inputs().copyFrom());
+        }
+        edits.put(path, FileEdit.of(path, getFile(path), source));
+      }
+    }
+    return edits;
+  }
+
+  private @Nullable RepositoryPath findCopyable(@Nullable RepositoryPath path) {
+    return path != null && getFile(path) instanceof TreeValue.File ? path : null;
+  }
+}

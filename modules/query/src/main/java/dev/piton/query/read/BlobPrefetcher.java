@@ -1,0 +1,67 @@
+package dev.piton.query.read;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.Repository;
+import dev.piton.model.BlobId;
+import dev.piton.model.BlobRef;
+import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeValue;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads blobs in an order that is known in advance, a bounded batch per round trip. Blobs may be
+ * skipped. Not thread-safe.
+ */
+public final class BlobPrefetcher {
+  private static final int BATCH_BYTES = 4 << 20;
+  private static final int BATCH_BLOB_COUNT = 2048;
+
+  private final Repository repository;
+  private final List<BlobRef> order;
+  private final Map<ObjectId, StoredObject> batch = new HashMap<>();
+  private int nextIndex;
+
+  /** Values without content are ignored. */
+  public BlobPrefetcher(Repository repository, Stream<@Nullable TreeValue> order) {
+    this.repository = repository;
+    this.order =
+        order
+            .filter(TreeValue.File.class::isInstance)
+            .map(TreeValue.File.class::cast)
+            .map(TreeValue.File::blob)
+            .filter(blob -> blob.manifest() == null)
+            .toList();
+  }
+
+  /** Returns the whole verified content. The caller bounds the blob's size. */
+  public byte[] readBytes(BlobRef blob) {
+    if (blob.manifest() == null && !batch.containsKey(blob.id())) {
+      fetchBatch(blob);
+    }
+    StoredObject object = batch.get(blob.id());
+    return object != null ? object.decode() : Blobs.readBytes(repository, blob);
+  }
+
+  private void fetchBatch(BlobRef first) {
+    int distance = order.subList(nextIndex, order.size()).indexOf(first);
+    if (distance < 0) {
+      return;
+    }
+    nextIndex += distance;
+    Set<BlobId> ids = new LinkedHashSet<>();
+    long sizeBytes = 0;
+    while (nextIndex < order.size() && sizeBytes < BATCH_BYTES && ids.size() < BATCH_BLOB_COUNT) {
+      BlobRef blob = order.get(nextIndex++);
+      sizeBytes += ids.add(blob.id()) ? blob.sizeBytes() : 0;
+    }
+    batch.clear();
+    repository.readObjects(ids).forEach(object -> batch.put(object.id(), object));
+  }
+}

@@ -1,0 +1,86 @@
+package dev.piton.query.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.piton.api.HistoryEntry;
+import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
+import dev.piton.api.Want;
+import dev.piton.api.query.LogEntry;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
+import dev.piton.model.FileMode;
+import dev.piton.model.StoredObject;
+import dev.piton.model.Text;
+import dev.piton.model.TreeValue;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns changesets into log entries, with long messages read in batches. */
+public final class LogEntries {
+  /** Text is held as its object and as a string, of up to two bytes for each byte. */
+  public static final int TEXT_FACTOR = 3;
+
+  /** Bounds the headers of one batch, and its text. */
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
+  /** A changeset and its id. */
+  public record Header(ChangesetId id, Changeset changeset) {
+    public static Header decode(StoredObject object) {
+      return new Header((ChangesetId) object.id(), Changeset.decode(object));
+    }
+  }
+
+  private LogEntries() {}
+
+  /** Returns the headers of a prefix of {@code entries} that fits in a batch, and at least one. */
+  public static List<Header> readHeaders(Repository repository, List<HistoryEntry> entries) {
+    List<Want> wants =
+        entries.stream().<Want>map(entry -> new Want.Single(entry.changeset())).toList();
+    BoundedFetch fetch = BoundedFetch.fetchPrefix(repository, wants, 1, MAX_BATCH_BYTES);
+    RequestContext.getCurrent().holdMemory(TEXT_FACTOR * fetch.getSizeBytes());
+    return fetch.getObjects().stream().map(Header::decode).toList();
+  }
+
+  /** Returns the encoded size of stored text, and the length of inline text. */
+  public static long getTextBytes(Text text) {
+    return switch (text) {
+      case Text.Inline inline -> inline.value().length();
+      case Text.Stored stored -> stored.blob().sizeBytes();
+    };
+  }
+
+  /** Returns the entries of a prefix of {@code headers} that fits in a batch, and at least one. */
+  public static List<LogEntry> readEntries(Repository repository, List<Header> headers) {
+    List<TreeValue> longMessages = new ArrayList<>();
+    int count = 0;
+    long batchBytes = 0;
+    for (Header header : headers) {
+      Description description = header.changeset.description();
+      long sizeBytes = description.author().length() + getTextBytes(description.message());
+      if (count > 0 && batchBytes + sizeBytes > MAX_BATCH_BYTES) {
+        break;
+      }
+      count++;
+      batchBytes += sizeBytes;
+      if (description.message() instanceof Text.Stored stored) {
+        longMessages.add(new TreeValue.File(FileMode.FILE, stored.blob()));
+      }
+    }
+    RequestContext.getCurrent().holdMemory(TEXT_FACTOR * batchBytes);
+    BlobPrefetcher blobs = new BlobPrefetcher(repository, longMessages.stream());
+    return headers.stream().limit(count).map(header -> toEntry(header, blobs)).toList();
+  }
+
+  private static LogEntry toEntry(Header header, BlobPrefetcher blobs) {
+    Description description = header.changeset.description();
+    String message =
+        switch (description.message()) {
+          case Text.Inline inline -> inline.value();
+          case Text.Stored stored -> new String(blobs.readBytes(stored.blob()), UTF_8);
+        };
+    return new LogEntry(
+        header.id, header.changeset.sequence(), description.author(), description.time(), message);
+  }
+}

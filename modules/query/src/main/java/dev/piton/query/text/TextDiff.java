@@ -1,0 +1,77 @@
+package dev.piton.query.text;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Compares two files by lines, deterministically, in time and memory linear in their size. Stored
+ * blame depends on the exact result; journal/blame-diff.md explains the choice of algorithm.
+ */
+public final class TextDiff {
+  private TextDiff() {}
+
+  /** Returns the edits in order, with hunks placed where a reader expects them. */
+  public static List<Edit> findEdits(Lines oldLines, Lines newLines) {
+    return findEdits(oldLines, newLines, true);
+  }
+
+  /** Without {@code usesIndentation}, a hunk that can slide takes its lowest position. */
+  static List<Edit> findEdits(Lines oldLines, Lines newLines, boolean usesIndentation) {
+    BitSet deleted = new BitSet();
+    BitSet inserted = new BitSet();
+    markChanges(oldLines, newLines, deleted, inserted);
+    new HunkSlider(oldLines, deleted, inserted, usesIndentation).slideHunks();
+    new HunkSlider(newLines, inserted, deleted, usesIndentation).slideHunks();
+    List<Edit> edits = new ArrayList<>();
+    int oldIndex = 0;
+    int newIndex = 0;
+    while (oldIndex < oldLines.getCount() || newIndex < newLines.getCount()) {
+      int oldEnd = deleted.nextClearBit(oldIndex);
+      int newEnd = inserted.nextClearBit(newIndex);
+      if (oldEnd > oldIndex || newEnd > newIndex) {
+        edits.add(new Edit(oldIndex, oldEnd, newIndex, newEnd));
+      }
+      oldIndex = oldEnd + 1;
+      newIndex = newEnd + 1;
+    }
+    return edits;
+  }
+
+  private static void markChanges(Lines oldLines, Lines newLines, BitSet deleted, BitSet inserted) {
+    LineInterner interner = new LineInterner(oldLines, newLines);
+    int[] oldIds = interner.internOldLines();
+    int[] newIds = interner.internNewLines(oldIds);
+    int[] oldCounts = countIds(oldIds, interner.getIdCount());
+    int[] newCounts = countIds(newIds, interner.getIdCount());
+    Edit region =
+        MyersSearch.trimRegion(oldIds, newIds, new Edit(0, oldIds.length, 0, newIds.length));
+    BitSet oldRetained =
+        new LineFilter(oldIds, region.oldStart(), region.oldEnd(), newCounts).retainLines();
+    BitSet newRetained =
+        new LineFilter(newIds, region.newStart(), region.newEnd(), oldCounts).retainLines();
+    MyersSearch search =
+        new MyersSearch(oldIds, oldRetained.cardinality(), newIds, newRetained.cardinality());
+    markLines(region.oldStart(), region.oldEnd(), oldRetained, search.getDeleted(), deleted);
+    markLines(region.newStart(), region.newEnd(), newRetained, search.getInserted(), inserted);
+  }
+
+  private static int[] countIds(int[] ids, int idCount) {
+    int[] counts = new int[idCount];
+    for (int id : ids) {
+      counts[id]++;
+    }
+    return counts;
+  }
+
+  /** {@code unmatched} is indexed by position among the retained lines. */
+  private static void markLines(
+      int start, int end, BitSet retained, BitSet unmatched, BitSet changed) {
+    int retainedIndex = 0;
+    for (int index = start; index < end; index++) {
+      if (!retained.get(index) || unmatched.get(retainedIndex++)) {
+        changed.set(index);
+      }
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.piton.server.store;
+
+import dev.piton.api.Tip;
+import dev.piton.config.ConfigException;
+import dev.piton.config.DataDirectory;
+import dev.piton.config.NodeConfig;
+import dev.piton.config.Role;
+import dev.piton.io.FileOperations;
+import dev.piton.server.backup.BackupDirectory;
+import dev.piton.server.backup.BackupManifest;
+import dev.piton.store.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** Creates a store's data from a backup. */
+public final class StoreRestorer {
+  private StoreRestorer() {}
+
+  /**
+   * Assembles the state beside its destination and renames it, so a crash leaves all or nothing.
+   */
+  public static void restoreStore(
+      BackupDirectory backup, BackupManifest manifest, NodeConfig config) throws IOException {
+    if (config.role() != Role.STORE) {
+      throw new ConfigException(
+          config.dataDirectory(),
+          "belongs to role=" + config.role().getWireName() + ", not to a store");
+    }
+    if (config.epoch().equals(manifest.epoch())) {
+      throw new ConfigException(
+          config.dataDirectory(),
+          "epoch="
+              + config.epoch()
+              + " is the backup's own; a restore needs a new deployment, because it reuses sequences");
+    }
+    try (DataDirectory dataDirectory = DataDirectory.open(config)) {
+      Path stateDirectory = dataDirectory.getStateDirectory();
+      if (!FileOperations.listDirectory(stateDirectory).isEmpty()) {
+        throw new ConfigException(stateDirectory, "is not empty; a restore never replaces data");
+      }
+      Path stagingDirectory = stateDirectory.resolveSibling("restoring");
+      FileOperations.deleteRecursively(stagingDirectory);
+      try {
+        assembleState(backup, manifest, config, stagingDirectory);
+        Files.move(stagingDirectory, stateDirectory, StandardCopyOption.ATOMIC_MOVE);
+        FileOperations.syncPath(config.dataDirectory());
+      } finally {
+        FileOperations.deleteRecursively(stagingDirectory);
+      }
+    }
+  }
+
+  private static void assembleState(
+      BackupDirectory backup, BackupManifest manifest, NodeConfig config, Path directory)
+      throws IOException {
+    Path checkpoint = directory.resolve("checkpoint");
+    backup.copyCheckpoint(manifest, checkpoint);
+    Tip tip =
+        Store.restoreCheckpoint(
+            checkpoint,
+            StoreSettings.getDatabaseDirectory(directory),
+            StoreSettings.createLogOptions(config, directory));
+    if (!tip.changeset().equals(manifest.changeset())) {
+      throw new IOException(
+          "the restored changeset=%s differs from the manifest's changeset=%s"
+              .formatted(tip.changeset(), manifest.changeset()));
+    }
+    FileOperations.deleteRecursively(checkpoint);
+    FileOperations.syncPath(directory);
+  }
+}

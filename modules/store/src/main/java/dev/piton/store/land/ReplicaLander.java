@@ -1,0 +1,99 @@
+package dev.piton.store.land;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
+import dev.piton.api.LandRejections;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.LeaderRouter;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.replication.VisibleMain;
+import dev.piton.store.storage.Storage;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** Lands a request from any replica, and repeats it across a change of leader. Thread-safe. */
+public final class ReplicaLander implements AutoCloseable {
+  private final LeaderRouter router;
+  private final VisibleMain visibleMain;
+  private final LandPreparer preparer;
+  private final LeaderLander leaderLander;
+
+  public ReplicaLander(
+      Storage storage,
+      LogClient logClient,
+      LeaderRouter router,
+      VisibleMain visibleMain,
+      Uploader uploader,
+      Admission admission,
+      StoreCounters counters) {
+    this.router = router;
+    this.visibleMain = visibleMain;
+    this.preparer = new LandPreparer(storage, logClient, uploader);
+    this.leaderLander =
+        new LeaderLander(storage, logClient, preparer, uploader, admission, counters);
+  }
+
+  public LandResult land(Caller caller, LandRequest request) {
+    long weight = preparer.computeWeight(request);
+    Deadline deadline = Deadline.after(Admission.computeTimeout(weight));
+    // An attempt counts from before its start, since the router may abandon it while it runs.
+    AtomicInteger unsettledCount = new AtomicInteger();
+    try {
+      return router.routeRepeatable(
+          () -> runAttempt(() -> landAsLeader(caller, request, weight, deadline), unsettledCount),
+          leader -> runAttempt(() -> leader.land(caller, request), unsettledCount),
+          deadline);
+    } catch (PitonException e) {
+      // A forwarded attempt that has not started yet sees the negative count, and does not start.
+      boolean isSettled = unsettledCount.getAndSet(Integer.MIN_VALUE) == 0;
+      return LandRejections.resolveRejection(e, !isSettled);
+    }
+  }
+
+  /** Holds the result until every later read includes what it reveals of main. */
+  private LandResult landAsLeader(
+      Caller caller, LandRequest request, long weight, Deadline deadline) {
+    LandResult result =
+        visibleMain.holdRejection(() -> leaderLander.land(caller, request, weight, deadline));
+    try {
+      if (result instanceof LandResult.Landed landed) {
+        visibleMain.awaitAcknowledgeable(landed.sequence());
+      } else if (result instanceof LandResult.Conflict) {
+        visibleMain.awaitStoredStateAcknowledgeable();
+      }
+      return result;
+    } catch (PitonException e) {
+      return new LandResult.Unknown(requireNonNull(e.getMessage()));
+    }
+  }
+
+  private static LandResult runAttempt(Supplier<LandResult> attempt, AtomicInteger unsettledCount) {
+    if (unsettledCount.incrementAndGet() < 0) {
+      throw PitonException.unavailable("the land was abandoned");
+    }
+    LandResult result;
+    try {
+      result = attempt.get();
+    } catch (PitonException rejection) {
+      // An interrupted call may have been sent, whatever it throws.
+      if (!Thread.currentThread().isInterrupted()) {
+        unsettledCount.decrementAndGet();
+      }
+      throw rejection;
+    }
+    if (result instanceof LandResult.Unknown unknown) {
+      throw PitonException.unavailable(unknown.reason());
+    }
+    return result;
+  }
+
+  @Override
+  public void close() {
+    leaderLander.close();
+  }
+}

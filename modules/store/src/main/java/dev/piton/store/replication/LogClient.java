@@ -1,0 +1,191 @@
+package dev.piton.store.replication;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.Tip;
+import dev.piton.consensus.ConsensusException;
+import dev.piton.consensus.LogStatus;
+import dev.piton.consensus.ReplicatedLog;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.store.storage.DerivedTrees;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The store's use of its log: proposals, and reads confirmed by a quorum. Thread-safe. */
+public final class LogClient {
+  /** Covers an election, and leaves the caller time to try another store. */
+  public static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
+
+  public static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
+
+  /** A leader without a quorum steps down much sooner, so this only bounds a stalled disk. */
+  public static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
+
+  /** What became of a proposal. */
+  public enum Outcome {
+    /** Durable on a quorum and applied on this replica. */
+    APPLIED,
+    /** Never appended, or applied without effect because of an entry that preceded it. */
+    REJECTED,
+    /** It may have taken effect, or may still do so. */
+    UNKNOWN
+  }
+
+  private final String nodeId;
+  private final ReplicatedLog log;
+  private final StoreStateMachine machine;
+
+  public LogClient(String nodeId, ReplicatedLog log, StoreStateMachine machine) {
+    this.nodeId = nodeId;
+    this.log = log;
+    this.machine = machine;
+  }
+
+  /** A state machine that is stalled in an apply learns of a successor later than the log does. */
+  public boolean isLeader() {
+    return machine.getLeaderTerm().isPresent() && log.getLeaderId().orElse(nodeId).equals(nodeId);
+  }
+
+  public Optional<String> getLeaderId() {
+    return log.getLeaderId();
+  }
+
+  /** Returns the time that a majority of the stores agree on, if there is one. */
+  public Optional<Instant> findMajorityTime() {
+    return log.findMajorityTime();
+  }
+
+  /** Returns the time for a write: the majority's, or else the local clock's. */
+  public OffsetDateTime readTime() {
+    return findMajorityTime().orElseGet(Instant::now).atOffset(ZoneOffset.UTC);
+  }
+
+  /** Stops the node, whose write path cannot continue. */
+  public void reportFatalError(Throwable cause) {
+    machine.onFatalError(cause);
+  }
+
+  /** Returns the applied tip, which may be stale. */
+  public Tip getTip() {
+    return machine.getTips().getTip();
+  }
+
+  /** A write reads this before it looks up any upload, and states it in its entry. */
+  public long getCollectionCount() {
+    return machine.getCollectionCount();
+  }
+
+  /**
+   * Returns the voters that would stop at an entry of the draft index. Once the log has a draft
+   * update, they stop there anyway, and none is returned.
+   */
+  public List<String> listOutdatedVoters() {
+    List<String> voterIds = log.listOutdatedVoters();
+    return voterIds.isEmpty() || machine.hasDraftUpdates() ? List.of() : voterIds;
+  }
+
+  /** Throws UNAVAILABLE while there are {@link #listOutdatedVoters outdated voters}. */
+  public void checkVotersUpgraded() {
+    List<String> voterIds = listOutdatedVoters();
+    if (!voterIds.isEmpty()) {
+      throw PitonException.unavailable(
+          "stores=" + voterIds + " must be upgraded before a draft is rebased or abandoned");
+    }
+  }
+
+  /** Proposes {@code entry} with the {@code trees} that it derives. The future never fails. */
+  public CompletableFuture<Outcome> proposeEntry(StoreCommand entry, @Nullable DerivedTrees trees) {
+    return proposeEntry(getLeaderTerm(), entry, trees);
+  }
+
+  OptionalLong getLeaderTerm() {
+    return machine.getLeaderTerm();
+  }
+
+  /** Refuses the entry unless this store still leads {@code term}. */
+  CompletableFuture<Outcome> proposeEntry(
+      OptionalLong term, StoreCommand entry, @Nullable DerivedTrees trees) {
+    if (term.isEmpty()) {
+      return CompletableFuture.completedFuture(Outcome.REJECTED);
+    }
+    Proposal proposal = new Proposal(entry, trees);
+    var _ =
+        log.propose(term.getAsLong(), entry.encode(), proposal)
+            .whenComplete((_, error) -> {
+              boolean isRejected =
+                  error instanceof ConsensusException failure && !failure.isOutcomeUnknown();
+              proposal.getOutcome().complete(isRejected ? Outcome.REJECTED : Outcome.UNKNOWN);
+            });
+    return proposal.getOutcome();
+  }
+
+  /** Throws UNAVAILABLE unless {@code proposal} is applied in time. */
+  public static void awaitApplied(CompletableFuture<Outcome> proposal, Duration timeout) {
+    if (!Deadline.after(timeout).awaitCompletion(proposal) || proposal.join() != Outcome.APPLIED) {
+      throw PitonException.unavailable("a quorum of stores did not confirm the write");
+    }
+  }
+
+  /** Returns once everything that was committed before the call has been applied here. */
+  public void awaitReadIndex() {
+    Deadline deadline = Deadline.after(LEADER_TIMEOUT);
+    while (true) {
+      Optional<String> leaderId = log.getLeaderId();
+      CompletableFuture<Long> readIndex = log.readIndex();
+      boolean isDone = awaitUnderLeader(readIndex, leaderId, deadline);
+      if (isDone && !readIndex.isCompletedExceptionally()) {
+        return;
+      }
+      if (deadline.isExpired() || (isDone && !isParticipating())) {
+        throw PitonException.unavailable(
+            "no quorum of stores confirmed the read: "
+                + (isDone ? readIndex.exceptionNow().getMessage() : "timeout=" + LEADER_TIMEOUT));
+      }
+      if (isDone) {
+        Deadline.after(RETRY_INTERVAL).sleepUntilExpired();
+      }
+    }
+  }
+
+  /** Returns false while the replica recovers or after it stopped, when waiting would not help. */
+  boolean isParticipating() {
+    LogStatus.Role role = log.getStatus().role();
+    return role != LogStatus.Role.RECOVERING && role != LogStatus.Role.STOPPED;
+  }
+
+  /**
+   * Returns whether {@code future} completed before {@code deadline} and before another leader
+   * replaced {@code leaderId}. A paused leader never answers, so the election ends the wait.
+   */
+  public boolean awaitUnderLeader(Future<?> future, Optional<String> leaderId, Deadline deadline) {
+    while (!Deadline.after(RETRY_INTERVAL).awaitCompletion(future)) {
+      Optional<String> currentId = log.getLeaderId();
+      if (deadline.isExpired() || (currentId.isPresent() && !currentId.equals(leaderId))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Runs a local {@code read}, and repeats it after a read index if it throws NOT_FOUND. */
+  public <T> T readConfirmingAbsence(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      awaitReadIndex();
+      return read.get();
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.piton.store.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.DraftUpdate;
+import dev.piton.model.BlobId;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.StoredObject;
+import dev.piton.model.TreeId;
+import dev.piton.store.storage.DerivedTrees.StagedEdit;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Pins the encoding of log entries, which every later release must read. */
+class StoreCommandTest {
+  private static final Digest ONES = Digest.parse("11".repeat(32));
+  private static final Digest TWOS = Digest.parse("22".repeat(32));
+  private static final StoredObject BLOB =
+      new StoredObject(new BlobId(ONES), new byte[] {0, 0, 0, 1, 'b'});
+  private static final StoredObject CHANGESET =
+      new StoredObject(new ChangesetId(TWOS), new byte[] {0, 0, 0, 1, 'c'});
+  private static final String BLOB_HEX = "01" + ONES + "05" + "0000000162";
+  private static final String CHANGESET_HEX = "03" + TWOS + "05" + "0000000163";
+
+  private static void assertEncoding(StoreCommand entry, String expectedHex) {
+    byte[] expected = HexFormat.of().parseHex(expectedHex);
+    assertThat(entry.encode()).isEqualTo(expected);
+    assertThat(StoreCommand.decode(expected).encode()).isEqualTo(expected);
+  }
+
+  @Test
+  void encodesUpload() {
+    assertEncoding(new StoreCommand.Upload(300, List.of(BLOB)), "0101" + "ac02" + "01" + BLOB_HEX);
+  }
+
+  @Test
+  void encodesDraft() {
+    assertEncoding(
+        new StoreCommand.Draft(7, CHANGESET, List.of(BLOB), true, true),
+        "0102" + "07" + CHANGESET_HEX + "01" + BLOB_HEX + "01");
+    assertEncoding(
+        new StoreCommand.Draft(7, CHANGESET, List.of(), false, false),
+        "0105" + "07" + CHANGESET_HEX + "00" + "00");
+  }
+
+  @Test
+  void encodesEntriesOfDraftIndex() {
+    ChangesetId ones = new ChangesetId(ONES);
+    assertEncoding(new StoreCommand.Advance(ones, 7, List.of(), true), "0106" + ONES + "07" + "00");
+    assertEncoding(
+        new StoreCommand.UpdateDrafts(new DraftUpdate.Abandon(ones)), "0107" + "01" + ONES);
+    assertEncoding(
+        new StoreCommand.UpdateDrafts(
+            new DraftUpdate.Publish(
+                List.of(new DraftUpdate.Replacement(ones, new ChangesetId(TWOS))))),
+        "0107" + "02" + "01" + ONES + TWOS);
+  }
+
+  @Test
+  void encodesAdvance() {
+    assertEncoding(
+        new StoreCommand.Advance(
+            new ChangesetId(ONES),
+            7,
+            List.of(
+                new StoreCommand.Land(
+                    TWOS,
+                    ONES,
+                    List.of(CHANGESET),
+                    List.of(BLOB),
+                    List.of(new StagedEdit(new TreeId(ONES), new TreeId(TWOS))))),
+            false),
+        "0103"
+            + ONES
+            + "07"
+            + "01"
+            + TWOS
+            + ONES
+            + "01"
+            + CHANGESET_HEX
+            + "01"
+            + BLOB_HEX
+            + "01"
+            + ONES
+            + TWOS);
+  }
+
+  @Test
+  void encodesCollect() {
+    assertEncoding(
+        new StoreCommand.Collect(300, List.of(BLOB.id())), "0104" + "ac02" + "01" + "01" + ONES);
+  }
+
+  @Test
+  void rejectsUnknownVersionAndType() {
+    assertThatThrownBy(() -> StoreCommand.decode(new byte[] {2, 1, 0, 0}))
+        .hasMessageContaining("version=2");
+    assertThatThrownBy(() -> StoreCommand.decode(new byte[] {1, 99}))
+        .hasMessageContaining("type=99");
+  }
+}
