@@ -17,7 +17,7 @@ EXIT_CONFLICT, EXIT_UNAVAILABLE, EXIT_UNKNOWN = 3, 4, 5
 
 
 def run_piton(command, *arguments):
-    """Returns the JSON answer. Every command here is safe to repeat during a failover."""
+    """Returns the JSON result. Every command here is safe to repeat during a failover."""
     while True:
         result = subprocess.run(["piton", command, "--json", *arguments], capture_output=True, text=True)
         if result.returncode not in (EXIT_UNAVAILABLE, EXIT_UNKNOWN):

@@ -134,7 +134,7 @@ static int run_attempt(void) {
   int status = open_exchange(job.url + strlen("unix://"), job.token, job.arguments[0], job.is_checkout);
   if (status == STATUS_UNREACHABLE) {
     /* A JVM for each job would only learn the same, and take the processor from a host that is starting. */
-    set_failure(EXIT_UNAVAILABLE, "no answer from the host cache: ", strerror(errno));
+    set_failure(EXIT_UNAVAILABLE, "no response from the host cache: ", strerror(errno));
     if (!asks_for_help(job.arguments)) result = HOST_UNAVAILABLE;
   } else if (status == 404) {
     set_failure(EXIT_ERROR, "PITON_URL is not a host cache of this version", "");
@@ -144,7 +144,7 @@ static int run_attempt(void) {
     /* A JVM would add to an overload. After another error, it may not need the host at all. */
     if (job.failure_exit_code == EXIT_UNAVAILABLE) result = HOST_UNAVAILABLE;
   } else if ((result = status == 200 ? serve_operations() : CONNECTION_LOST) == CONNECTION_LOST) {
-    set_failure(EXIT_UNAVAILABLE, "no answer from the host cache: ", has_timed_out() ? "timed out" : "connection closed");
+    set_failure(EXIT_UNAVAILABLE, "no response from the host cache: ", has_timed_out() ? "timed out" : "connection closed");
     if (has_timed_out()) result = HOST_UNAVAILABLE;
   }
   finish_batches();

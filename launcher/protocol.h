@@ -8,7 +8,7 @@
 
 #include "launcher.h"
 
-/* The version changes with anything in this file, so that another host answers 404. */
+/* The version changes with anything in this file, so that another host responds with 404. */
 #define COMMAND_PATH "/v1/rpc/command-2-"
 
 /* In the order of JobOperation.java. */
@@ -89,7 +89,7 @@ void end_reply(struct buffer *replies, size_t start, int result);
 
 /* exchange.c: one HTTP request whose body and response are both streamed. */
 enum { STATUS_UNREACHABLE = -1, STATUS_LOST = -2 };
-/* Longer than the 10 seconds within which a node answers, so that the node's own error arrives. */
+/* Longer than the 10 seconds within which a node responds, so that the node's own error arrives. */
 enum { HOST_TIMEOUT_SECONDS = 12 };
 extern struct buffer pending_replies;
 int open_exchange(const char *socket_path, const char *token, const char *command, bool is_duplex);
@@ -118,7 +118,7 @@ void run_operation(const struct operation *operation);
 bool has_deferred_failure(void);
 void release_target(void);
 
-/* batches.c: operations on paths, which run in any order and are answered in order. */
+/* batches.c: operations on paths, which run in any order and whose results are sent in order. */
 void add_to_batch(struct operation *operation);
 bool advance_batches(void);
 void finish_batches(void);

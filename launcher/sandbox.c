@@ -22,7 +22,7 @@ enum {
   MIN_SHARED_DESCRIPTOR_LIMIT = 16384,
 };
 
-/* Adds layers to this thread until the kernel refuses one, which reveals how many it inherited. */
+/* Adds layers to this thread until the kernel rejects one, which reveals how many it inherited. */
 static void *probe_landlock(void *ruleset) {
   int layer_count = 0;
   if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0) return NULL;

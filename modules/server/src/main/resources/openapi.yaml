@@ -324,7 +324,7 @@ paths:
               schema: {$ref: '#/components/schemas/Landed'}
           headers:
             Piton-Replayed:
-              description: Present if the answer repeats the result of an earlier request with the same key.
+              description: Present if the response repeats the result of an earlier request with the same key.
               schema: {type: string, enum: ['true']}
             Piton-Changeset: {$ref: '#/components/headers/Piton-Changeset'}
             Piton-Sequence: {$ref: '#/components/headers/Piton-Sequence'}
@@ -489,7 +489,7 @@ paths:
       operationId: verifyStore
       summary: >-
         Checks every object and index of the store `name`, or of any one. Needs the admin scope. Each line of the
-        answer has `store` and `check_count`; the last has `summary` and `problems`.
+        response has `store` and `check_count`; the last has `summary` and `problems`.
       requestBody:
         required: true
         content:
@@ -653,7 +653,7 @@ components:
       schema: {type: string}
   headers:
     Piton-Changeset:
-      description: The changeset of the answer.
+      description: The changeset of the response.
       required: true
       schema: {$ref: '#/components/schemas/Id'}
     Piton-Sequence:
@@ -957,7 +957,7 @@ components:
         epoch: {type: string}
         ready: {type: boolean}
         leader: {type: boolean}
-        below_disk_reserve: {type: boolean, description: Whether a store would refuse writes as the leader.}
+        below_disk_reserve: {type: boolean, description: Whether a store would reject writes as the leader.}
         sequence: {type: integer, description: The newest changeset that the node knows.}
         upstream_requests: {type: integer}
         upstream_objects: {type: integer}

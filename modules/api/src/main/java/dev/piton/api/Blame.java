@@ -29,7 +29,7 @@ public record Blame(HistoryPoint lastChange, BlameRanges ranges) {
     }
   }
 
-  /** What an answer shows of a changeset, so that serving a blame reads no changeset. */
+  /** What a blame result shows of a changeset, so that serving a blame reads no changeset. */
   public record Origin(HistoryPoint point, String author, OffsetDateTime time) {
     public static Origin of(ChangesetId id, Changeset changeset) {
       return new Origin(

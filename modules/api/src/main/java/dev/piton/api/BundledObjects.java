@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * Objects that a reader already holds, such as those of a {@link TipBundle}. A fetch that needs no
- * other object is answered here, and any other goes whole to the fallback. Not thread-safe.
+ * other object is served here, and any other goes whole to the fallback. Not thread-safe.
  */
 public final class BundledObjects implements ObjectSource {
   private final ObjectSource fallback;

@@ -16,11 +16,11 @@ public record DraftEvents(List<Event> events, long throughId, boolean hasMore) {
   /** {@code draft} has the state that the event gave it. Ids ascend, with gaps. */
   public record Event(long id, DraftEntry draft) {}
 
-  /** How long a read may wait, and how large its answer may be. */
+  /** How long a read may wait, and how large its response may be. */
   public enum Mode {
-    /** A small answer, at once. */
+    /** A small response, at once. */
     IMMEDIATE,
-    /** A small answer, after up to {@link Query#MAX_WAIT} while there is no event. */
+    /** A small response, after up to {@link Query#MAX_WAIT} while there is no event. */
     WAIT,
     /** At least one event, whatever its size. Only this mode is charged to a node's memory. */
     BULK
@@ -31,7 +31,7 @@ public record DraftEvents(List<Event> events, long throughId, boolean hasMore) {
     /** Well below a call's timeout. */
     public static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
-    /** A bulk answer with the longest message, encoded and decoded. */
+    /** A bulk response with the longest message, encoded and decoded. */
     private static final long MAX_BULK_HEAP_BYTES = 5L * Limits.MAX_MESSAGE_BYTES;
 
     /** Charges the current request before the read, since one event wakes every watcher. */

@@ -60,7 +60,7 @@ public interface DraftService {
       try {
         return RequestContext.getCurrent().computeWithMemory(() -> readEvents(query));
       } catch (PitonException e) {
-        // Only the first read is immediate, and its caller has no answer yet.
+        // Only the first read is immediate, and its caller has no response yet.
         if (!e.getCode().isTransient()
             || query.mode() == DraftEvents.Mode.IMMEDIATE
             || deadline.isExpired()) {

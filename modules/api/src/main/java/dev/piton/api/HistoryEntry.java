@@ -4,7 +4,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 
-/** A landed changeset in the answer to a {@link HistoryQuery}. */
+/** A landed changeset in the result of a {@link HistoryQuery}. */
 public record HistoryEntry(ChangesetId changeset, long sequence) {
   public void writeTo(Encoder encoder) {
     encoder.writeDigest(changeset.digest()).writeVarint(sequence);

@@ -9,9 +9,9 @@ import java.util.List;
 /**
  * Selects the landed changesets with {@code afterSequence < sequence <= throughSequence} that
  * touched one of {@code paths} or anything under one. The root selects every changeset, an empty
- * one too. The answer never changes.
+ * one too. The result never changes.
  *
- * @param isNewestFirst the order of the answer, and so which end {@code limit} keeps
+ * @param isNewestFirst the order of the result, and so which end {@code limit} keeps
  */
 public record HistoryQuery(
     List<RepositoryPath> paths,

@@ -4,7 +4,7 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 
 /**
- * The unknown-outcome rule of a land. A refusal applies only to its own attempt, so it means that
+ * The unknown-outcome rule of a land. A rejection applies only to its own attempt, so it means that
  * nothing landed only if no other attempt with the same idempotency key is unsettled.
  */
 public final class LandRejections {
@@ -12,7 +12,7 @@ public final class LandRejections {
 
   /**
    * Returns whether nothing has landed or can land. An attempt is unsettled if a node may have
-   * received it and has not refused it. An invalid request is invalid in every attempt.
+   * received it and has not rejected it. An invalid request is invalid in every attempt.
    */
   public static boolean isFinal(PitonException rejection, boolean hasUnsettledAttempt) {
     return !hasUnsettledAttempt || rejection.getCode() == ErrorCode.INVALID_REQUEST;

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * A request to append to main. Repeating it with the same key and subject returns the original
- * answer.
+ * response.
  */
 public sealed interface LandRequest {
   String idempotencyKey();

@@ -4,7 +4,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import java.util.List;
 
-/** The outcome of a land that was not refused. */
+/** The outcome of a land that was not rejected. */
 public sealed interface LandResult {
   /**
    * Durable on a quorum and on main permanently. For several changesets, the top one.
@@ -18,7 +18,7 @@ public sealed interface LandResult {
       this(changeset, sequence, false);
     }
 
-    /** Returns the answer to a repetition of the request. */
+    /** Returns the response to a repetition of the request. */
     public Landed toReplay() {
       return new Landed(changeset, sequence, true);
     }

@@ -16,9 +16,9 @@ import java.util.function.Consumer;
 public interface ObjectSource extends TreeSource {
   /**
    * Passes the requested objects to {@code sink} on the calling thread, in exactly the order of
-   * {@link WalkStep}, repeats included. Memory stays bounded whatever the size of the answer. A
+   * {@link WalkStep}, repeats included. Memory stays bounded whatever the size of the response. A
    * path that a walk does not find is skipped; an absent object is NOT_FOUND. A failure may follow
-   * any prefix of the answer.
+   * any prefix of the response.
    */
   void fetch(List<Want> wants, Consumer<StoredObject> sink);
 

@@ -9,7 +9,7 @@ import dev.piton.model.StoredObject;
 import java.io.InputStream;
 import java.util.List;
 
-/** A repository that refuses every write, and has no draft index. */
+/** A repository that rejects every write, and has no draft index. */
 public interface ReadOnlyRepository extends Repository {
   @Override
   default BlobRef putBlob(Caller caller, BlobId id, InputStream content) {

@@ -6,11 +6,11 @@ import java.util.function.Supplier;
 
 /**
  * What a node's admission control knows of the request on the calling thread. A {@link Repository}
- * takes its deadline from here, and reports its waits for the tier above, so that those waits do
- * not occupy what cached reads need. Used by the request's thread only.
+ * takes its deadline from here, and reports its waits for the upstream, so that those waits do not
+ * occupy what cached reads need. Used by the request's thread only.
  */
 public interface RequestContext {
-  /** Below the promised 10 seconds, by what a flooded node may take to accept and to answer. */
+  /** Below the promised 10 seconds, by what a flooded node may take to accept and to respond. */
   Duration TIMEOUT = Duration.ofSeconds(8);
 
   ScopedValue<RequestContext> CURRENT = ScopedValue.newInstance();
@@ -27,14 +27,14 @@ public interface RequestContext {
   default void restartDeadline() {}
 
   /**
-   * Waits for capacity to work with the tier above, which the request keeps until it ends. Call it
+   * Waits for capacity to work with the upstream, which the request keeps until it ends. Call it
    * before claiming a load that others may join, since they hold that capacity while they wait.
    */
   default void beginUpstreamWork() {}
 
   /**
-   * Reports a lower bound on the size of the answer. A large answer waits for capacity of its own,
-   * so that small ones do not wait behind it.
+   * Reports a lower bound on the size of the response. A large response waits for capacity of its
+   * own, so that small ones do not wait behind it.
    */
   default void expectResponseBytes(long sizeBytes) {}
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the walk of a subtree that is small enough to be held in memory. In a large database each
  * object costs several block cache misses, so reading them one at a time makes a checkout's latency
- * grow with the repository. See journal/cold-checkout-at-scale.md.
+ * grow with the repository.
  */
 public final class SmallSubtrees {
   /** File counts do not bound the trees, since a path may have 2,000 components. */
@@ -21,7 +21,7 @@ public final class SmallSubtrees {
 
   private static final int MIN_FILE_COUNT = 4;
 
-  /** A land invalidates the whole cached answer above each file that it changes. */
+  /** A land invalidates the whole cached response above each file that it changes. */
   private static final int MAX_FILE_COUNT = 128;
 
   private static final int MAX_CONTENT_BYTES = 1 << 20;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Main's tip, with objects that a {@link MainRequest} asked for. They only save a fetch: any of
  * them may be missing, and none is verified yet.
  *
- * @param schedule present if local reads are on and the leader answered this request
+ * @param schedule present if local reads are on and the leader served this request
  */
 public record TipBundle(Tip tip, List<StoredObject> objects, @Nullable Schedule schedule) {
   public TipBundle(Tip tip, List<StoredObject> objects) {

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * A step of the depth-first walk that defines the answer to a fetch. Server and client expand the
+ * A step of the depth-first walk that defines the response to a fetch. Server and client expand the
  * same steps, so the client knows which object comes next and verifies each against the id in its
  * parent.
  */
@@ -29,7 +29,7 @@ public sealed interface WalkStep {
     }
   }
 
-  /** Contributes one object to the answer. */
+  /** Contributes one object to the response. */
   sealed interface Read extends WalkStep {
     ObjectId id();
   }

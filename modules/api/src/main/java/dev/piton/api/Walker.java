@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the walk of a fetch one object at a time. A server drives it with local reads; a client
- * feeds it the answer, and thereby checks that the answer is complete and in order. Not
+ * feeds it the response, and thereby checks that the response is complete and in order. Not
  * thread-safe.
  */
 public final class Walker implements Consumer<StoredObject> {
@@ -60,10 +60,10 @@ public final class Walker implements Consumer<StoredObject> {
   public static void visitWalk(ObjectSource source, Want.Walk want, Visitor visitor) {
     Walker walker = new Walker(List.of(want), visitor, source::parseTree);
     source.fetch(List.of(want), walker);
-    Decoder.check(walker.getNextId() == null, "the answer to a fetch ended early");
+    Decoder.check(walker.getNextId() == null, "the response to a fetch ended early");
   }
 
-  /** Answers a fetch from a local {@code reader}. */
+  /** Serves a fetch from a local {@code reader}. */
   public static void serveFetch(
       List<Want> wants,
       Function<ObjectId, StoredObject> reader,
@@ -77,13 +77,13 @@ public final class Walker implements Consumer<StoredObject> {
     }
   }
 
-  /** Returns the id of the next object of the answer, or null at its end. */
+  /** Returns the id of the next object of the response, or null at its end. */
   public @Nullable ObjectId getNextId() {
     WalkStep.Read step = getNextStep();
     return step == null ? null : step.id();
   }
 
-  /** Returns the step of the next object of the answer, or null at its end. */
+  /** Returns the step of the next object of the response, or null at its end. */
   public WalkStep.@Nullable Read getNextStep() {
     while (steps.peekFirst() instanceof WalkStep.Entry entry) {
       steps.removeFirst();
@@ -104,7 +104,7 @@ public final class Walker implements Consumer<StoredObject> {
     return Collections.unmodifiableCollection(steps).iterator();
   }
 
-  /** Consumes the next object of the answer; any other object is corrupt data. */
+  /** Consumes the next object of the response; any other object is corrupt data. */
   @Override
   public void accept(StoredObject object) {
     ObjectId expectedId = getNextId();
@@ -127,7 +127,7 @@ public final class Walker implements Consumer<StoredObject> {
     }
   }
 
-  /** A node learns here, usually before its first byte, that an answer is large. */
+  /** Reports the expected response size to admission control, usually before the first byte. */
   private void reportSize(WalkStep.Directory directory, StoredObject tree) {
     if (directory.depth() == Want.Depth.CONTENT
         && directory.paths().isSelected()

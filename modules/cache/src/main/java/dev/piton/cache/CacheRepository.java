@@ -99,7 +99,7 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
         new ResultCache<>(memoryBytes / 64, (_, blame) -> BlameTracker.estimateHeapBytes(blame));
   }
 
-  /** Returns the feed that this cache serves to the tier below. */
+  /** Returns the feed that this cache serves to the downstream tier. */
   public abstract FeedSource getFeedSource();
 
   /** Returns false while the cache first warms the tip. */

@@ -51,7 +51,7 @@ public final class Main {
     System.exit(exitCode.join());
   }
 
-  /** See journal/interfaces.md for what each probe adds to a JVM's first command. */
+  /** Presets values that libraries would otherwise detect during a JVM's first command. */
   private static void disableLibraryProbes() {
     // Jetty starts the platform MBean server to learn the size of a reference. The value only pads
     // its queues, and 16 references fill a cache line at either size.

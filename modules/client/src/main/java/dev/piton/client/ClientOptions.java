@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param urls equivalent nodes, as {@code http://}, {@code https://} or {@code unix:///path}
  * @param token the bearer token for reads; null for a node, which authenticates with its
  *     certificate
- * @param epoch if not null, a node of another epoch refuses every request
+ * @param epoch if not null, a node of another epoch rejects every request
  * @param affinityKey if not null, ranks {@code urls} by rendezvous hashing; otherwise they are
  *     tried in order
- * @param timeout how long a call may go without an answer
+ * @param timeout how long a call may go without a response
  */
 public record ClientOptions(
     List<String> urls,
@@ -27,7 +27,7 @@ public record ClientOptions(
     RoutingPolicy policy,
     Duration timeout) {
   /**
-   * Longer than the 10 seconds within which a node answers, so that the node's own error arrives.
+   * Longer than the 10 seconds within which a node responds, so that the node's own error arrives.
    */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(12);
 
@@ -56,7 +56,7 @@ public record ClientOptions(
         DEFAULT_TIMEOUT);
   }
 
-  /** Returns the options of the node {@code name} for the tier above it. */
+  /** Returns the options of the node {@code name} for its upstream. */
   public static ClientOptions ofNode(
       String name, List<String> urls, String epoch, RoutingPolicy policy, Duration timeout) {
     return new ClientOptions(urls, null, epoch, name, policy, timeout);

@@ -247,7 +247,7 @@ public class HttpRepository implements Repository, FeedSource {
     try {
       return Rpc.LAND.responseCodec().decode(response);
     } catch (CorruptDataException e) {
-      return new LandResult.Unknown("malformed answer: " + e.getMessage());
+      return new LandResult.Unknown("malformed response: " + e.getMessage());
     }
   }
 

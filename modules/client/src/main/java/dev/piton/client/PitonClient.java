@@ -219,12 +219,14 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
     return Json.MAPPER.readValue(router.exchange(call), type);
   }
 
-  /** Streams the answer of a GET, such as an archive. A failure in mid-stream is an IOException. */
+  /**
+   * Streams the response of a GET, such as an archive. A failure in mid-stream is an IOException.
+   */
   public InputStream openStream(String target) {
     return openStream(Call.ofGet(target, Call.Kind.BULK));
   }
 
-  /** Streams the answer of a POST with a JSON body. It must be safe to repeat. */
+  /** Streams the response of a POST with a JSON body. It must be safe to repeat. */
   public InputStream openStream(Caller caller, String target, Object body) {
     return openStream(createJsonPost(caller, target, body));
   }

@@ -132,7 +132,7 @@ class FailoverTest {
     PitonClient client =
         connect(startNode(rejection).getUrl(), startNode(rejection).getUrl(), third.getUrl());
 
-    // An upload is never hedged, so only refusals start attempts.
+    // An upload is never hedged, so only rejections start attempts.
     assertErrorCode(() -> client.putObjects(CALLER, List.of()), ErrorCode.UNAUTHENTICATED);
     assertThat(third.getRequestBodies()).isEmpty();
   }
@@ -153,7 +153,7 @@ class FailoverTest {
             DISCONNECT.handleRequest(body, exchange);
           }
         });
-    // Refusing a fetch from the start keeps a hedge from winning on a slow machine.
+    // Rejecting a fetch from the start keeps a hedge from winning on a slow machine.
     MockNode resuming =
         startNode((body, exchange) -> {
           if (FetchProtocol.Request.CODEC.decode(body).skipCount() > 0) {
@@ -237,7 +237,7 @@ class FailoverTest {
     assertErrorCode(() -> client.land(CALLER, LAND), ErrorCode.FORBIDDEN);
   }
 
-  /** A node that received the land and did not refuse it may have landed it. */
+  /** A node that received the land and did not reject it may have landed it. */
   @Test
   void landIsNeverRejectedUnlessEveryNodeThatReceivedItRejected() throws Exception {
     List<MockNode.Handler> rejections =
@@ -316,7 +316,7 @@ class FailoverTest {
   }
 
   private static MockNode.Handler rejectWith(ErrorCode code, @Nullable String landed) {
-    byte[] error = ErrorBody.of(new PitonException(code, "refused"), landed).toBytes();
+    byte[] error = ErrorBody.of(new PitonException(code, "rejected"), landed).toBytes();
     return (_, exchange) -> MockNode.sendResponse(exchange, ErrorBody.getStatus(code), error);
   }
 

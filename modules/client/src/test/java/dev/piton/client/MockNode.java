@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** An HTTP server on loopback whose health check fails by default, so that it stays suspect. */
 final class MockNode implements AutoCloseable {
   interface Handler {
-    /** The connection is dropped if this throws, and left silent if it sends nothing. */
+    /** The connection is dropped if this throws, and left open if it sends nothing. */
     void handleRequest(byte[] body, HttpExchange exchange) throws IOException;
   }
 

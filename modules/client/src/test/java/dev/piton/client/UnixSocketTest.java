@@ -112,7 +112,7 @@ class UnixSocketTest {
   void truncatedOrMalformedResponseIsUnavailable(String response) throws IOException {
     Router router = startServer(LONG_TIMEOUT, respondWith(response, false));
 
-    assertUnavailable(() -> router.exchange(QUERY), "no answer from unix://");
+    assertUnavailable(() -> router.exchange(QUERY), "no response from unix://");
   }
 
   @Test

@@ -37,7 +37,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
    *
    * @param state {@code ready}, {@code not-ready}, {@code unresponsive}, {@code paused} or {@code
    *     stopped}
-   * @param sequence the newest that the node knows; null if it did not answer
+   * @param sequence the newest that the node knows; null if it did not respond
    */
   public record NodeStatus(
       String name,
@@ -70,7 +70,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     return probeNodes(cluster.nodes(), node -> probeLocalNode(node, cluster.token()));
   }
 
-  /** Probes all nodes concurrently, so silent nodes cost one timeout in all. */
+  /** Probes all nodes concurrently, so unresponsive nodes cost one timeout in all. */
   private static <T> ClusterStatus probeNodes(List<T> targets, Function<T, NodeStatus> probe) {
     List<NodeStatus> nodes;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -96,7 +96,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
   private static String describeMissingLeader(List<NodeStatus> nodes) {
     List<NodeStatus> stores =
         nodes.stream().filter(node -> node.role().equals(Role.STORE.getWireName())).toList();
-    return "no leader, so lands and reads of main fail: %d of %d stores answer, and a quorum is %d"
+    return "no leader, so lands and reads of main fail: %d of %d stores respond, and a quorum is %d"
         .formatted(
             stores.stream().filter(store -> store.sequence() != null).count(),
             stores.size(),
@@ -174,7 +174,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       }
 
       if (status.path("below_disk_reserve").asBoolean(false)) {
-        problems.add("its free disk space is below the reserve, at which a leader refuses writes");
+        problems.add("its free disk space is below the reserve, at which a leader rejects writes");
       }
       long skewMillis = status.at("/raft/clock_skew_millis").asLong(0);
       if (skewMillis != 0) {

@@ -24,7 +24,7 @@ final class NodeProcesses {
     long startNanos = System.nanoTime();
     List<LocalNode> pendingNodes = new ArrayList<>(nodes);
     while (true) {
-      // A node is ready only after the tier above, so polling stops at the first that is not.
+      // A node is ready only after the upstream, so polling stops at the first that is not.
       while (!pendingNodes.isEmpty() && NodeProbe.isHealthy(pendingNodes.getFirst())) {
         pendingNodes.removeFirst();
       }

@@ -35,7 +35,7 @@ record NodeSpec(
     return toAdvertised(raftListen);
   }
 
-  /** Returns whether {@code other} is in the tier above and, for a host, in the same region. */
+  /** Returns whether {@code other} is in the upstream tier and, for a host, in the same region. */
   boolean hasUpstream(NodeSpec other) {
     return role.getUpstreamRole().filter(other.role::equals).isPresent()
         && (role != Role.HOST || region == other.region);

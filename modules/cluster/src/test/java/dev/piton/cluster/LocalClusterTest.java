@@ -114,7 +114,7 @@ class LocalClusterTest {
     try {
       assertThat(String.join("\n", cluster.readStatus().problems()))
           .contains(
-              "0 of 3 stores answer, and a quorum is 2",
+              "0 of 3 stores respond, and a quorum is 2",
               "store-0: GET /v1/status failed",
               "store-1: stopped");
     } finally {

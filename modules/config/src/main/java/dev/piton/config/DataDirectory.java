@@ -39,7 +39,7 @@ public final class DataDirectory implements AutoCloseable {
    *     not belong to this node's epoch; it is then unchanged
    */
   public static DataDirectory open(Path directory, Role role, String epoch) throws IOException {
-    // Validated before the lock file is created, so that a refused directory stays untouched.
+    // Validated before the lock file is created, so that a rejected directory stays untouched.
     validateMarker(directory, role, epoch);
     Files.createDirectories(directory);
     FileChannel lockChannel = acquireLock(directory);

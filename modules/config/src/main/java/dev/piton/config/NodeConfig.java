@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * One node's configuration, validated by {@link NodeConfigFile#read}. All paths are absolute.
  *
  * @param epoch identifies the cluster's incarnation; a restore starts a new one
- * @param upstreams the nodes of the tier above; empty on a store
+ * @param upstreams the upstream nodes; empty on a store
  * @param raft present on a store only
  */
 public record NodeConfig(
@@ -52,7 +52,7 @@ public record NodeConfig(
   /**
    * A store's consensus settings.
    *
-   * @param listen the address to bind, which may differ from the one that peers dial
+   * @param listen the address to bind, which may differ from the one that peers connect to
    * @param keyStore PKCS12: the store's Raft key and certificate
    * @param trustStore PKCS12: the Raft authority, which signs for stores only
    * @param stores every store, this one included
@@ -114,7 +114,7 @@ public record NodeConfig(
     return configured != null ? configured : getFileSystemBytes() / (role == Role.HOST ? 10 : 2);
   }
 
-  /** The free space below which a store refuses writes. Defaults to 2%, at most 2 GiB. */
+  /** The free space below which a store rejects writes. Defaults to 2%, at most 2 GiB. */
   public long getDiskReserveBytes() {
     Long configured = capacity.diskReserveBytes();
     return configured != null ? configured : Math.min(getFileSystemBytes() / 50, 2L << 30);

@@ -99,7 +99,7 @@ public final class NodeConfigFile {
           "socket", "the absolute path exceeds " + Values.MAX_SOCKET_PATH_BYTES + " bytes");
     }
     if (tls == null && role != Role.HOST) {
-      throw table.createError("tls", "the tier below connects to this listener");
+      throw table.createError("tls", "the downstream tier connects to this listener");
     }
     if (http == null && tls == null && socket == null) {
       throw root.createError("listen", "expected at least one of http, tls and socket");
@@ -116,7 +116,7 @@ public final class NodeConfigFile {
       throw root.createError("upstreams", "a store has no upstream");
     }
     if (role != Role.STORE && upstreams.isEmpty()) {
-      throw root.createError("upstreams", "a cache needs at least one URL of the tier above");
+      throw root.createError("upstreams", "a cache needs at least one upstream URL");
     }
     if (Set.copyOf(upstreams).size() != upstreams.size()) {
       throw root.createError("upstreams", "a URL is listed twice");

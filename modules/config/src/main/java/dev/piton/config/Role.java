@@ -24,7 +24,7 @@ public enum Role {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** Returns the tier above, which a store does not have. */
+  /** Returns the upstream tier, which a store does not have. */
   public Optional<Role> getUpstreamRole() {
     return switch (this) {
       case STORE -> Optional.empty();

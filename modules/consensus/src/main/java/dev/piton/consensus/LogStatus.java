@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A replica's view of the log.
  *
- * @param awaitedPeerIds the stores whose answer the recovery gate still needs
+ * @param awaitedPeerIds the stores whose response the recovery gate still needs
  * @param clockSkewMillis the result of {@link ReplicatedLog#findClockSkew}, or null if it is empty
  * @param lagMillis how long the oldest committed entry has waited for the local log write or apply
  * @param peakLagMillis the maximum of {@code lagMillis} over the last 10 s

@@ -21,7 +21,7 @@ public interface ReplicatedLog extends AutoCloseable {
   /**
    * Appends {@code data} if this replica is the leader of {@code expectedTerm}. Proposals are
    * pipelined, and are appended in the order of the calls. Beyond 64 MiB in flight, they are
-   * refused.
+   * rejected.
    *
    * <p>The future completes with the entry's index after a quorum has synced the entry and {@link
    * ReplicatedStateMachine#applyEntries} has returned for it on this replica. It has no timeout: a
@@ -47,7 +47,7 @@ public interface ReplicatedLog extends AutoCloseable {
   /**
    * Returns how far the local wall clock is ahead of one that a majority of the voters agree with,
    * within {@link LogStatus#MAX_CLOCK_SKEW}. It is zero if the local clock is that close, and empty
-   * if the voters that answered recently contain no such majority. Contacts no peer.
+   * if the voters that responded recently contain no such majority. Contacts no peer.
    */
   Optional<Duration> findClockSkew();
 
@@ -56,7 +56,7 @@ public interface ReplicatedLog extends AutoCloseable {
     return findClockSkew().map(skew -> Instant.now().minus(skew));
   }
 
-  /** Returns the voters that ran release 0.1.0 when they last answered. Contacts no peer. */
+  /** Returns the voters that ran release 0.1.0 when they last responded. Contacts no peer. */
   default List<String> listOutdatedVoters() {
     return List.of();
   }

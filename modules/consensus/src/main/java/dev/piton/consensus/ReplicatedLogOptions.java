@@ -16,7 +16,7 @@ import java.util.Set;
  *     that, the configuration in the log takes precedence
  * @param lostPeerIds the operator's override: peers that are permanently lost, which the recovery
  *     gate does not wait for
- * @param electionTimeout the silence after which a follower suspects the leader
+ * @param electionTimeout the time without a heartbeat after which a follower suspects the leader
  * @param snapshotThresholdBytes the bytes of entries that trigger a snapshot and a log compaction
  */
 public record ReplicatedLogOptions(

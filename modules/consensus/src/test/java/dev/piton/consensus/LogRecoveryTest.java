@@ -103,7 +103,7 @@ class LogRecoveryTest {
         assertThat(readValues(node)).containsExactly("value");
       }
 
-      // The vote fence lifts once the missing voter answers probes.
+      // The vote fence lifts once the missing voter responds to probes.
       cluster.startNode(down);
       readValues(down);
       waitUntil(
@@ -148,7 +148,7 @@ class LogRecoveryTest {
       others.forEach(RaftTestCluster::readValues);
       others.forEach(cluster::stopNode);
       assertThat(isSuccessful(oldLeader.proposeValue("uncommitted"))).isFalse();
-      // The old leader answers probes, but cannot send any.
+      // The old leader responds to probes, but cannot send any.
       for (RaftTestNode node : others) {
         cluster.getLink(oldLeader, node).stalled = true;
         cluster.startNode(node);

@@ -16,7 +16,7 @@ class VoteForfeitTest {
       RaftTestNode wiped = cluster.listOthers(restarted).getFirst();
       cluster.nodes.forEach(cluster::stopNode);
       wiped.wipeDisk();
-      // Its own probes get no answer, so it starts no election.
+      // Its own probes get no response, so it starts no election.
       cluster.getLink(restarted, wiped).stalled = true;
       cluster.startNode(restarted);
       long expectedTerm = restarted.log.getStatus().term();

@@ -19,8 +19,7 @@ import jdk.management.VirtualThreadSchedulerMXBean;
  *
  * <p>While reads are fast they run on the caller's thread, because a hand-off costs more than a
  * page cache hit. While they are slow they run on threads of their own. A watchdog adds a shared
- * thread for each one that a read blocked before the change was detected. See journal/hung-disk.md.
- * Thread-safe.
+ * thread for each one that a read blocked before the change was detected. Thread-safe.
  */
 public final class DiskReads implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(100);

@@ -56,7 +56,7 @@ class DiskReadsTest {
         }
 
         assertThat(started.await(20, SECONDS)).isTrue();
-        assertThat(threads.submit(() -> "answer").get(20, SECONDS)).isEqualTo("answer");
+        assertThat(threads.submit(() -> "result").get(20, SECONDS)).isEqualTo("result");
         assertThat(carrierReads.getStallTime()).isPositive();
       } finally {
         isHung = false;

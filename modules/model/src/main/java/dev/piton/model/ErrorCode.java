@@ -13,7 +13,7 @@ public enum ErrorCode {
   TOO_LARGE,
   /** Shed before any effect; safe to retry. */
   OVERLOADED,
-  /** No authoritative answer could be obtained in time. */
+  /** No authoritative response could be obtained in time. */
   UNAVAILABLE;
 
   public String getWireName() {

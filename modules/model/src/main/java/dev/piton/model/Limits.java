@@ -1,6 +1,6 @@
 package dev.piton.model;
 
-/** The stated input limits. Input past one is refused with TOO_LARGE. */
+/** The stated input limits. Input past one is rejected with TOO_LARGE. */
 public final class Limits {
   public static final int MAX_NAME_BYTES = 255;
   public static final int MAX_PATH_BYTES = 4096;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares two roots in path order, skipping equal subtrees and shards unread, so the cost follows
- * the answer. Comparing with {@link Tree#EMPTY_ID} lists a tree.
+ * the result. Comparing with {@link Tree#EMPTY_ID} lists a tree.
  */
 public final class TreeDiff {
   /** A file that differs. A side is null where the path is absent or a directory. */

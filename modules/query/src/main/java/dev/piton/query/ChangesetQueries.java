@@ -21,7 +21,7 @@ import java.util.List;
 
 /** The paged query of one changeset and its files. Thread-safe. */
 final class ChangesetQueries {
-  /** What each takes in an answer, beside its text. */
+  /** What each takes in a result, beside its text. */
   private static final long FILE_BYTES = 256;
 
   private static final long PATH_BYTES = 80;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CursorCodec<T> {
   private static final int VERSION = 1;
 
-  /** A position in the answer at {@code changeset}. */
+  /** A position in the result at {@code changeset}. */
   record Cursor<T>(ChangesetId changeset, T position) {}
 
   private final String query;

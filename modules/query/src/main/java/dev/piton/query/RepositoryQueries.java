@@ -29,8 +29,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers {@link Queries} from the primitives of a repository. A node has one instance, which its
- * watchers share. Each call's memory is bounded; the caller bounds the number of calls.
+ * Implements {@link Queries} from the primitives of a repository. A node has one instance, which
+ * its watchers share. Each call's memory is bounded; the caller bounds the number of calls.
  */
 public final class RepositoryQueries implements Queries {
   private final Repository repository;

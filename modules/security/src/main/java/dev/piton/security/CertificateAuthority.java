@@ -82,7 +82,7 @@ public final class CertificateAuthority {
   /**
    * Writes a new private key and its certificate, valid for both ends of a TLS connection.
    *
-   * @param hosts the DNS names and IP addresses that clients dial; not empty
+   * @param hosts the DNS names and IP addresses that clients connect to; not empty
    */
   public void issueKeyStore(Path file, NodeIdentity identity, List<String> hosts, Instant expiry)
       throws IOException {

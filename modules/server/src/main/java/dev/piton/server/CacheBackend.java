@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A cache of any tier over the nodes of the tier above. */
+/** A cache of any tier over the upstream nodes. */
 final class CacheBackend implements Backend {
   private final NodeConfig config;
   private final PitonClient upstream;
@@ -138,7 +138,7 @@ final class CacheBackend implements Backend {
         "cache.lookups", description, () -> (double) cache.getStatus().misses(), "result", "miss");
     meters.addCounter(
         "upstream.bytes",
-        "Bytes of objects received from the tier above",
+        "Bytes of objects received from the upstream",
         () -> (double) cache.getStatus().upstreamBytes());
     meters.addGauge(
         "cache.memory.bytes",
@@ -146,15 +146,15 @@ final class CacheBackend implements Backend {
         () -> cache.getStatus().memoryBytes());
     meters.addCounter(
         "feed.requests",
-        "Requests to the tier above that start or resume the feed",
+        "Requests to the upstream that start or resume the feed",
         () -> (double) cache.getStatus().feedRequests());
     meters.addCounter(
         "blame.misses",
-        "Blames for which a request waited for the tier above",
+        "Blames for which a request waited for the upstream",
         () -> (double) cache.getStatus().blameMisses());
     meters.addCounter(
         "blame.batches",
-        "Requests to the tier above that warm blames",
+        "Requests to the upstream that warm blames",
         () -> (double) cache.getStatus().blameBatches());
     meters.addGauge(
         "feed.lag",

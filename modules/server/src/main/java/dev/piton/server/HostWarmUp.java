@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * Has the JVM compile a host's request paths before the host reports that it is ready. Jobs of the
  * real launcher run against a second host cache in this process, whose upstream serves a {@link
  * SampleRepository} over TLS on loopback. Both have temporary keys and their own counters, and
- * share only code with the real host. See journal/host-warm-up.md.
+ * share only code with the real host.
  */
 final class HostWarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HostWarmUp.class);

@@ -187,7 +187,7 @@ final class StoreBackend implements Backend {
         () -> log.findClockSkew().map(skew -> skew.toMillis() / 1e3).orElse(Double.NaN));
     meters.addGauge(
         "disk.reserve.bytes",
-        "The free space below which the store refuses writes",
+        "The free space below which the store rejects writes",
         config::getDiskReserveBytes);
     NodeMetrics.addCertificateExpiry(meters, "raft", config.getRaft().keyStore());
   }

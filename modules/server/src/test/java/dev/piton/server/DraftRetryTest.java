@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The SDK repeats a draft whose first answer is an error, after the draft was stored. */
+/** The SDK repeats a draft whose first response is an error, after the draft was stored. */
 class DraftRetryTest {
   private record Attempt(@Nullable String key, ChangesetId base) {}
 

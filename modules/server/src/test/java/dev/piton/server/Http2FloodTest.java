@@ -27,7 +27,7 @@ class Http2FloodTest {
   private static final int PING_TYPE = 6;
   private static final int END_STREAM_AND_HEADERS = 5;
 
-  /** The setting INITIAL_WINDOW_SIZE=0, with which no answer can be sent. */
+  /** The setting INITIAL_WINDOW_SIZE=0, with which no response can be sent. */
   private static final byte[] CLOSED_WINDOW = {0, 4, 0, 0, 0, 0};
 
   /** {@code GET https://x/} in HPACK. */

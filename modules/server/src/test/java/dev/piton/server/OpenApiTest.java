@@ -39,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/** Holds the served OpenAPI file to the routes and to real answers. */
+/** Holds the served OpenAPI file to the routes and to real responses. */
 @Timeout(60)
 class OpenApiTest {
   private final InMemoryRepository repository =

@@ -98,7 +98,7 @@ class TlsTransferTest {
     }
   }
 
-  /** An abandoned answer may leave a write of a pooled buffer pending. */
+  /** An abandoned response may leave a write of a pooled buffer pending. */
   @Test
   void responsesArriveIntactBesideAbandonedOnes() throws Exception {
     try (HttpTransport transport = new HttpTransport(tls);
@@ -117,7 +117,7 @@ class TlsTransferTest {
     }
   }
 
-  /** Verifies each object against its id, and abandons about half of the answers. */
+  /** Verifies each object against its id, and abandons about half of the responses. */
   private static void fetchAndAbandon(PitonClient client, BlobId id) {
     Random random = new Random(id.digest().word0());
     for (int fetchIndex = 0; fetchIndex < 40; fetchIndex++) {
@@ -133,7 +133,7 @@ class TlsTransferTest {
               }
             });
       } catch (CancellationException _) {
-        // The sink has abandoned the answer.
+        // The sink has abandoned the response.
       }
     }
   }

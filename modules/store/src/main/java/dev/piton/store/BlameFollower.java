@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Derives blame for each landed changeset on one thread, so that it takes one core at most. A query
- * derives whatever is missing, so lag never changes an answer. Past a bounded backlog it skips the
+ * derives whatever is missing, so lag never changes a result. Past a bounded backlog it skips the
  * oldest changesets, whose files are then derived by their next change or their first query.
  */
 final class BlameFollower implements AutoCloseable {

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
  * The configuration of one store.
  *
  * @param dataDirectory holds the database; on the Raft log's file system, so that hard links work
- * @param diskReserveBytes the free disk space below which writes are refused
+ * @param diskReserveBytes the free disk space below which writes are rejected
  * @param visibilityPolicy the policy of local reads that the store replicates while it leads
  * @param fatalErrorHandler called at most once, on any thread, when the store cannot continue. The
  *     process should exit; after a {@link dev.piton.consensus.CorruptLogException} it may discard

@@ -11,7 +11,7 @@ package dev.piton.store;
  * @param compareAndSwapCount the applied batches, including those whose expected tip was stale
  * @param changesetCount the changesets in the batches that moved main
  * @param conflictCount the lands that this replica rejected with a conflict
- * @param shedCount the requests that this replica refused with OVERLOADED
+ * @param shedCount the requests that this replica rejected with OVERLOADED
  * @param fetchedObjectCount the objects served by {@code fetch}
  * @param feedObjectCount the objects served by {@code streamFeed}, over all readers
  */

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  *   <li>A land or a draft takes effect only if no collection did since it was prepared.
  * </ul>
  *
- * <p>Thread-safe. journal/upload-collection.md has the alternatives.
+ * <p>Thread-safe.
  */
 final class UploadCollector implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(UploadCollector.class);

@@ -49,7 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs large and small lands, drafts, uploads and collections at once on real Raft, while stores
- * restart, save snapshots and transfer leadership. Then checks each answer against main, and
+ * restart, save snapshots and transfer leadership. Then checks each result against main, and
  * verifies each replica.
  */
 @Timeout(300)
@@ -59,7 +59,7 @@ class MixedWriteFaultTest {
   private static final int WRITER_COUNT = 3;
   private static final int DIRECTORY_COUNT = 12;
 
-  /** {@code result} is null for a refusal. */
+  /** {@code result} is null for a rejection. */
   private record Attempt(Change change, long baseSequence, @Nullable LandResult result) {}
 
   private record HistoryResult(HistoryQuery query, List<Long> sequences) {}
@@ -90,7 +90,7 @@ class MixedWriteFaultTest {
           awaitLands();
           cluster.startStore(nodeId);
           waitUntil(() -> cluster.getStore(nodeId).getStatus().isReady());
-          // The restarted store may still be behind. A refused transfer is also a valid outcome.
+          // The restarted store may still be behind. A rejected transfer is also a valid outcome.
           var _ = cluster.getStore(cluster.awaitLeaderId()).getLog().transferLeadership(nodeId);
         }
         awaitLands();

@@ -210,7 +210,7 @@ class UploadCollectionModelTest {
     waitUntil(() -> land.isDone() || cluster.getPendingCount() > pendingCount);
     cluster.releaseProposals();
     collection.join();
-    if (land.exceptionally(_ -> new LandResult.Unknown("refused")).join()
+    if (land.exceptionally(_ -> new LandResult.Unknown("rejected")).join()
         instanceof LandResult.Landed) {
       referencedNames.addAll(listParts(name));
     }

@@ -92,7 +92,7 @@ class TestRepository extends InMemoryRepository {
 
   /**
    * {@code interceptor} receives the real operation, and decides whether to run it and what to
-   * answer.
+   * return.
    */
   void interceptNextLand(Function<Supplier<LandResult>, LandResult> interceptor) {
     landInterceptor.set(interceptor);

@@ -3,7 +3,7 @@ package dev.piton.api.query;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** One part of an answer at one changeset. */
+/** One part of a result at one changeset. */
 public interface Page extends QueryResult, Continuable {
 
   /** Runs {@code query} for each page from {@code first} to the last one. */

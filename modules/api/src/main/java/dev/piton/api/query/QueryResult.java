@@ -3,7 +3,7 @@ package dev.piton.api.query;
 import dev.piton.model.ChangesetId;
 import org.jspecify.annotations.Nullable;
 
-/** An answer that was computed at one changeset. */
+/** A result that was computed at one changeset. */
 public interface QueryResult {
   ChangesetId changeset();
 

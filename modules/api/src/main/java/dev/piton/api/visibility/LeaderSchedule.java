@@ -53,7 +53,7 @@ final class LeaderSchedule {
   }
 
   /**
-   * Returns when the read that began at {@code startNanos} may be answered. The leader's clock may
+   * Returns when the read that began at {@code startNanos} may be served. The leader's clock may
    * have stopped while caches released what it had announced, so without a horizon from another
    * clock the read waits for all of that.
    */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * {@link TimedTip}s that it returns are on the local clock.
  */
 public final class ScheduleTracker {
-  /** The region of a central cache, which takes no credit and answers no read by itself. */
+  /** The region of a central cache, which takes no credit and serves no read by itself. */
   public static final int NO_REGION = -1;
 
   /**
@@ -65,7 +65,7 @@ public final class ScheduleTracker {
     return contradictionCount;
   }
 
-  /** Records that the stores answered a read with no schedule. */
+  /** Records that the stores responded to a read with no schedule. */
   public synchronized void onUnscheduledResponse() {
     restartFrom(null);
   }

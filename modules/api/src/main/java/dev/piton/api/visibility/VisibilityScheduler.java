@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * assigns visibility times and changes the policy. Thread-safe, with no I/O and no waits.
  *
  * <p>At most one schedule has an effect at a time. Before a leader starts one, or proposes another
- * policy, it waits until no cache can answer from an earlier one. Meanwhile no response may name a
- * new batch. While the applied policy is off and stays off, the clock is not read.
+ * policy, it waits until no cache can serve reads from an earlier one. Meanwhile no response may
+ * name a new batch. While the applied policy is off and stays off, the clock is not read.
  */
 public final class VisibilityScheduler {
   /** A read of main at the leader. It must begin before its read index is requested. */
@@ -146,7 +146,7 @@ public final class VisibilityScheduler {
     return schedule;
   }
 
-  /** A cache answers only reads that begin within the delay and its credit of a read's start. */
+  /** A cache serves only reads that begin within the delay and its credit of a read's start. */
   private void endSchedule() {
     schedule = null;
     VisibilityPolicy policy = applied.policy();

@@ -29,7 +29,7 @@ final class SimulatedCache implements SimulatedNode {
   /** The reads that share the next upstream request. */
   private final List<Consumer<ReadResult>> queuedReads = new ArrayList<>();
 
-  /** The reads that a later response may let this node answer. */
+  /** The reads that a later response may let this node serve the read. */
   private final List<Runnable> incompleteReads = new ArrayList<>();
 
   private ScheduleTracker tracker;

@@ -63,7 +63,7 @@ public final class BlameTracker {
   public Blame readBlame(Tip revision, RepositoryPath path) {
     tips.awaitFeed(revision.sequence());
     CompletableFuture<Boolean> load = new CompletableFuture<>();
-    // One load per path at a time: even at another sequence, its result usually answers this
+    // One load per path at a time: even at another sequence, its result usually serves this
     // request.
     for (int joinCount = 0; ; joinCount++) {
       Blame blame = versions.findBlame(path, revision.sequence());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The path history index of the changesets that the feed delivered last. It is complete for the
- * sequences in {@code (floor, through]}, and answers only the queries that this range decides.
+ * sequences in {@code (lowerBound, through]}, and serves only the queries that this range decides.
  * Thread-safe.
  */
 public final class RecentHistory {
@@ -126,7 +126,7 @@ public final class RecentHistory {
     return files.size() > maxCount ? null : files;
   }
 
-  /** Returns the answer, or null if it depends on changesets outside the range. */
+  /** Returns the result, or null if it depends on changesets outside the range. */
   public synchronized @Nullable List<HistoryEntry> findHistory(HistoryQuery query) {
     boolean isCovered = query.afterSequence() >= lowerBound;
     if (query.throughSequence() > through || (!isCovered && !query.isNewestFirst())) {

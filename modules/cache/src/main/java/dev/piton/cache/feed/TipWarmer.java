@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Loads the parts of the tip that the feed did not deliver, as far as the capacity allows. It has
- * one request upstream at a time, so a region that restarts cold does not flood the tier above. One
+ * one request upstream at a time, so a region that restarts cold does not flood the upstream. One
  * thread runs it; the rest is thread-safe.
  */
 public final class TipWarmer implements Runnable {

@@ -8,20 +8,20 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects that one fetch has gathered ahead of its answer. It holds them by reference, so the
+ * The objects that one fetch has gathered ahead of its response. It holds them by reference, so the
  * fetch progresses whatever the cache evicts. Not thread-safe.
  */
 final class FetchBuffer implements AutoCloseable {
   private static final long MIN_BYTES = 1 << 20;
 
   /**
-   * An answer is silent while its window fills, and so are the requests that join its loads. This
-   * takes under a second between regions, however much memory the cache has.
+   * A response sends no bytes while its buffer fills, nor do the requests that join its loads.
+   * Filling this size takes under a second between regions, however much memory the cache has.
    */
   private static final long MAX_BYTES = 32 << 20;
 
   /**
-   * Objects are verified before the first is sent, so a window also bounds their uncompressed size.
+   * Objects are verified before the first is sent, so a buffer also bounds their uncompressed size.
    */
   private static final int MAX_COMPRESSION_RATIO = 8;
 
@@ -62,7 +62,7 @@ final class FetchBuffer implements AutoCloseable {
   }
 
   /**
-   * Sizes are not always known before a request, so an answer may pass the capacity by half before
+   * Sizes are not always known before a request, so a response may pass the capacity by half before
    * it is cut.
    */
   boolean isOverflowing() {

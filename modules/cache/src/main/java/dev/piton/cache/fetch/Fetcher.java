@@ -19,8 +19,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a fetch from the cache. Hits stream straight to the sink; at a miss, the walk pauses and
- * a {@link FetchBuffer} of what follows is loaded in a few batches. Thread-safe.
+ * Serves a fetch from the cache. Hits stream straight to the sink; at a miss, the walk pauses and a
+ * {@link FetchBuffer} of what follows is loaded in a few batches. Thread-safe.
  */
 public final class Fetcher {
   private static final long INITIAL_UNKNOWN_SIZE_BYTES = 4 << 10;
@@ -92,7 +92,7 @@ public final class Fetcher {
       policyState.recordCompletion();
     }
 
-    /** Streams until the answer ends or {@code source} lacks the next object. */
+    /** Streams until the response ends or {@code source} lacks the next object. */
     private void streamObjects(
         Function<ObjectId, @Nullable CachedObject> source, Consumer<StoredObject> sink) {
       for (WalkStep.Read step = walker.getNextStep(); step != null; step = walker.getNextStep()) {

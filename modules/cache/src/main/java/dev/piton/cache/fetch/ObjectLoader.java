@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * for each other. Thread-safe.
  */
 public final class ObjectLoader {
-  /** An absent object, and the wants whose answer starts with it. */
+  /** An absent object, and the wants whose response starts with it. */
   record Miss(ObjectId id, List<Want> wants) {}
 
-  /** Ends an upstream answer that has outgrown its window. */
+  /** Ends an upstream response that exceeds its {@link FetchBuffer}. */
   private static final class BufferFullException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -144,12 +144,12 @@ public final class ObjectLoader {
     } catch (BufferFullException _) {
       // The next window requests the rest.
     } finally {
-      // Parents last: a walk that found a parent early would overrun this answer and request its
+      // Parents last: a walk that found a parent early would overrun this response and request its
       // children again.
       received.reversed().forEach(objects::admitObject);
     }
     Decoder.check(
         fetchBuffer.findObject(misses.getFirst().id()) != null,
-        "an upstream answer lacks its first object");
+        "an upstream response lacks its first object");
   }
 }

@@ -15,8 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answers to walks of whole small subtrees, so that a checkout costs one lookup per subtree
- * instead of one per object. An answer depends only on the tree's id, and refers to the objects of
+ * The responses to walks of whole small subtrees, so that a checkout costs one lookup per subtree
+ * instead of one per object. A response depends only on the tree's id, and refers to the objects of
  * the {@link ObjectCache} without copying them. Thread-safe.
  */
 public final class SubtreeCache implements FetchPolicy {
@@ -25,13 +25,13 @@ public final class SubtreeCache implements FetchPolicy {
 
   private static final int OBJECT_OVERHEAD_BYTES = 100;
 
-  /** A hit is not a use of the objects; rebuilding the answer is, and keeps them in memory. */
+  /** A hit is not a use of the objects; rebuilding the response is, and keeps them in memory. */
   private static final Duration LIFETIME = Duration.ofSeconds(10);
 
   private final ObjectCache objects;
   private final Cache<TreeId, List<StoredObject>> responses;
 
-  /** An answer keeps evicted objects reachable, so their bytes count toward {@code maxBytes}. */
+  /** A response keeps evicted objects reachable, so their bytes count toward {@code maxBytes}. */
   public SubtreeCache(ObjectCache objects, long maxBytes) {
     this.objects = objects;
     responses =

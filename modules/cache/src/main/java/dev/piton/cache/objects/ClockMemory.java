@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits every object, and evicts by the CLOCK algorithm with a small use count. A directory's
  * objects then leave together and the new version of a popular file stays, so a host needs fewer
- * upstream requests than with admission by frequency. See journal/host-miss-path.md. Reads take no
- * lock.
+ * upstream requests than with admission by frequency. Reads take no lock.
  */
 public final class ClockMemory implements ObjectMemory {
   private static final int MAX_USE_COUNT = 3;

@@ -7,10 +7,10 @@ import dev.piton.model.StoredObject;
 import java.util.Arrays;
 
 /**
- * Lets many caches in one process share one verified copy of each object. It never answers a
- * lookup: a cache still receives every object that it misses, and the received bytes are compared
- * with the verified copy instead of being decompressed and hashed again. An entry lasts only while
- * something else refers to it. Thread-safe.
+ * Lets many caches in one process share one verified copy of each object. It never serves a lookup:
+ * a cache still receives every object that it misses, and the received bytes are compared with the
+ * verified copy instead of being decompressed and hashed again. An entry lasts only while something
+ * else refers to it. Thread-safe.
  */
 public final class SharedObjectPool {
   private final Cache<ObjectId, CachedObject> objects =
@@ -18,7 +18,7 @@ public final class SharedObjectPool {
 
   /** Equivalent to {@link CachedObject#verify}. */
   public CachedObject verifyObject(StoredObject object) {
-    // A quiet read takes no lock and writes to no buffer.
+    // {@code getIfPresentQuietly} takes no lock and writes to no buffer.
     CachedObject shared = objects.policy().getIfPresentQuietly(object.id());
     if (shared != null && Arrays.equals(shared.object().encoded(), object.encoded())) {
       return shared;

@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * A shared cache's reads of main. One with a host's horizon is answered from the leader's schedule
- * if the region reads locally, and any other by an upstream request. Thread-safe.
+ * A shared cache's reads of main. One with a host's horizon is served from the leader's schedule if
+ * the region reads locally, and any other by an upstream request. Thread-safe.
  */
 public final class LocalReader {
   /** The reads since the start, polls excluded, that waited for no upstream response or for one. */

@@ -28,7 +28,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Linearizable reads of main with bounded upstream load. A reader is answered only by an upstream
+ * Linearizable reads of main with bounded upstream load. A reader is served only by an upstream
  * request that started after it arrived: joining one in flight could return a tip from before an
  * acknowledged land. Readers that arrive together share the next request, and many requests may be
  * in flight, so a reader pays one round trip. Thread-safe.
@@ -38,7 +38,7 @@ public final class MainReader {
   private static final long PACING_NANOS = Duration.ofMillis(1).toNanos();
 
   /**
-   * Once the upstream is late, more requests would only add to its backlog, so the interval grows
+   * Once the upstream is slow, more requests would only add to its backlog, so the interval grows
    * with the delay.
    */
   private static final long OVERDUE_NANOS = Duration.ofMillis(250).toNanos();
@@ -57,7 +57,7 @@ public final class MainReader {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition requestEnded = lock.newCondition();
 
-  /** The unanswered batches whose requests have started, by number. */
+  /** The pending batches whose requests have started, by number. */
   private final NavigableMap<Long, Batch> started = new TreeMap<>();
 
   private @Nullable CompletableFuture<TipBundle> waiting;
@@ -81,7 +81,7 @@ public final class MainReader {
 
   /**
    * Joins the batch whose request has not started yet. The objects of {@code request} that the
-   * answer brings are cached before the read completes.
+   * response brings are cached before the read completes.
    */
   public CompletableFuture<TipBundle> startRead(MainRequest request) {
     lock.lock();
@@ -192,7 +192,9 @@ public final class MainReader {
         - System.nanoTime();
   }
 
-  /** An answer also serves every earlier batch, so one slow request delays nobody past the next. */
+  /**
+   * A response also serves every earlier batch, so one slow request delays nobody past the next.
+   */
   private void endBatch(long number, @Nullable TipBundle response) {
     List<Batch> completed = new ArrayList<>();
     lock.lock();

@@ -45,7 +45,7 @@ public final class ScheduleFollower {
 
   /**
    * @param region {@link ScheduleTracker#NO_REGION} for a central cache
-   * @param isHost whether the upstream is a region cache, which may answer with no schedule
+   * @param isHost whether the upstream is a region cache, which may respond with no schedule
    */
   public ScheduleFollower(
       Upstream upstream, TipTracker tips, int region, boolean isHost, LongSupplier clock) {

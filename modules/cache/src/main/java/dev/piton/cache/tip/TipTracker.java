@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest tip that a cache may show, and how far its feed has come, which under local reads is
- * further. Neither answers a read of main. Thread-safe.
+ * further. Neither serves a read of main. Thread-safe.
  */
 public final class TipTracker {
   /** About the cost of asking upstream instead. */

@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Passes the draft index through. Watchers at the same event id with the same paths share one long
- * poll, so the tier above sees a watch once per cache. Thread-safe.
+ * poll, so the upstream sees a watch once per cache. Thread-safe.
  */
 public final class CacheDrafts implements DraftService {
   private final Upstream upstream;

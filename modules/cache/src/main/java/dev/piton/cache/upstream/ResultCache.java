@@ -11,7 +11,7 @@ import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Immutable answers, bounded by weight. Concurrent misses for one key share one load. Thread-safe.
+ * Immutable results, bounded by weight. Concurrent misses for one key share one load. Thread-safe.
  */
 public final class ResultCache<K, V> {
   private final Cache<K, V> results;
@@ -38,7 +38,7 @@ public final class ResultCache<K, V> {
       running = loads.putIfAbsent(key, load);
       result =
           running != null
-              ? SharedLoads.joinLoad(running, deadline, "an upstream answer")
+              ? SharedLoads.joinLoad(running, deadline, "an upstream result")
               : results.getIfPresent(key);
     } while (running != null && running.isCancelled());
     try {

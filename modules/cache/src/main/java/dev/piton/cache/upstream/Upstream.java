@@ -9,7 +9,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
 
-/** The tier above, with counts of the traffic to it. Thread-safe. */
+/** The upstream, with counts of the traffic to it. Thread-safe. */
 public final class Upstream {
   public final LongAdder requestCount = new LongAdder();
   public final LongAdder feedRequestCount = new LongAdder();

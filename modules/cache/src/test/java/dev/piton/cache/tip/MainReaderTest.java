@@ -55,7 +55,7 @@ class MainReaderTest {
     Tip landed = origin.landFiles(FileEdit.writeText("f", "1"));
 
     assertThat(host.readMain()).isEqualTo(landed);
-    // The later answer also serves the reader whose own request is unanswered.
+    // The later response also serves the reader whose own request is pending.
     assertThat(first.join()).isEqualTo(landed);
     released.countDown();
   }

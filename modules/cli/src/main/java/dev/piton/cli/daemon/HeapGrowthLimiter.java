@@ -4,8 +4,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps the heap in proportion to the live data. The serial collector expands the old generation up
- * to the maximum heap before it collects it, and large workspaces need a large maximum. See
- * journal/daemon-memory.md.
+ * to the maximum heap before it collects it, and large workspaces need a large maximum.
  *
  * <p>Not thread-safe.
  */

@@ -12,7 +12,7 @@ import java.util.Objects;
  * protocol has no version. Numbers are big-endian.
  *
  * <p>The launcher sends a request: the daemon key (8 bytes), terminal flags, argument count and
- * string size (4 each), and the strings. The daemon answers with frames of a type (1) and a value
+ * string size (4 each), and the strings. The daemon responds with frames of a type (1) and a value
  * (4):
  *
  * <ul>

@@ -4,8 +4,7 @@ import java.nio.file.Path;
 
 /**
  * A command of the main job, whose usual command lines bypass picocli. Its parse takes 0.6 ms
- * before the read of main, and each further concurrent command would build a model of its own. See
- * journal/checkout-timeline.md.
+ * before the read of main, and each further concurrent command would build a model of its own.
  */
 public interface JobCommand extends Subcommand {
   /**

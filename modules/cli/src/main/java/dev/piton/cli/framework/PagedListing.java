@@ -11,7 +11,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Prints all pages of a query as one answer, holding one page in memory.
+ * Prints all pages of a query as one result, holding one page in memory.
  *
  * @param itemsField the name of the items in the page's JSON
  * @param maxItemCount at least 1; no page is requested beyond it

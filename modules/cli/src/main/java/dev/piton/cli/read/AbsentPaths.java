@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Warns of the paths of a query that do not exist, since an empty answer for a mistyped path reads
- * as "nothing affected". A path that the answer shows to exist costs no request. Not thread-safe.
+ * Warns of the paths of a query that do not exist, since an empty result for a mistyped path reads
+ * as "nothing affected". A path that the result shows to exist costs no request. Not thread-safe.
  */
 public final class AbsentPaths {
   private static final int MAX_NAMED_PATH_COUNT = 100;

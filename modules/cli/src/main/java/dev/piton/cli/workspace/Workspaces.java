@@ -51,7 +51,7 @@ final class Workspaces {
 
   /**
    * Git reads a path from the working directory. Below the root, a command that discards or commits
-   * refuses a path that exists under both readings, such as ".".
+   * rejects a path that exists under both readings, such as ".".
    */
   static void checkUnambiguousPaths(Invocation invocation, List<RepositoryPath> paths) {
     Path directory = invocation.getWorkingDirectory();

@@ -21,7 +21,7 @@ public final class Bodies {
 
   private Bodies() {}
 
-  /** The answer of {@code PUT /v1/blobs/{id}}. */
+  /** The response of {@code PUT /v1/blobs/{id}}. */
   public record Uploaded(BlobId blob, long size, @Nullable String manifest) {
     public static Uploaded of(BlobRef blob) {
       return new Uploaded(
@@ -33,10 +33,10 @@ public final class Bodies {
     }
   }
 
-  /** The answer of {@code POST /v1/land}, which is the same for every repetition. */
+  /** The response of {@code POST /v1/land}, which is the same for every repetition. */
   public record Landed(ChangesetId changeset, long sequence) {}
 
-  /** The answer of a request that creates a draft. */
+  /** The response of a request that creates a draft. */
   public record Created(ChangesetId changeset) {}
 
   /** The request of {@code POST /v1/rebase}. {@code onto} is a revision, by default main. */

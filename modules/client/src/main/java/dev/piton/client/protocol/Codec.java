@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-/** The binary form of a request or an answer. */
+/** The binary form of a request or a response. */
 public record Codec<T>(BiConsumer<T, Encoder> writer, Function<Decoder, T> reader) {
   private static final int VERSION = 1;
 
-  /** For a request or an answer with no content. */
+  /** For a request or a response with no content. */
   public static final Codec<Boolean> NONE = new Codec<>((_, _) -> {}, _ -> true);
 
   public Codec<List<T>> toListCodec() {

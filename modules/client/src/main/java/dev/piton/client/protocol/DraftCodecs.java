@@ -11,7 +11,7 @@ import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import java.util.stream.Stream;
 
-/** The binary forms of the draft index's queries and answers. */
+/** The binary forms of the draft index's queries and responses. */
 final class DraftCodecs {
   static final Codec<DraftQuery> QUERY =
       new Codec<>(

@@ -62,8 +62,8 @@ public record ErrorBody(Detail error) {
   }
 
   /**
-   * Returns the refusal in {@code body}, or null if the body is not one or leaves a land's outcome
-   * unknown.
+   * Returns the rejection in {@code body}, or null if the body is not one or leaves a land's
+   * outcome unknown.
    */
   public static @Nullable PitonException parseRejection(byte[] body) {
     Detail detail;

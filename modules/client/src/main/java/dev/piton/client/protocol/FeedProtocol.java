@@ -9,7 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /**
- * {@code POST /v1/rpc/feed}. The request is the sequence after which to start, and the answer is
+ * {@code POST /v1/rpc/feed}. The request is the sequence after which to start, and the response is
  * one frame per event.
  */
 public final class FeedProtocol {

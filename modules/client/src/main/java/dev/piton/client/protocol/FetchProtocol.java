@@ -19,9 +19,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code POST /v1/fetch}. The answer is a sequence of frames: an object's 33-byte key, its encoded
- * length in 4 bytes and its encoded form. It ends with the byte 0, or with the byte 255, a length
- * and an {@link ErrorBody}.
+ * {@code POST /v1/fetch}. The response is a sequence of frames: an object's 33-byte key, its
+ * encoded length in 4 bytes and its encoded form. It ends with the byte 0, or with the byte 255, a
+ * length and an {@link ErrorBody}.
  */
 public final class FetchProtocol {
   public static final String PATH = "/v1/fetch";
@@ -31,7 +31,7 @@ public final class FetchProtocol {
 
   /**
    * @param skipCount the number of leading objects to omit. The order is fixed, so any node can
-   *     resume an answer
+   *     resume a response
    */
   public record Request(List<Want> wants, long skipCount) {
     public static final Codec<Request> CODEC =
@@ -45,7 +45,7 @@ public final class FetchProtocol {
 
   /**
    * The server side. {@code output} should buffer. A failure before the first object is thrown, so
-   * that it can become an error status; a later one ends the answer with an error frame.
+   * that it can become an error status; a later one ends the response with an error frame.
    */
   public static void serveRequest(Repository repository, Request request, OutputStream output)
       throws IOException {
@@ -57,7 +57,7 @@ public final class FetchProtocol {
           request.wants(),
           object -> {
             if (objectCount.get() == request.skipCount()) {
-              // An answer of one object has no other reservation.
+              // A response of one object has no other reservation.
               context.holdMemory(object.encoded().length);
             }
             if (objectCount.incrementAndGet() > request.skipCount()) {

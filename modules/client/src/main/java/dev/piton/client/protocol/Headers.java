@@ -7,16 +7,16 @@ public final class Headers {
   public static final String EPOCH = "Piton-Epoch";
   public static final String REQUEST_ID = "Piton-Request-Id";
 
-  /** Marks the answer of a land that repeats the result of an earlier request. */
+  /** Marks the response of a land that repeats the result of an earlier request. */
   public static final String REPLAYED = "Piton-Replayed";
 
   /** Carries {@link dev.piton.api.Caller#draftKey}. */
   public static final String DRAFT_KEY = "Piton-Draft-Key";
 
-  /** The milliseconds within which the sender needs an answer or an error. */
+  /** The milliseconds within which the sender needs a response or an error. */
   public static final String TIMEOUT = "Piton-Timeout";
 
-  /** In the answer to a node's probe of {@code /healthz}, marks the store that leads. */
+  /** In the response to a node's probe of {@code /healthz}, marks the store that leads. */
   public static final String LEADER = "Piton-Leader";
 
   /** In the response to {@code /healthz}, marks a cache that reaches none of its upstream nodes. */

@@ -27,8 +27,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * One {@link Repository} primitive as {@code POST path} with a binary request and a binary answer.
- * Errors are {@link ErrorBody}. The client and the server share these definitions.
+ * One {@link Repository} primitive as {@code POST path} with a binary request and a binary
+ * response. Errors are {@link ErrorBody}. The client and the server share these definitions.
  */
 public record Rpc<Q, A>(
     String path, Kind kind, Codec<Q> requestCodec, Codec<A> responseCodec, Handler<Q, A> handler) {
@@ -257,7 +257,7 @@ public record Rpc<Q, A>(
     return new Rpc<>("/v1/rpc/" + name, kind, requestCodec, responseCodec, handler);
   }
 
-  /** The server side: returns the answer's body for a request's body. */
+  /** The server side: returns the response's body for a request's body. */
   public byte[] serveRequest(Repository repository, Caller caller, byte[] body) {
     return responseCodec.encode(
         handler.handleRequest(repository, caller, requestCodec.decodeRequest(body)));

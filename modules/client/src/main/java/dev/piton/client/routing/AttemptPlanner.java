@@ -40,8 +40,9 @@ final class AttemptPlanner<E> {
   private static final long SETTLE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /**
-   * A short call is hedged before its delay is over if a probe of its node is this late. A read of
-   * main from another region would otherwise wait for longer than the round trip between regions.
+   * A short call is hedged before its delay is over if a probe of its node is overdue by this much.
+   * A read of main from another region would otherwise wait for longer than the round trip between
+   * regions.
    */
   private static final long OVERDUE_PROBE_NANOS = Duration.ofMillis(30).toNanos();
 
@@ -158,7 +159,8 @@ final class AttemptPlanner<E> {
   }
 
   /**
-   * A node that refused, or was asked earlier, is at fault, since the tiers above it served this.
+   * Records a failure for each node that rejected the call or was called before {@code winner}. The
+   * success shows that their shared upstream works, so the fault is their own.
    */
   void recordSuccess(E winner) {
     pending.keySet().stream()
@@ -177,10 +179,11 @@ final class AttemptPlanner<E> {
     endAttempt(endpoint);
     hasAttemptWithoutResponse |= hasBegun;
     selector.recordFailure(endpoint);
-    // A node's own refusal says more than a later failure to reach another node.
+    // A node's own rejection says more than a later failure to reach another node.
     if (failedEndpoints.isEmpty()) {
       String reason = requireNonNullElse(failure.getMessage(), failure.toString());
-      lastError = PitonException.unavailable("no answer from " + endpoint + ": " + reason, failure);
+      lastError =
+          PitonException.unavailable("no response from " + endpoint + ": " + reason, failure);
     }
     // The one spare attempt covers a pooled connection that the node had already closed.
     scheduleAttempt(hasBegun, retry != Retry.NONE || attempted.size() <= ranked.size());
@@ -243,7 +246,7 @@ final class AttemptPlanner<E> {
     }
     List<E> endpoints = ranked.isEmpty() ? selector.rankEndpoints(call.kind()) : ranked;
     throw PitonException.unavailable(
-        "no answer from " + endpoints + " within " + timeoutNanos / 1_000_000 + " ms");
+        "no response from " + endpoints + " within " + timeoutNanos / 1_000_000 + " ms");
   }
 
   /** Ends the call, whatever its outcome. The caller aborts the pending attempts. */
@@ -258,7 +261,7 @@ final class AttemptPlanner<E> {
   }
 
   /**
-   * After {@link #endCall}: returns whether a node may have received the call and not refused it.
+   * After {@link #endCall}: returns whether a node may have received the call and not rejected it.
    */
   boolean hasAttemptWithoutResponse() {
     return hasAttemptWithoutResponse;

@@ -82,7 +82,7 @@ public final class CallExecutor {
     return runAttempts(attempt -> attempt);
   }
 
-  /** After a failure: returns whether a node may have received the call and not refused it. */
+  /** After a failure: returns whether a node may have received the call and not rejected it. */
   public boolean hasAttemptWithoutResponse() {
     return planner.hasAttemptWithoutResponse();
   }
@@ -129,7 +129,7 @@ public final class CallExecutor {
     return completions.poll(waitNanos, TimeUnit.NANOSECONDS);
   }
 
-  /** Returns the response, or null if the attempt failed. Throws a refusal that ends the call. */
+  /** Returns the response, or null if the attempt failed. Throws a rejection that ends the call. */
   private <T> @Nullable T completeAttempt(Attempt attempt, ResponseReader<T> reader) {
     pending.remove(attempt);
     Endpoint endpoint = attempt.getEndpoint();
@@ -138,7 +138,7 @@ public final class CallExecutor {
       if (status / 100 != 2) {
         PitonException rejection = ErrorBody.parseRejection(readBody(attempt));
         if (rejection == null) {
-          throw new IOException("unexpected answer with status=" + status);
+          throw new IOException("unexpected response with status=" + status);
         }
         planner.recordRejection(endpoint, rejection);
         return null;

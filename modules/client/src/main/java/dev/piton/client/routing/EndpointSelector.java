@@ -123,7 +123,9 @@ final class EndpointSelector<E> {
             || health.getProbeDelayNanos(clock.getAsLong()) > minDelayNanos);
   }
 
-  /** Returns by how much the current probe of {@code endpoint} is late; at most 0 if it is not. */
+  /**
+   * Returns by how much the current probe of {@code endpoint} is overdue; at most 0 if it is not.
+   */
   synchronized long getProbeDelayNanos(E endpoint) {
     EndpointHealth health = endpoints.get(endpoint);
     return health == null ? 0 : health.getProbeDelayNanos(clock.getAsLong());

@@ -32,7 +32,7 @@ public final class FeedStream {
     this.source = source;
   }
 
-  /** Returns only by throwing UNAVAILABLE or a refusal: also when there is a better source. */
+  /** Returns only by throwing UNAVAILABLE or a rejection: also when there is a better source. */
   public static void readFeed(Router router, long afterSequence, Consumer<FeedEvent> sink) {
     EndpointSelector<Endpoint> selector = router.getContext().selector();
     Endpoint source = selector.acquireFeedSource();

@@ -8,7 +8,10 @@ import java.io.InputStream;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 
-/** Reads a streamed answer, and resumes it on any node when its connection fails or goes silent. */
+/**
+ * Reads a streamed response, and resumes it on any node when its connection fails or becomes
+ * unresponsive.
+ */
 public final class ResumableStream {
   /**
    * Reads from the position that it has reached; an IOException means that the connection failed.
@@ -48,7 +51,7 @@ public final class ResumableStream {
         boolean hasTimedOut = e instanceof SocketTimeoutException && router.getEndpointCount() == 1;
         if (failureCount > 1 || hasTimedOut || Thread.currentThread().isInterrupted()) {
           throw PitonException.unavailable(
-              "the answer from "
+              "the response from "
                   + attempt.getEndpoint()
                   + " failed in mid-stream: "
                   + e.getMessage(),

@@ -22,7 +22,7 @@ import org.eclipse.jetty.io.Content;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One HTTP exchange with one node, and then the blocking stream of its answer. It is reported at
+ * One HTTP exchange with one node, and then the blocking stream of its response. It is reported at
  * most once, by joining a queue of completions when its headers arrive or it fails. Jetty's threads
  * only signal the calling thread, which does all reading, so its pace is the back-pressure.
  */
@@ -134,7 +134,7 @@ public final class Attempt extends InputStream {
         content.getOutputStream().write(buffer, 0, byteCount);
       }
     } catch (IOException e) {
-      // An answer that has arrived explains the failure better than the failed write.
+      // A response that has arrived explains the failure better than the failed write.
       if (source == null) {
         var _ = request.abort(e);
       }
@@ -163,7 +163,7 @@ public final class Attempt extends InputStream {
 
   /**
    * Permits a wait for data to end early once {@code condition} holds: when other calls have found
-   * the node silent, this one need not wait for its own timeout.
+   * the node unresponsive, this one need not wait for its own timeout.
    */
   public void setReplaceable(BooleanSupplier condition) {
     isReplaceable = condition;
@@ -229,7 +229,7 @@ public final class Attempt extends InputStream {
     }
   }
 
-  /** Aborts the exchange unless its answer was read to the end. */
+  /** Aborts the exchange unless its response was read to the end. */
   @Override
   public void close() {
     boolean isComplete = chunk.isLast() && !Content.Chunk.isFailure(chunk);
@@ -247,6 +247,6 @@ public final class Attempt extends InputStream {
   private static IOException toIoException(@Nullable Throwable cause) {
     return cause instanceof IOException exception
         ? exception
-        : new IOException(cause == null ? "no answer" : cause.toString(), cause);
+        : new IOException(cause == null ? "no response" : cause.toString(), cause);
   }
 }

@@ -17,7 +17,7 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 
 /**
  * A TLS connection that moves many records in one system call. Jetty's own makes one call for each
- * record of 16 KiB. See journal/fetch-path-cpu.md. As thread-safe as its superclass.
+ * record of 16 KiB. As thread-safe as its superclass.
  */
 public final class BatchingSslConnection extends SslConnection {
   /** The largest buffer that a connection takes from its pool. */

@@ -11,7 +11,7 @@ import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
 import org.eclipse.jetty.client.Result;
 
-/** The connections of one {@link Call.Lane} to one node. Thread-safe. */
+/** The connections of one {@link Call.TrafficClass} to one node. Thread-safe. */
 public final class ConnectionPool {
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -120,7 +120,7 @@ public final class ConnectionPool {
   }
 
   /**
-   * Closes connections that no longer respond. Those that never answered get longer: when a whole
+   * Closes connections that no longer respond. Those that never responded get longer: when a whole
    * fleet starts, handshakes queue, and starting them again only lengthens that queue.
    */
   void closeIdleConnections() {

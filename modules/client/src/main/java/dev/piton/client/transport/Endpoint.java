@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The connections to one node. Thread-safe. */
 public final class Endpoint {
-  /** A monitored lane that has been idle for this long is probed. */
+  /** A monitored pool that has been idle for this long is probed. */
   private static final long IDLE_PROBE_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** A probe has then been unanswered for at least {@link #IDLE_PROBE_NANOS}. */
+  /** After this idle time, a probe has been pending for at least {@link #IDLE_PROBE_NANOS}. */
   private static final long RECONNECT_IDLE_NANOS = 2 * IDLE_PROBE_NANOS;
 
   private static final long MIN_RECONNECT_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
@@ -55,7 +55,10 @@ public final class Endpoint {
   private final Map<Call.TrafficClass, ConnectionPool> pools =
       new EnumMap<>(Call.TrafficClass.class);
 
-  /** The lanes that jobs wait on, other than the control lane, which carries the health probes. */
+  /**
+   * The traffic classes that jobs wait on, other than {@code CONTROL}, which carries the health
+   * probes.
+   */
   private final List<Call.TrafficClass> dataPools;
 
   private volatile boolean hasLostConnection;
@@ -101,7 +104,7 @@ public final class Endpoint {
     }
   }
 
-  /** {@code timeout} is how long the caller will wait for the answer. */
+  /** {@code timeout} is how long the caller will wait for the response. */
   Request createRequest(Call call, Duration timeout) {
     Request request =
         getPool(call.kind().trafficClass).createRequest(call.target()).method(call.method());
@@ -175,7 +178,7 @@ public final class Endpoint {
     return pools.values().stream().mapToLong(ConnectionPool::getIdleNanos).min().orElseThrow();
   }
 
-  /** Opens or refreshes the connections of the data lanes. */
+  /** Opens or refreshes the connections of the data pools. */
   public void openDataConnections() {
     dataPools.forEach(trafficClass -> getPool(trafficClass).sendProbe(_ -> {}));
   }
@@ -183,7 +186,7 @@ public final class Endpoint {
   /**
    * Replaces the connections that do not respond to probes. A paused node accepts each connection
    * and has all their handshakes to do when it resumes. So unless {@code isUrgent}, the interval
-   * grows with the outage, and the data lanes wait for the control lane. The bulk lane is left
+   * grows with the outage, and the data pools wait for the control pool. The bulk pool is left
    * alone, since an upload can delay a probe and cannot be repeated.
    */
   public void repairConnections(boolean isUrgent, Runnable onControlPoolReplaced) {
@@ -209,7 +212,7 @@ public final class Endpoint {
     }
   }
 
-  /** Monitoring replaces the other lanes' connections, and closing would end its reconnections. */
+  /** Monitoring replaces the other pools' connections, and closing would end its reconnections. */
   private void closeIdleConnections() {
     if (options.isMonitored()) {
       getPool(Call.TrafficClass.BULK).closeIdleConnections();

@@ -255,7 +255,7 @@ class DecoderFuzzTest {
         object = FetchProtocol.readObject(input)) {
       walker.accept(object);
     }
-    Decoder.check(walker.getNextId() == null, "the answer ended early");
+    Decoder.check(walker.getNextId() == null, "the response ended early");
     return contents;
   }
 
@@ -299,7 +299,7 @@ class DecoderFuzzTest {
       try {
         parser.parseBytes(values.mutateBytes(encoded));
       } catch (PitonException | EOFException _) {
-        // A refusal, or a truncated stream, which the client resumes.
+        // A rejection, or a truncated stream, which the client resumes.
       }
     }
   }

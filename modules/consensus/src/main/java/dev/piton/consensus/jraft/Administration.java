@@ -31,10 +31,10 @@ final class Administration {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(5);
 
-  /** How long the target of a transfer may take to answer with every committed entry. */
+  /** How long the target of a transfer may take to respond with every committed entry. */
   private static final Duration SUCCESSOR_TIMEOUT = Duration.ofSeconds(2);
 
-  /** How long a new voter may take to answer. Its catch-up has no timeout. */
+  /** How long a new voter may take to respond. Its catch-up has no timeout. */
   private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(10);
 
   private interface Operation {

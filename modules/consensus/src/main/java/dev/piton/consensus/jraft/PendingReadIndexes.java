@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The read index requests that await their answer. Thread-safe. */
+/** The read index requests that await their response. Thread-safe. */
 final class PendingReadIndexes {
   private static final int MAX_PENDING_READS = 16_384;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -40,7 +40,7 @@ final class PendingReadIndexes {
     return read.result;
   }
 
-  /** Lets callers retry at once, instead of waiting for a leader that has gone silent. */
+  /** Lets callers retry at once, instead of waiting for a leader that is unresponsive. */
   void failPendingReads(String cause) {
     pending.forEach(read -> read.fail(cause));
   }
@@ -50,7 +50,7 @@ final class PendingReadIndexes {
     long now = System.nanoTime();
     for (Read read : pending) {
       if (now - read.startNanos > TIMEOUT.toNanos()) {
-        read.fail("no answer within timeout=" + TIMEOUT);
+        read.fail("no response within timeout=" + TIMEOUT);
       }
     }
   }

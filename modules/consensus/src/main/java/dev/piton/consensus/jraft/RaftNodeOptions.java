@@ -60,16 +60,19 @@ final class RaftNodeOptions extends NodeOptions {
         Math.max(2 * options.snapshotThresholdBytes(), MIN_MEMORY_LOG_BYTES));
   }
 
-  /** SOFAJRaft reads it at each check for silence. Its timers keep the period of the start. */
+  /**
+   * SOFAJRaft reads it at each check for a heartbeat timeout. Its timers keep the period of the
+   * start.
+   */
   @Override
   public int getElectionTimeoutMs() {
     return electionTimeout.getMillis();
   }
 
   /**
-   * How long a leader tolerates silence from a majority before it steps down. No read uses a lease,
-   * so this can exceed the election timeout: late responses on a loaded machine then cause no
-   * election.
+   * How long a leader tolerates an unresponsive majority before it steps down. No read uses a
+   * lease, so this can exceed the election timeout: late responses on a loaded machine then cause
+   * no election.
    */
   @Override
   public int getLeaderLeaseTimeoutMs() {

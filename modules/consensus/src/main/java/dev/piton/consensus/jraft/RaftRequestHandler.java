@@ -38,7 +38,7 @@ final class RaftRequestHandler implements RequestHandler {
   private final Lifecycle lifecycle;
   private final FlowControl flowControl;
 
-  /** A vote either precedes a probe's answer, which then shows its term, or obeys its fence. */
+  /** A vote either precedes a probe's response, which then shows its term, or obeys its fence. */
   private final Object voteLock = new Object();
 
   RaftRequestHandler(

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The peers' wall clocks, from their answers to probes. Each sample advances with the monotonic
+ * The peers' wall clocks, from their responses to probes. Each sample advances with the monotonic
  * clock, so a step of the local wall clock is detected at once, without another probe. Thread-safe.
  */
 final class PeerClocks {

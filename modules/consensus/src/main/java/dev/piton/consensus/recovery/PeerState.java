@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * A replica's answer to a probe.
+ * A replica's response to a probe.
  *
  * @param lastPosition the last synced entry; on a leader, the last entry that it may have sent
  * @param membership the last synced configuration, read after {@code syncedPosition}

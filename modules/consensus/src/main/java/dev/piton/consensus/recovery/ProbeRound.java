@@ -44,7 +44,7 @@ record ProbeRound(
     return nodeIds;
   }
 
-  /** Returns the possible voters that have not answered and are not declared lost. */
+  /** Returns the possible voters that have not responded and are not declared lost. */
   List<String> getMissingPeerIds() {
     Set<String> nodeIds = getPossibleVoterIds();
     nodeIds.removeAll(states.keySet());
@@ -86,7 +86,7 @@ record ProbeRound(
   }
 
   /**
-   * Every possible voter answered, or a majority of recovered voters that includes the leader of
+   * Every possible voter responded, or a majority of recovered voters that includes the leader of
    * the highest term did. Replicas that are themselves recovering cannot confirm each other's logs,
    * and only the leader knows the entries for which it still counts a lost acknowledgement.
    */

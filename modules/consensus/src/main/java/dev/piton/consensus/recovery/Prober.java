@@ -30,7 +30,7 @@ final class Prober {
   }
 
   /**
-   * @param responderIds if not empty, the peer fences all other nodes before it answers
+   * @param responderIds if not empty, the peer fences all other nodes before it responds
    */
   CompletableFuture<PeerState> probePeer(String peerId, Set<String> responderIds) {
     byte[] request =
@@ -57,7 +57,7 @@ final class Prober {
         });
   }
 
-  /** Returns whether the last answer of {@code peerId} was {@link PeerState#isOutdated}. */
+  /** Returns whether the last response of {@code peerId} was {@link PeerState#isOutdated}. */
   boolean isOutdated(String peerId) {
     return outdatedPeerIds.contains(peerId);
   }
@@ -76,8 +76,8 @@ final class Prober {
   }
 
   /**
-   * Probes {@code peerIds} concurrently. Completes with the answers once every probe has ended, or
-   * as soon as they satisfy {@code isComplete}.
+   * Probes {@code peerIds} concurrently. Completes with the responses once every probe has ended,
+   * or as soon as they satisfy {@code isComplete}.
    */
   CompletableFuture<Map<String, PeerState>> probePeers(
       Set<String> peerIds, Set<String> responderIds, Predicate<Map<String, PeerState>> isComplete) {

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * rollback, so every start passes three phases, which the models in {@code spec/} check:
  *
  * <ol>
- *   <li>Probing: the replica only answers probes, and learns a bound on what it may have promised.
+ *   <li>Probing: the replica only responds to probes, and learns a bound on what it may have
+ *       promised.
  *   <li>Catching up: it accepts entries, and votes only for logs that reach the bound.
  *   <li>Open: its own log has reached the bound, and it may run for leader and serve reads.
  * </ol>
@@ -91,7 +92,7 @@ public final class RecoveryGate {
         && fence.allowsVote(candidateId, term);
   }
 
-  /** Answers a peer's probe. The caller serializes it with the processing of votes. */
+  /** Responds to a peer's probe. The caller serializes it with the processing of votes. */
   public byte[] handleProbe(byte[] request) throws IOException {
     Set<String> responderIds = Prober.decodeRequest(request);
     if (!responderIds.isEmpty()) {
@@ -110,7 +111,7 @@ public final class RecoveryGate {
     return clocks.findSkew(voterIds, System.currentTimeMillis(), System.nanoTime());
   }
 
-  /** Returns those of {@code voterIds} whose last probe was answered by an earlier release. */
+  /** Returns those of {@code voterIds} whose last probe response came from an earlier release. */
   public List<String> listOutdatedVoters(Set<String> voterIds) {
     return voterIds.stream().filter(prober::isOutdated).toList();
   }
@@ -198,7 +199,10 @@ public final class RecoveryGate {
     bound = current != null && renewed.isAtLeast(current) ? current : renewed;
   }
 
-  /** Returns no answers once the bound is reached, so that a silent peer cannot delay the gate. */
+  /**
+   * Returns no responses once the bound is reached, so that a unresponsive peer cannot delay the
+   * gate.
+   */
   private Map<String, PeerState> awaitResponses(
       CompletableFuture<Map<String, PeerState>> responses) {
     while (!responses.isDone()) {

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stops elections that may count a lost vote.
  *
- * <p>A replica that recovers without an answer from some peer cannot know whether that peer is a
- * candidate that holds its vote. So the replicas that did answer deny that peer their votes until
+ * <p>A replica that recovers without a response from some peer cannot know whether that peer is a
+ * candidate that holds its vote. So the replicas that did respond deny that peer their votes until
  * they have probed it themselves, and then for every term up to the one that it reported.
  * Thread-safe.
  */
@@ -44,7 +44,7 @@ final class VoteFence {
     return generation;
   }
 
-  /** Records a probe's answer, unless the probe started before the latest fence. */
+  /** Records a probe's response, unless the probe started before the latest fence. */
   synchronized void recordTerm(String nodeId, long term, long probeGeneration) {
     if (deniedTerms != null && probeGeneration == generation) {
       deniedTerms.putIfAbsent(nodeId, term);

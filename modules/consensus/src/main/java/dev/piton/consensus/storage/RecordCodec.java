@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
 public final class RecordCodec {
   private RecordCodec() {}
 
-  /** Writes with, or writes, {@code value}. */
+  /** A write action. {@code value} is either the output stream or the element to encode. */
   public interface Writer<T> {
     void write(T value) throws IOException;
   }

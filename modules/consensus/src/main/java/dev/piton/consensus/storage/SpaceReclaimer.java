@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Frees the blocks of deleted files in small steps. Freeing a whole segment at once delays every
- * sync on its file system by about 15 ms; see journal/large-binaries.md. Thread-safe.
+ * sync on its file system by about 15 ms. Thread-safe.
  */
 final class SpaceReclaimer {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReclaimer.class);

@@ -16,7 +16,7 @@ public enum MessageType {
   PROBE(9, TrafficClass.CONTROL),
   READ_SNAPSHOT(10, TrafficClass.SNAPSHOT);
 
-  /** Each lane has its own connection, so that heartbeats never queue behind bulk data. */
+  /** Each traffic class has its own connection, so that heartbeats never queue behind bulk data. */
   enum TrafficClass {
     CONTROL,
     LOG,

@@ -94,7 +94,7 @@ public final class TransportServer implements AutoCloseable {
       return Handshake.decode(frame, nodeId);
     } catch (IOException e) {
       if (loggedRejections.size() < MAX_CONNECTIONS && loggedRejections.add(e.toString())) {
-        LOG.warn("refusing a Raft connection: {}", e.getMessage());
+        LOG.warn("rejecting a Raft connection: {}", e.getMessage());
       }
       throw e;
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores each version as a delta against its predecessor, or as a snapshot once the deltas since
  * the last snapshot amount to a fixed fraction of one. Storage is therefore linear in the size of
- * the edits, and a read is linear in the size of its answer. Thread-safe.
+ * the edits, and a read is linear in the size of its result. Thread-safe.
  */
 final class BlameRecords {
   private static final int VERSION = 1;

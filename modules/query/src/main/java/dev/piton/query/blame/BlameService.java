@@ -23,7 +23,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers blame from stored records, and derives those that are missing. It holds two versions of a
+ * Serves blame from stored records, and derives those that are missing. It holds two versions of a
  * file at a time, and stores each result, so an interrupted derivation resumes. The repository
  * should be local, since each revision costs several calls. Thread-safe.
  */

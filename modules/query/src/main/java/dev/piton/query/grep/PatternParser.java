@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the structure of an RE2 pattern, whose syntax tree RE2/J does not expose. The result is
- * arbitrary for an invalid pattern, which RE2/J then refuses. Not thread-safe.
+ * arbitrary for an invalid pattern, which RE2/J then rejects. Not thread-safe.
  */
 final class PatternParser {
   private static final Pattern REPETITION =

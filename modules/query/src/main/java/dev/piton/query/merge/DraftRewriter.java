@@ -32,7 +32,7 @@ public final class DraftRewriter {
     this.repository = repository;
   }
 
-  /** Returns whether {@code error} refuses a rebase because no draft would remain. */
+  /** Returns whether {@code error} rejects a rebase because no draft would remain. */
   public static boolean isEmptyRebase(PitonException error) {
     return error.getCode() == ErrorCode.INVALID_REQUEST
         && String.valueOf(error.getMessage()).contains(EMPTY_REBASE_TEXT);

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One rebase of a stack. Drafts are merged one by one until one conflicts. That draft and those
- * above it are then merged as one change, so that a single answer has every conflict, and a
+ * above it are then merged as one change, so that a single result has every conflict, and a
  * resolution is the file's content in the top draft. Not thread-safe.
  */
 final class StackRebase {

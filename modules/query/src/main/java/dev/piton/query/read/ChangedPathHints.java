@@ -17,7 +17,7 @@ import java.util.TreeSet;
 /**
  * Predicts where two revisions differ, from the file lists of the changesets between them. With the
  * paths known, one walk replaces a round trip for each level of trees. A hint affects only which
- * trees are read ahead, never an answer. Not thread-safe.
+ * trees are read ahead, never a result. Not thread-safe.
  */
 final class ChangedPathHints {
   private static final int MAX_CHANGESET_COUNT = 1024;

@@ -43,7 +43,7 @@ public final class TreeScanner {
   /** Bounds the read-ahead twice: the trees of one fetch, and the frontier that they add. */
   private static final int MAX_READ_AHEAD_BYTES = 3 << 20;
 
-  /** An item, or a difference and its entry in an answer, without the path. */
+  /** An item, or a difference and its entry in a result, without the path. */
   private static final int ITEM_BYTES = 192;
 
   private static final int MAX_PAGE_BYTES = 3 << 20;
@@ -65,7 +65,7 @@ public final class TreeScanner {
   private final boolean isRecursive;
   private final Set<RepositoryPath> excludedPaths;
 
-  /** The rest of the answer, in path order. */
+  /** The rest of the result, in path order. */
   private final Deque<Item> frontier = new ArrayDeque<>();
 
   private final List<TreeId> roots;

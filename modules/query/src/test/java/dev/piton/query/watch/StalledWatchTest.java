@@ -24,7 +24,7 @@ class StalledWatchTest {
         @Override
         public Tip readMain() {
           if (successfulReadCount.getAndDecrement() <= 0) {
-            throw PitonException.unavailable("no store answers");
+            throw PitonException.unavailable("no store responds");
           }
           return super.readMain();
         }
@@ -35,10 +35,10 @@ class StalledWatchTest {
   @Test
   void watchFailsOnceMainCannotBeReadAndIsRejectedWhenItResumes() {
     assertThatThrownBy(this::watchRoot)
-        .hasMessage("the watch cannot follow main: no store answers");
+        .hasMessage("the watch cannot follow main: no store responds");
     assertThat(heartbeatCount.getAndSet(0)).isPositive();
 
-    assertThatThrownBy(this::watchRoot).hasMessage("no store answers");
+    assertThatThrownBy(this::watchRoot).hasMessage("no store responds");
     assertThat(heartbeatCount).hasValue(0);
 
     successfulReadCount.set(1);

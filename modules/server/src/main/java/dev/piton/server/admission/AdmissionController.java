@@ -19,12 +19,12 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when each request gets a thread, and which requests are refused.
+ * Decides when each request gets a thread, and which requests are rejected.
  *
  * <p>Virtual threads are not preempted, so processor overload never shows as running requests: it
  * shows as threads that have been started and have not begun to run. Their number is bounded by the
  * start window, which moves the backlog from the scheduler's first-in, first-out queue to queues
- * that know classes, subjects and deadlines. See journal/admission-control.md.
+ * that know classes, subjects and deadlines.
  *
  * <p>Thread-safe. Requests are called back outside the lock.
  */
@@ -114,7 +114,7 @@ public final class AdmissionController implements AutoCloseable {
     return controller;
   }
 
-  /** Starts, queues or refuses {@code request}, without blocking. */
+  /** Starts, queues or rejects {@code request}, without blocking. */
   public void submitRequest(AdmissionRequest request) {
     Ticket ticket = new Ticket(this, request);
     if (admitOrQueue(ticket, true)) {
@@ -336,7 +336,7 @@ public final class AdmissionController implements AutoCloseable {
     return request;
   }
 
-  /** Refuses expired requests, and aborts stalled ones that hold what others are waiting for. */
+  /** Rejects expired requests, and aborts stalled ones that hold what others are waiting for. */
   private void sweepRequests() {
     List<Ticket> expired = new ArrayList<>();
     Set<Ticket> contended = new HashSet<>();

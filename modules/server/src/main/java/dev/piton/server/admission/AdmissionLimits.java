@@ -19,7 +19,7 @@ import java.util.Map;
  * @param requestMemoryBytes the budget for parsing request bodies; also those for connections and
  *     for compressors
  * @param responseMemoryBytes the budget for streaming objects, once each for hits, misses and large
- *     answers; also that for computed results, and twice that for the events of watches
+ *     responses; also that for computed results, and twice that for the events of watches
  */
 public record AdmissionLimits(
     Map<RequestClass, Integer> maxRunning,

@@ -18,7 +18,7 @@ public interface AdmissionRequest {
    */
   void serve(Ticket ticket);
 
-  /** Answers with {@code reason}, without blocking. */
+  /** Responds with {@code reason}, without blocking. */
   void reject(PitonException reason);
 
   /**

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** The requests that wait for the tier above with a thread and no slot. Bounded and thread-safe. */
+/** The requests that wait for the upstream with a thread and no slot. Bounded and thread-safe. */
 final class IdleRequests {
   private final int maxCount;
   private final Map<String, Integer> countsBySubject = new HashMap<>();
@@ -27,7 +27,7 @@ final class IdleRequests {
   }
 
   /**
-   * Waits for {@code future} until {@code deadline}, and counts as late from {@code
+   * Waits for {@code future} until {@code deadline}, and counts as overdue from {@code
    * overdueDeadline}. Throws UNAVAILABLE at once if too many wait.
    */
   void awaitCompletion(
@@ -51,7 +51,7 @@ final class IdleRequests {
     if (totalCount >= maxCount
         || countsBySubject.getOrDefault(subject, 0) >= AdmissionLimits.getSubjectShare(maxCount)) {
       throw PitonException.unavailable(
-          "the tier above is late, and request_count=" + totalCount + " already wait for it");
+          "the upstream is slow, and request_count=" + totalCount + " already wait for it");
     }
     totalCount++;
     countsBySubject.merge(subject, 1, Integer::sum);

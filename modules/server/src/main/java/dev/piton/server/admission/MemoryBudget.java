@@ -16,8 +16,9 @@ import java.util.concurrent.TimeUnit;
  * Bounds the memory that running requests hold. The waiting subject that holds least is served
  * first, and each subject's requests are served in order.
  *
- * <p>A request reserves just before its expensive part. One answer from upstream can make hundreds
- * of them runnable at once, so on a busy node a reservation also passes through a start window.
+ * <p>A request reserves just before its expensive part. One response from upstream can make
+ * hundreds of them runnable at once, so on a busy node a reservation also passes through a start
+ * window.
  *
  * <p>Thread-safe.
  */
@@ -72,7 +73,7 @@ final class MemoryBudget {
   /**
    * Waits until {@code sizeBytes} are free, and holds them until {@link #releaseBytes}. A request
    * reserves at most once, so that none waits while it holds. One that exceeds the capacity runs
-   * alone. Throws a refusal at the request's deadline.
+   * alone. Throws a rejection at the request's deadline.
    */
   void reserveBytes(Ticket request, long sizeBytes) {
     if (!awaitBytes(request, sizeBytes)) {

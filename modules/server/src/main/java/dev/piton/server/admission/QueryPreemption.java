@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the long query that must give its slot to a waiting one. The oldest queries, in half of
- * the slots, are exempt, so a query of any length can complete. See journal/query-preemption.md.
+ * the slots, are exempt, so a query of any length can complete.
  */
 final class QueryPreemption {
   private QueryPreemption() {}

@@ -13,18 +13,18 @@ import java.util.Locale;
 public enum RequestClass {
   /** Reads of main, of single objects and files, and of a node's state. */
   READ(64, Duration.ofSeconds(2)),
-  /** A {@link #READ} that needs the tier above for more than main. */
+  /** A {@link #READ} that needs the upstream for more than main. */
   READ_MISS(32, Duration.ofSeconds(2)),
   /** Lands and drafts. */
   LAND(16, Duration.ofSeconds(1)),
   /** Archives, fetches, uploads and listings. */
   BULK(8, Duration.ofMillis(500)),
-  /** A {@link #BULK} request that needs the tier above for more than main. */
+  /** A {@link #BULK} request that needs the upstream for more than main. */
   BULK_MISS(8, Duration.ofMillis(500)),
   /** The feed, watches and long polls, which are idle for most of their life. */
   STREAM(4, Duration.ofMillis(500)),
   /**
-   * A read whose answer exceeds {@link Ticket#LARGE_RESPONSE_BYTES}. Its slots turn over slowly.
+   * A read whose response exceeds {@link Ticket#LARGE_RESPONSE_BYTES}. Its slots turn over slowly.
    */
   LARGE(1, Duration.ofSeconds(7)),
   /**
@@ -55,7 +55,7 @@ public enum RequestClass {
     return this == READ_MISS || this == BULK_MISS;
   }
 
-  /** Misses advance at the pace of the tier above, so their refusal is UNAVAILABLE. */
+  /** Misses advance at the pace of the upstream, so their rejection is UNAVAILABLE. */
   PitonException createRejection(String message) {
     return new PitonException(isMiss() ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED, message);
   }

@@ -19,7 +19,7 @@ public final class Ticket implements RequestContext {
   /** Above all but the largest jobs, and a fraction of a second of one processor. */
   static final long LARGE_RESPONSE_BYTES = 32 << 20;
 
-  /** What an answer sends before it yields the processor to others. */
+  /** What a response sends before it yields the processor to others. */
   private static final long FULL_PRIORITY_BYTES = 8 << 20;
 
   /**
@@ -38,7 +38,7 @@ public final class Ticket implements RequestContext {
   private volatile RequestClass requestClass;
   private volatile Deadline deadline;
 
-  /** Set once the request has a thread. It completes with the refusal, or with null. */
+  /** Set once the request has a thread. It completes with the rejection, or with null. */
   private volatile @Nullable CompletableFuture<@Nullable PitonException> readmission;
 
   private volatile boolean isPreempted;
@@ -83,7 +83,7 @@ public final class Ticket implements RequestContext {
   }
 
   /**
-   * Reports that the answer has reached {@code sentBytes}. The caller's timeout only bounds the
+   * Reports that the response has reached {@code sentBytes}. The caller's timeout only bounds the
    * wait for its start, so the next part gets the default.
    */
   public void recordResponseProgress(long sentBytes) {
@@ -113,7 +113,10 @@ public final class Ticket implements RequestContext {
     }
   }
 
-  /** While any request is past its grace period, the tier above is late, and none gets one. */
+  /**
+   * Keeps the slot for {@link #IDLE_GRACE_PERIOD}, and then waits without it. While any other
+   * request is overdue, the upstream is slow, so the slot is released at once.
+   */
   @Override
   public <T> T awaitWhileIdle(Future<T> future, String subject) {
     IdleRequests idle = controller.getIdleRequests();
@@ -140,7 +143,7 @@ public final class Ticket implements RequestContext {
     hasCompressor = true;
   }
 
-  /** Waits for the memory to stream an answer. Call it at most once. */
+  /** Waits for the memory to stream a response. Call it at most once. */
   public void reserveResponseMemory(long sizeBytes) {
     responseMemoryBytes = sizeBytes;
     controller.getResponseMemory(requestClass).reserveBytes(this, sizeBytes);

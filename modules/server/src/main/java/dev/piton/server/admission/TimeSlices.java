@@ -6,16 +6,16 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Gives one long answer a lower priority than every other virtual thread. Those are not preempted,
- * and a write to a fast reader never blocks. {@link Thread#yield} does not help; see {@link
- * SchedulerBacklog}. Not thread-safe.
+ * Gives one long response a lower priority than every other virtual thread. Those are not
+ * preempted, and a write to a fast reader never blocks. {@link Thread#yield} does not help; see
+ * {@link SchedulerBacklog}. Not thread-safe.
  */
 final class TimeSlices {
   private static final Duration SLICE = Duration.ofMillis(2);
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(32).toNanos();
 
-  /** Guarantees progress on a saturated node, well within the tier below's stall timeout. */
+  /** Guarantees progress on a saturated node, well within the downstream tier's stall timeout. */
   private static final Duration MAX_PAUSE = Duration.ofMillis(200);
 
   private Deadline sliceEnd = Deadline.after(SLICE);

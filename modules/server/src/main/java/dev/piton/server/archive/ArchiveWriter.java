@@ -105,7 +105,7 @@ public final class ArchiveWriter implements Walker.Visitor {
             throw PrefetchedTrees.createAbsentPathError(changeset, absentPaths.iterator().next());
           }
         });
-    Decoder.check(contentWalker.getNextId() == null, "the answer to a fetch ended early");
+    Decoder.check(contentWalker.getNextId() == null, "the response to a fetch ended early");
   }
 
   @Override

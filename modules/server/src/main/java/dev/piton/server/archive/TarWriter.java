@@ -13,7 +13,7 @@ import java.util.Arrays;
 /**
  * Writes ustar entries, with GNU long-name entries for names that do not fit. Names are raw bytes,
  * so no locale can alter them. Commons Compress is not used because it takes eight times as long,
- * which adds a third to the cost of an archive (journal/archive-format.md). Not thread-safe.
+ * which adds a third to the cost of an archive. Not thread-safe.
  */
 final class TarWriter {
   private static final int BLOCK_BYTES = 512;

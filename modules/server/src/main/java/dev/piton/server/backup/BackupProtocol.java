@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The answer of {@code POST /v1/backup}: a whole checkpoint in one stream, so that a failover
+ * The response of {@code POST /v1/backup}: a whole checkpoint in one stream, so that a failover
  * cannot mix the files of two stores.
  */
 final class BackupProtocol {

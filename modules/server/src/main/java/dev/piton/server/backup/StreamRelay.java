@@ -20,7 +20,7 @@ final class StreamRelay {
       byte[] buffer = new byte[BUFFER_BYTES];
       for (int byteCount = input.read(buffer); byteCount >= 0; byteCount = input.read(buffer)) {
         output.write(buffer, 0, byteCount);
-        output.flush(); // The store may be silent next.
+        output.flush(); // The next read may block for a long time.
       }
     }
   }

@@ -14,7 +14,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One line of the answer of {@code POST /v1/verify}.
+ * One line of the response of {@code POST /v1/verify}.
  *
  * @param problems the first problems, in the last line only
  * @param summary present in the last line only
@@ -50,6 +50,6 @@ public record VerificationReport(
         progressSink.accept(report.checkCount());
       }
     }
-    throw PitonException.unavailable("the answer of store=" + storeName + " ended early");
+    throw PitonException.unavailable("the response of store=" + storeName + " ended early");
   }
 }

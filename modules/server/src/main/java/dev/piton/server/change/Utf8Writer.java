@@ -9,7 +9,7 @@ import java.io.Writer;
 
 /**
  * Encodes a JSON string that arrives in parts. Unlike an {@code OutputStreamWriter} it has no
- * buffer to allocate for each of many small files, and it refuses an unpaired surrogate. Not
+ * buffer to allocate for each of many small files, and it rejects an unpaired surrogate. Not
  * thread-safe.
  */
 final class Utf8Writer extends Writer {

@@ -18,7 +18,7 @@ final class ContentResponse {
 
   private ContentResponse() {}
 
-  /** Lets a client cache the answer indefinitely only if its URL names no moving revision. */
+  /** Lets a client cache the response indefinitely only if its URL names no moving revision. */
   static void setCacheControl(Exchange exchange, boolean isImmutable) {
     exchange.setHeader("Cache-Control", isImmutable ? IMMUTABLE : "private, no-cache");
   }
@@ -59,7 +59,7 @@ final class ContentResponse {
     return range;
   }
 
-  /** Returns whether the answer is certain to have every byte, whatever they are. */
+  /** Returns whether the response is certain to have every byte, whatever they are. */
   static boolean needsAllContent(Exchange exchange) {
     return !exchange.isHead()
         && exchange.findHeader("Range") == null

@@ -48,7 +48,7 @@ public final class NodeEndpoints {
     }
     try {
       // On a virtual thread, the library's BufferedWriter grows by one write at a time, which
-      // allocates 22 MB per scrape. See journal/far-tail.md.
+      // allocates 22 MB per scrape.
       byte[] metrics =
           CompletableFuture.supplyAsync(
                   registry::scrape, Thread.ofPlatform().name("metrics").daemon()::start)

@@ -5,9 +5,9 @@ import dev.piton.consensus.LogStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer of {@code GET /v1/status}. The counters begin at the node's start.
+ * The response of {@code GET /v1/status}. The counters begin at the node's start.
  *
- * @param belowDiskReserve whether a store would refuse writes as the leader
+ * @param belowDiskReserve whether a store would reject writes as the leader
  * @param sequence the newest changeset that the node knows
  * @param raft the replica's view of the log, on a store only
  */

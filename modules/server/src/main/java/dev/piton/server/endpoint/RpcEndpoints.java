@@ -18,7 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The binary protocol, through which the SDK and the tier below call a node's {@link Repository}.
+ * The binary protocol, through which the SDK and the downstream tier call a node's {@link
+ * Repository}.
  */
 public final class RpcEndpoints {
   /** A read names ids and paths, which take many times their encoded size in memory. */
@@ -95,7 +96,7 @@ public final class RpcEndpoints {
         || request.wants().stream().anyMatch(RpcEndpoints::isUnbounded)) {
       exchange.reserveResponseMemory(Long.MAX_VALUE);
     }
-    // A fetch throws a refusal only before its first object, so it can be repeated.
+    // A fetch throws a rejection only before its first object, so it can be repeated.
     exchange.computeWithMemory(() -> {
       try {
         FetchProtocol.serveRequest(repository, request, exchange.openResponse(Headers.BINARY_TYPE));

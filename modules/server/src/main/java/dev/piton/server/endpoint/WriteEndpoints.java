@@ -26,7 +26,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
-/** Uploads, lands and drafts. A read-only caller is refused before its body is read. */
+/** Uploads, lands and drafts. A read-only caller is rejected before its body is read. */
 public final class WriteEndpoints {
   private final Repository repository;
   private final Queries queries;

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes each request from its headers to its completion. Authentication, routing and admission run
- * on Jetty's thread without blocking, so a refusal costs no thread and does not wait behind the
+ * on Jetty's thread without blocking, so a rejection costs no thread and does not wait behind the
  * work that caused it. Thread-safe.
  */
 public final class ApiHandler extends Handler.Abstract.NonBlocking {
@@ -81,7 +81,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     long heldBytes = account.getPeer() == Peer.NODE ? 0 : HeaderSizes.estimateRequestBytes(request);
     account.addInputBytes(heldBytes);
     if (!account.beginRequest()) {
-      // The eviction sends the answer, and its close of the connection ends the request.
+      // The eviction sends the response, and its close of the connection ends the request.
       return true;
     }
     Callback completion =
@@ -124,7 +124,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   }
 
   /**
-   * Refuses new requests, and waits for the accepted ones other than streams, which can resume
+   * Rejects new requests, and waits for the accepted ones other than streams, which can resume
    * elsewhere.
    */
   public void drainRequests(Duration timeout) throws InterruptedException {
@@ -307,7 +307,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     }
 
     private void abortConnection(Throwable failure) {
-      // A refusal must not be appended to the truncated answer.
+      // A rejection must not be appended to the truncated response.
       account.setHttp1EndPoint(null);
       channel.resetOnClose();
       completeRequest(RequestRecord.ABORTED, failure);

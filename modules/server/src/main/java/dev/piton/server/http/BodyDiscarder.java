@@ -12,9 +12,9 @@ import org.eclipse.jetty.util.thread.Invocable;
 import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
- * Reads the rest of a refused HTTP/1.1 request, without a thread. Many clients read no answer until
- * they have sent their body; closing the connection would show them a broken pipe, and a land's
- * outcome would be unknown.
+ * Reads the rest of a rejected HTTP/1.1 request, without a thread. Many clients read no response
+ * until they have sent their body; closing the connection would show them a broken pipe, and a
+ * land's outcome would be unknown.
  */
 final class BodyDiscarder {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -22,7 +22,7 @@ final class BodyDiscarder {
   private final Request request;
   private final boolean expectsBody;
 
-  /** Must be created before the answer is sent. */
+  /** Must be created before the response is sent. */
   BodyDiscarder(Request request, Response response) {
     this.request = request;
     expectsBody =

@@ -71,7 +71,7 @@ final class ClientChannel {
     if (!isLast && !response.isCommitted()) {
       requireFraming();
     }
-    // The buffer, and as much of the answer as a request may hold without a reservation.
+    // The buffer, and as much of the response as a request may hold without a reservation.
     long heldBytes = bytes.capacity() > SMALL_WRITE_BYTES ? 2L * PROGRESS_BYTES : 0;
     Callback.Completable written = new Callback.Completable();
     response.write(isLast, bytes, written);

@@ -9,10 +9,10 @@ import java.time.Duration;
 
 /**
  * Compresses a response body. Only {@link #finishBody} ends the compressed stream, so a failed
- * answer is an error for the decompressor too. Not thread-safe.
+ * response is an error for the decompressor too. Not thread-safe.
  */
 final class CompressedBody extends OutputStream {
-  /** However well its content compresses, a client hears from an answer that advances. */
+  /** Bounds the time between writes to the client when the content is highly compressible. */
   private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(1);
 
   /** Passes the compressor's output on, until it is disconnected. */
@@ -26,7 +26,7 @@ final class CompressedBody extends OutputStream {
       out.write(bytes, offset, length);
     }
 
-    /** A flush here would cost a short answer its Content-Length. */
+    /** A flush here would cost a short response its Content-Length. */
     @Override
     public void close() {}
 

@@ -27,8 +27,8 @@ final class ConnectionAccount {
   private static final int SMALL_INPUT_BYTES = 12 << 10;
 
   /**
-   * Admission control bounds neither refusals nor anonymous requests, and each HTTP/2 write visits
-   * every answer that waits for its client.
+   * Admission control bounds neither rejections nor anonymous requests, and each HTTP/2 write
+   * visits every response that waits for its client.
    */
   private static final int MAX_ANONYMOUS_REQUEST_COUNT = 256;
 
@@ -70,7 +70,7 @@ final class ConnectionAccount {
     return isClosed;
   }
 
-  /** Lets an eviction between requests write a refusal to {@code endPoint}, unless null. */
+  /** Lets an eviction between requests write a rejection to {@code endPoint}, unless null. */
   void setHttp1EndPoint(@Nullable EndPoint endPoint) {
     http1EndPoint = endPoint;
   }
@@ -137,7 +137,7 @@ final class ConnectionAccount {
   }
 
   /**
-   * Counts a refusal or a health check until {@link #endUnadmittedResponse}, and evicts a client
+   * Counts a rejection or a health check until {@link #endUnadmittedResponse}, and evicts a client
    * that leaves many unread.
    */
   void beginUnadmittedResponse() {

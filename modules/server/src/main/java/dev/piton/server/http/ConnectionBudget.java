@@ -14,8 +14,8 @@ import org.eclipse.jetty.io.EndPoint;
 
 /**
  * Bounds the memory that connections hold outside admission control: their own state, headers,
- * unread HTTP/2 data and blocked writes. That memory is allocated before a request can be refused,
- * so the budget is enforced by evicting connections. See journal/request-memory.md. Thread-safe.
+ * unread HTTP/2 data and blocked writes. That memory is allocated before a request can be rejected,
+ * so the budget is enforced by evicting connections. Thread-safe.
  */
 public final class ConnectionBudget {
   private static final Duration PRESSURE_PERIOD = Duration.ofSeconds(1);

@@ -13,8 +13,8 @@ import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encodings of an answer, in the order of preference. Both compressors use their fastest level;
- * see journal/archive-compression.md.
+ * The encodings of a response, in the order of preference. Both compressors use their fastest
+ * level.
  */
 enum ContentCoding {
   ZSTD(1536 << 10),

@@ -19,7 +19,7 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 
-/** Writes every error answer, including those for requests that Jetty refuses. */
+/** Writes every error response, including those for requests that Jetty rejects. */
 final class ErrorResponses {
   private ErrorResponses() {}
 
@@ -42,7 +42,8 @@ final class ErrorResponses {
   }
 
   /**
-   * Answers a request that never reached {@link ApiHandler}, such as one with a malformed header.
+   * Responds to a request that never reached {@link ApiHandler}, such as one with a malformed
+   * header.
    */
   static boolean handleProtocolError(Request request, Response response, Callback callback) {
     String message = String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE));
@@ -64,7 +65,7 @@ final class ErrorResponses {
     return true;
   }
 
-  /** Returns a whole HTTP/1 answer to a request that has not been parsed, and will not run. */
+  /** Returns a whole HTTP/1 response to a request that has not been parsed, and will not run. */
   static byte[] formatHttp1Rejection(PitonException error) {
     byte[] body = ErrorBody.of(error, "no").toBytes();
     int status = ErrorBody.getStatus(error.getCode());

@@ -27,7 +27,7 @@ import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.ObjectWriter;
 
-/** An authenticated request and its answer, as an endpoint sees them. Not thread-safe. */
+/** An authenticated request and its response, as an endpoint sees them. Not thread-safe. */
 public final class Exchange {
   private static final ObjectWriter JSON_WRITER =
       Json.MAPPER
@@ -41,7 +41,7 @@ public final class Exchange {
   /** Parsed paths and edits take up to this multiple of their text. */
   private static final int PARSED_SIZE_FACTOR = 3;
 
-  /** Writes a whole answer, or throws. */
+  /** Writes a whole response, or throws. */
   @FunctionalInterface
   public interface BodyWriter {
     void writeBody(OutputStream output) throws IOException;
@@ -199,7 +199,7 @@ public final class Exchange {
     response.getHeaders().put(name, value);
   }
 
-  /** States the changeset at which the answer was computed. */
+  /** States the changeset at which the response was computed. */
   public void setRevisionHeaders(ChangesetId changeset, @Nullable Long sequence) {
     setHeader(Headers.CHANGESET, changeset.toString());
     if (sequence != null) {
@@ -214,12 +214,12 @@ public final class Exchange {
 
   /**
    * Throws INVALID_REQUEST for HTTP/1.0, which cannot mark the end of a body of unknown length. An
-   * endpoint calls it first if a prefix of its answer could pass for the whole.
+   * endpoint calls it first if a prefix of its response could pass for the whole.
    */
   public void checkCanStream() {
     if (isHttp10()) {
       throw PitonException.invalidRequest(
-          "protocol=HTTP/1.0 cannot tell a truncated answer from a complete one; use HTTP/1.1 or"
+          "protocol=HTTP/1.0 cannot tell a truncated response from a complete one; use HTTP/1.1 or"
               + " later (in nginx, set \"proxy_http_version 1.1;\")");
     }
   }
@@ -228,15 +228,15 @@ public final class Exchange {
     return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0;
   }
 
-  /** Returns the answer's body. Headers must be set before it is written. */
+  /** Returns the response's body. Headers must be set before it is written. */
   public OutputStream openResponse(String contentType) {
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
     return responseBody;
   }
 
   /**
-   * Like {@link #openResponse}, for an answer without an end. Each flushed message verifies the
-   * caller's token again, so that the answer fails once the token expires or its key is revoked.
+   * Like {@link #openResponse}, for a response without an end. Each flushed message verifies the
+   * caller's token again, so that the response fails once the token expires or its key is revoked.
    */
   public OutputStream openEndlessResponse(String contentType) {
     // Otherwise nginx holds events back until they fill its buffer.
@@ -313,13 +313,13 @@ public final class Exchange {
     }
   }
 
-  /** Sends {@code body} as the whole answer. */
+  /** Sends {@code body} as the whole response. */
   public void sendBytes(String contentType, byte[] body) throws IOException {
     response.getHeaders().put(HttpHeader.CONTENT_LENGTH, body.length);
     openResponse(contentType).write(body);
   }
 
-  /** Answers with an error body under a status that has no error code of its own. */
+  /** Responds with an error body under a status that has no error code of its own. */
   public void sendError(int status, PitonException error) throws IOException {
     setStatus(status);
     sendBytes(Headers.JSON_TYPE, ErrorBody.of(error, null).toBytes());

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A request's query. Parsing is strict, because a lenient reading of a misspelled name or of
- * malformed UTF-8 would answer another question than the one asked. Immutable.
+ * malformed UTF-8 would execute a different query than the one requested. Immutable.
  */
 public final class QueryParameters {
   private final Map<String, List<String>> values;

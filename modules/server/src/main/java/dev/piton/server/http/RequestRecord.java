@@ -5,11 +5,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A finished request, for metrics and the log.
  *
- * @param route null if the request was refused before it was routed
+ * @param route null if the request was rejected before it was routed
  * @param subject null if the request was not authenticated
  * @param status the HTTP status, or {@link #ABORTED}
  * @param outcome what a write did
- * @param failure why the request was refused or aborted
+ * @param failure why the request was rejected or aborted
  */
 public record RequestRecord(
     @Nullable Route route,
@@ -20,6 +20,6 @@ public record RequestRecord(
     long sentBytes,
     @Nullable String outcome,
     @Nullable Throwable failure) {
-  /** Stands for an answer that was not completed, as in nginx. */
+  /** Stands for a response that was not completed, as in nginx. */
   public static final int ABORTED = 499;
 }

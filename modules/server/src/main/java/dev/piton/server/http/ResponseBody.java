@@ -10,7 +10,7 @@ import java.util.Arrays;
 
 /**
  * A buffered response body. Nothing is sent until the buffer overflows, ages or is flushed, so an
- * early failure still becomes an error answer, and a short body gets a Content-Length. Not
+ * early failure still becomes an error response, and a short body gets a Content-Length. Not
  * thread-safe.
  */
 final class ResponseBody extends OutputStream {
@@ -19,7 +19,10 @@ final class ResponseBody extends OutputStream {
 
   private static final int MAX_SMALL_BUFFER_BYTES = ClientChannel.SMALL_WRITE_BYTES;
 
-  /** The tier below takes a second of silence for a failure, however well the objects compress. */
+  /**
+   * The longest time for which bytes stay buffered. A downstream cache treats 1 s without bytes as
+   * a failure, and highly compressible objects fill the buffer slowly.
+   */
   private static final long MAX_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final byte[] NO_BYTES = new byte[0];
@@ -100,7 +103,7 @@ final class ResponseBody extends OutputStream {
     sendBytes(bytes, isLast);
   }
 
-  /** A refusal within a write cannot be followed by an error frame, so it aborts the answer. */
+  /** A rejection within a write cannot be followed by an error frame, so it aborts the response. */
   private void reportProgress() throws IOException {
     try {
       ticket.recordResponseProgress(sentBytes);

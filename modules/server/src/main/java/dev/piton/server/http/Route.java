@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param path may end in {@link #ID_SEGMENT}
  * @param parameters the names of the query parameters that it accepts
- * @param maxBodyBytes a longer request body is refused
+ * @param maxBodyBytes a longer request body is rejected
  */
 public record Route(
     String method,
@@ -21,7 +21,7 @@ public record Route(
     Endpoint endpoint) {
   static final String ID_SEGMENT = "{id}";
 
-  /** Answers one request. Returning completes the answer; throwing sends an error or aborts it. */
+  /** Serves one request. Returning completes the response; throwing sends an error or aborts it. */
   @FunctionalInterface
   public interface Endpoint {
     void serve(Exchange exchange) throws IOException;

@@ -39,11 +39,11 @@ public final class NodeMetrics {
         "sequence", "The newest changeset that the node knows", () -> status.get().sequence());
     meters.addCounter(
         "upstream.requests",
-        "Requests sent to the tier above",
+        "Requests sent to the upstream",
         () -> (double) status.get().upstreamRequests());
     meters.addCounter(
         "upstream.objects",
-        "Objects received from the tier above",
+        "Objects received from the upstream",
         () -> (double) status.get().upstreamObjects());
     File directory = config.dataDirectory().toFile();
     meters.addGauge(
@@ -90,7 +90,7 @@ public final class NodeMetrics {
     }
     meters.addGauge(
         "idle.requests",
-        "Requests that wait for a late read of main, without a slot",
+        "Requests that wait for an overdue read of main, without a slot",
         admission::getIdleCount);
     admission
         .getReservedBytes()

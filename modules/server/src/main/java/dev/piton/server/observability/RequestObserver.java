@@ -70,7 +70,7 @@ public final class RequestObserver implements Consumer<RequestRecord> {
           status,
           _ ->
               Counter.builder("piton.requests")
-                  .description("Finished requests; status 499 is an aborted answer")
+                  .description("Finished requests; status 499 is an aborted response")
                   .tags("endpoint", endpoint, "status", Integer.toString(status))
                   .register(registry));
     }
@@ -82,7 +82,7 @@ public final class RequestObserver implements Consumer<RequestRecord> {
       shedCounters.put(
           requestClass,
           Counter.builder("piton.shed.requests")
-              .description("Requests answered with 429")
+              .description("Requests rejected with 429")
               .tag("class", requestClass.getWireName())
               .register(registry));
     }

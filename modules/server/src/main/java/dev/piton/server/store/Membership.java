@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The stores that vote, as the leader knows them: the answer of every {@link Operation}. */
+/** The stores that vote, as the leader knows them: the response of every {@link Operation}. */
 public record Membership(String leader, List<String> voters) {
   public Membership {
     voters = List.copyOf(voters);

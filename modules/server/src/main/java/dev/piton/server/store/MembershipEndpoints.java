@@ -71,7 +71,7 @@ public final class MembershipEndpoints {
 
   private Membership routeOperation(
       Membership.Operation operation, Caller caller, @Nullable String name) {
-    var _ = store.readMain(); // A deposed leader must not answer from its old configuration.
+    var _ = store.readMain(); // A deposed leader must not respond from its old configuration.
     String leaderId = getLeaderId();
     if (!leaderId.equals(config.name())) {
       return operation.sendRequest(peers.getClient(leaderId), caller, name);
@@ -99,11 +99,11 @@ public final class MembershipEndpoints {
     return store.getLog().getStatus().voters().stream().map(Voter::nodeId).sorted().toList();
   }
 
-  /** Refuses a removal that would stop main, and leave no quorum that could undo it. */
+  /** Rejects a removal that would stop main, and leave no quorum that could undo it. */
   private String requireRemovable(String name) {
     List<String> voters = listVoterNames();
     if (name.equals(config.name()) || !voters.contains(name)) {
-      return name; // The log refuses the first, and has nothing to do for the second.
+      return name; // The log rejects the first, and has nothing to do for the second.
     }
     List<String> followers =
         voters.stream()
@@ -126,7 +126,7 @@ public final class MembershipEndpoints {
     return name;
   }
 
-  /** Refuses a misspelled name, whose removal would otherwise appear to succeed. */
+  /** Rejects a misspelled name, whose removal would otherwise appear to succeed. */
   private String requireKnownStore(String name) {
     return listVoterNames().contains(name) ? name : peers.getConfiguredVoter(name).nodeId();
   }

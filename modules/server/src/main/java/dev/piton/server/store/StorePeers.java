@@ -85,7 +85,7 @@ public final class StorePeers implements AutoCloseable {
     return client;
   }
 
-  /** Returns the status of each of the named peers that answers. They are asked in parallel. */
+  /** Returns the status of each of the named peers that responds. They are asked in parallel. */
   List<NodeStatus> readStatuses(Collection<String> names) {
     List<Future<NodeStatus>> responses;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -38,7 +38,7 @@ class BudgetSumTest {
     return request;
   }
 
-  /** Each refusal reduces the size, so that few requests fill a budget. Returns their number. */
+  /** Each rejection reduces the size, so that few requests fill a budget. Returns their number. */
   private int fillBudget(
       RequestClass requestClass, long heapBytes, ObjLongConsumer<Ticket> reserve) {
     int grantedCount = 0;

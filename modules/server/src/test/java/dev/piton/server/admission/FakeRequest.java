@@ -26,7 +26,7 @@ final class FakeRequest implements AdmissionRequest {
     this.subject = subject;
   }
 
-  /** Waits, and returns true if the request started and false if it was refused. */
+  /** Waits, and returns true if the request started and false if it was rejected. */
   boolean awaitDecision() {
     return started.join();
   }

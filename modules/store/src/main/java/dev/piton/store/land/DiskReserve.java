@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /**
- * Refuses writes while the disk is nearly full, so that Raft and compaction can go on. Thread-safe.
+ * Rejects writes while the disk is nearly full, so that Raft and compaction can go on. Thread-safe.
  */
 public final class DiskReserve {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);

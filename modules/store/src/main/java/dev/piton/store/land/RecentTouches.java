@@ -9,9 +9,9 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * The last touch of each path and directory after a floor sequence, through the speculative tip. It
- * covers the time between a land's check against the index and its turn in the sequencer. Old
- * touches are dropped a generation at a time. Not thread-safe.
+ * The last touch of each path and directory after a lower bound on the sequence, through the
+ * speculative tip. It covers the time between a land's check against the index and its turn in the
+ * sequencer. Old touches are dropped a generation at a time. Not thread-safe.
  */
 final class RecentTouches {
   private static final int MIN_GENERATION_BYTES = 1 << 20;

@@ -149,7 +149,7 @@ final class Sequencer implements AutoCloseable {
     Tip checkedTip = land.checkedTip();
     return !checkedTip.equals(tip)
         && (land.requiresCheckedTip()
-            // Main is ahead of the sequencer, or beside it, after a change of leader.
+            // After a change of leader, checkedTip may not be an ancestor of the speculative tip.
             || checkedTip.sequence() >= tip.sequence()
             || touches.mayConflict(land.paths(), checkedTip.sequence()));
   }

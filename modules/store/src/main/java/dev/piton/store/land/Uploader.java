@@ -43,7 +43,7 @@ public final class Uploader {
 
   /**
    * Leaves the log and the disk idle for most of the time. It cuts small lands' p99 beside a large
-   * blob by more than half, and makes that blob three times as slow; see journal/large-binaries.md.
+   * blob by more than half, and makes that blob three times as slow.
    */
   private static final long YIELDING_BYTES_PER_SECOND = 32 << 20;
 

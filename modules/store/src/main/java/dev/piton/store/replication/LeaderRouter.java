@@ -72,7 +72,7 @@ public final class LeaderRouter {
     Thread.startVirtualThread(call);
     try {
       if (!logClient.awaitUnderLeader(call, Optional.of(leaderId), deadline)) {
-        throw PitonException.unavailable("leader=" + leaderId + " did not answer");
+        throw PitonException.unavailable("leader=" + leaderId + " did not respond");
       }
     } finally {
       call.cancel(true);

@@ -111,7 +111,7 @@ public final class LogClient {
     return machine.getLeaderTerm();
   }
 
-  /** Refuses the entry unless this store still leads {@code term}. */
+  /** Rejects the entry unless this store still leads {@code term}. */
   CompletableFuture<Outcome> proposeEntry(
       OptionalLong term, StoreCommand entry, @Nullable DerivedTrees trees) {
     if (term.isEmpty()) {
@@ -164,7 +164,7 @@ public final class LogClient {
 
   /**
    * Returns whether {@code future} completed before {@code deadline} and before another leader
-   * replaced {@code leaderId}. A paused leader never answers, so the election ends the wait.
+   * replaced {@code leaderId}. A paused leader never responds, so the election ends the wait.
    */
   public boolean awaitUnderLeader(Future<?> future, Optional<String> leaderId, Deadline deadline) {
     while (!Deadline.after(RETRY_INTERVAL).awaitCompletion(future)) {

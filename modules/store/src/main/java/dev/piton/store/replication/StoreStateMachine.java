@@ -191,7 +191,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     }
   }
 
-  /** No batch in flight can abandon a draft, so the answer does not depend on their progress. */
+  /** No batch in flight can abandon a draft, so the result does not depend on their progress. */
   private boolean landsAbandonedDraft(StoreCommand.Advance advance) {
     return advance.lands().stream()
         .flatMap(land -> land.changesets().stream())

@@ -25,8 +25,8 @@ import java.util.function.Function;
 
 /**
  * One query of the draft index. A list intersects one set of draft numbers for each condition, by
- * advancing each set to the others' greatest member. The work is bounded, so an answer may be
- * short. Not thread-safe.
+ * advancing each set to the others' greatest member. The work is bounded, so a result may be short.
+ * Not thread-safe.
  */
 public final class DraftSearch {
   /** A step reads one posting, in less than a microsecond. */
@@ -40,7 +40,7 @@ public final class DraftSearch {
   /** The postings that a query's paths read ahead together, so that they leave steps for a page. */
   private static final int PATH_POSTING_COUNT = 2048;
 
-  /** An answer ends with the entry that reaches this size on the heap. */
+  /** A result ends with the entry that reaches this size on the heap. */
   private static final int TARGET_RESPONSE_BYTES = 1 << 20;
 
   private static final int MAX_SMALL_RESPONSE_BYTES = 8 << 10;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The large changesets on main whose history records are incomplete. A query takes their touches
- * from their trees instead, so the backlog never changes an answer. Thread-safe.
+ * from their trees instead, so the backlog never changes a result. Thread-safe.
  */
 public final class HistoryBacklog {
   private static final int MAX_CHANGESET_COUNT = 32;

@@ -19,7 +19,7 @@ final class HistoryScan {
   private HistoryScan() {}
 
   /**
-   * Merges the paths on one iterator, which steps while one path supplies the answer and seeks
+   * Merges the paths on one iterator, which steps while one path supplies the result and seeks
    * otherwise.
    */
   static LongStream mergeSequences(RocksIterator iterator, HistoryQuery query)

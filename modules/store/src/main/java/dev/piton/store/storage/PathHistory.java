@@ -225,7 +225,7 @@ public final class PathHistory {
     return LongStream.rangeClosed(afterSequence + 1, throughSequence).anyMatch(hasFiles);
   }
 
-  /** Answers {@code query}, whose last sequence must have been applied. */
+  /** Executes {@code query}, whose last sequence must have been applied. */
   public List<HistoryEntry> readHistory(HistoryQuery query) {
     LongStream sequences =
         query.paths().contains(RepositoryPath.ROOT)

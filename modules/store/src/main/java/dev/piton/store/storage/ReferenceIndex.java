@@ -62,7 +62,9 @@ public final class ReferenceIndex {
     buffer.addRecord(Column.MAIN, Keys.encodeDraft(index), id.digest().toBytes());
   }
 
-  /** A false answer covers only what had been applied before the last {@link #indexNext} failed. */
+  /**
+   * A result of false covers only what had been applied before the last {@link #indexNext} failed.
+   */
   public boolean isReferenced(ObjectId id) {
     return database.readValue(Column.REFERENCES, id.toKey()) != null;
   }

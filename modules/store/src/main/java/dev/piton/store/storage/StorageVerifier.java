@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  * its objects, and that the indexes are those that main's changesets produce. The expected indexes
  * are built in a second database, so memory does not grow with the repository. It also lists the
  * trees and drafts that must exist, so that a merge of two scans replaces a random read of each.
- * The tasks of a stage run in parallel. See journal/store-verification.md.
+ * The tasks of a stage run in parallel.
  */
 public final class StorageVerifier {
   /** An exception ends the verification. Only {@link #onProgress} is called concurrently. */

@@ -122,7 +122,7 @@ public record HttpApi(String url, String token) {
     if (response.statusCode() != 200) {
       throw new IllegalStateException(
           response.uri()
-              + " answered status="
+              + " returned status="
               + response.statusCode()
               + ": "
               + new String(response.body(), UTF_8));

@@ -30,7 +30,7 @@ final class BlameComparison {
 
   private record FileResult(int lineCount, int differingLineCount, String note) {}
 
-  /** Git's answer for one line. */
+  /** Git's result for one line. */
   private record Origin(long sequence, String path) {}
 
   private BlameComparison() {}

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 
 /**
- * Imports any Git repository and compares Piton's answers with Git's; see scripts/compare-with-git.
+ * Imports any Git repository and compares Piton's results with Git's; see scripts/compare-with-git.
  */
 @EnabledIfEnvironmentVariable(named = GitComparisonTest.DIRECTORY_VARIABLE, matches = ".+")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

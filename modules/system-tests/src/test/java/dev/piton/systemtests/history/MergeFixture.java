@@ -83,7 +83,7 @@ record MergeFixture(TestCluster cluster) {
     return cluster.getApi().postJson(target, body).get("changeset").asString();
   }
 
-  /** Returns the answer whatever its status. */
+  /** Returns the response whatever its status. */
   JsonNode postRebase(Map<String, Object> body) {
     HttpResponse<byte[]> response =
         cluster

@@ -8,7 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 
-/** Accepts connections and never answers, which holds a command in mid-flight. */
+/** Accepts connections and never responds, which holds a command in mid-flight. */
 final class UnresponsiveServer implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = (int) Polling.DEFAULT_TIMEOUT.toMillis();
 

@@ -92,7 +92,7 @@ class ClusterCommandsTest {
     CLUSTER.createCommand("token", "revoke", CLUSTER.getDirectory()).runSuccessfully();
 
     Polling.waitUntil(
-        "refusal of the old token",
+        "rejection of the old token",
         () -> oldHolder.sendRequest("GET", "/v1/main", new byte[0]).statusCode() == 401);
     assertThat(newHolder.readTip()).isEqualTo(changeset);
     CLUSTER.runClusterCommand("up");

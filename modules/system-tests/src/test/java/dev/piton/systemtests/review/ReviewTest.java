@@ -111,7 +111,7 @@ class ReviewTest {
     CLUSTER.createCommand("verify").runSuccessfully();
   }
 
-  /** The copy has the state that a commit leaves if its answer is lost. */
+  /** The copy has the state that a commit leaves if its response is lost. */
   @Test
   void commitThatIsRunAgainFindsItsDraft() throws Exception {
     String script =

@@ -20,7 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Lands successive versions of one file, and reads it at main through every node. A request may be
- * refused, but an answer must be right and fresh.
+ * rejected, but a response must be right and fresh.
  */
 final class CheckedLoad implements AutoCloseable {
   private static final String TARGET = "/v1/file?path=load";
@@ -45,11 +45,11 @@ final class CheckedLoad implements AutoCloseable {
     clients = CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Repeats a request while the node is down or refuses it, and returns its 200. */
+  /** Repeats a request while the node is down or rejects it, and returns its 200. */
   static HttpResponse<byte[]> sendUntilSettled(
       HttpApi api, String method, String target, byte[] body) {
     return Polling.waitForValue(
-        "an answer to " + method + " " + target,
+        "a response to " + method + " " + target,
         Polling.DEFAULT_TIMEOUT,
         () -> sendOnce(api, method, target, body));
   }
@@ -70,7 +70,7 @@ final class CheckedLoad implements AutoCloseable {
       return Optional.empty();
     }
     assertThat(response.statusCode())
-        .as(() -> response.uri() + " answered " + new String(response.body(), UTF_8))
+        .as(() -> response.uri() + " returned " + new String(response.body(), UTF_8))
         .isIn(200, 429, 503);
     return Optional.of(response).filter(_ -> response.statusCode() == 200);
   }

@@ -106,7 +106,7 @@ class LargeContentTest {
     assertThat(reader.getJson("/v1/show").get("file_count").asInt()).isEqualTo(files.size());
   }
 
-  /** Sends the same key again after the answers for which the API prescribes that. */
+  /** Sends the same key again after the responses for which the API prescribes that. */
   private String landUntilAdmitted(String base, List<?> files) {
     byte[] body = JsonMapper.shared().writeValueAsBytes(Changes.createChange(base, files));
     for (int attempt = 1; ; attempt++) {

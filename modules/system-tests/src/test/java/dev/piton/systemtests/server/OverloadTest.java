@@ -92,7 +92,7 @@ class OverloadTest {
             .toList();
     try {
       Polling.waitUntil(
-          "refusals",
+          "rejections",
           () -> {
             assertThat(other.sendRequest("GET", SMALL_ARCHIVE, NO_BODY).statusCode())
                 .isEqualTo(200);
@@ -132,7 +132,7 @@ class OverloadTest {
         .hasSize(64);
   }
 
-  /** Returns the status of a complete answer, or else a description of the failure. */
+  /** Returns the status of a complete response, or else a description of the failure. */
   private String sendAndDiscard(String target) {
     try (Socket socket = openRequest("GET " + target)) {
       String head = new String(socket.getInputStream().readNBytes(1000), UTF_8);

@@ -28,7 +28,7 @@ record RandomFile(String path, int sizeBytes) {
         api, Changes.createChange(base, List.of(Map.of("path", path, "blob", id))));
   }
 
-  /** Checks the first complete answer of {@code api}. */
+  /** Checks the first complete response of {@code api}. */
   void assertServedBy(HttpApi api) {
     byte[] actual =
         CheckedLoad.sendUntilSettled(api, "GET", "/v1/file?path=" + path, new byte[0]).body();

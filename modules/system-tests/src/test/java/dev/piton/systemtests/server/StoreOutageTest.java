@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** What a cold host answers while every store is silent. */
+/** What a cold host returns while every store is unresponsive. */
 class StoreOutageTest {
   private static final byte[] NO_BODY = {};
 

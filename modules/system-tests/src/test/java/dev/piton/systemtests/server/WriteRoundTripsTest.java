@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /**
- * Counts the requests that a one-file write sends out of its region. A late feed or a hedged
+ * Counts the requests that a one-file write sends out of its region. A lagging feed or a hedged
  * request adds to a count and nothing subtracts from it, so the minimum of several runs is exact.
  */
 class WriteRoundTripsTest {

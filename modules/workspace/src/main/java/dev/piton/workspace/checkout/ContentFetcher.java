@@ -88,7 +88,7 @@ public final class ContentFetcher {
             },
             Tree::decode);
     source.fetch(List.copyOf(wants), walker);
-    Decoder.check(walker.getNextId() == null, "the answer to a fetch ended early");
+    Decoder.check(walker.getNextId() == null, "the response to a fetch ended early");
     wants.clear();
   }
 }

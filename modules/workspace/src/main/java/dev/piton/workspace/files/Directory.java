@@ -135,7 +135,7 @@ public abstract sealed class Directory implements AutoCloseable
 
   /**
    * Tells ext4 that the subdirectories are unrelated, as {@code chattr +T} does, so that it spreads
-   * them over its block groups. It is only a hint, so a refusal is ignored.
+   * them over its block groups. It is only a hint, so a rejection is ignored.
    */
   public abstract void markTopDirectory();
 

@@ -41,7 +41,7 @@ final class InheritedAccess {
       }
     } catch (SystemCallException e) {
       original.discardEmptyDirectory(TEMPORARY_NAME);
-      // A directory that refuses this can get no file either, though its subdirectories may.
+      // A directory that rejects this can get no file either, though its subdirectories may.
       if (!e.isUnsupported()) {
         throw e;
       }

@@ -50,7 +50,7 @@ public final class SimulatedNetwork implements AutoCloseable {
     return crossRegionBytes.sum();
   }
 
-  /** Returns the loopback port that {@code from} dials to reach {@code port} of {@code to}. */
+  /** Returns the loopback port that {@code from} uses to reach {@code port} of {@code to}. */
   public synchronized int openLink(Endpoint from, Endpoint to, int port) throws IOException {
     Route route = new Route(from, to, port);
     NetworkLink link = links.get(route);

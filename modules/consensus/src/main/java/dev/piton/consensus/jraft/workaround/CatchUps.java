@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import java.util.concurrent.locks.Lock;
 
 /**
- * Works around a limit of SOFAJRaft 1.4.1: it refuses to transfer leadership while a new voter
+ * Works around a limit of SOFAJRaft 1.4.1: it rejects to transfer leadership while a new voter
  * catches up, and has no call that cancels the catch-up.
  */
 public final class CatchUps {
@@ -14,7 +14,7 @@ public final class CatchUps {
 
   /**
    * Fails a membership change that has appended nothing yet with {@code ECATCHUP}, as the library
-   * does when the new voter stops answering. A change at a later stage continues.
+   * does when the new voter stops responding. A change at a later stage continues.
    */
   public static void cancelCatchUp(NodeImpl node) {
     var lock = (Lock) PrivateMembers.readField(node, "writeLock");

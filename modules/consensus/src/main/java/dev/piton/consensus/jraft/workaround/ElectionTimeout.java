@@ -6,8 +6,8 @@ import java.time.Duration;
  * The election timeout, which grows while leaders keep being replaced. On machines that stall for
  * longer than a fixed timeout, every leader would be deposed before its first commit.
  *
- * <p>Each new term adds a point, and each quiet period removes one. One failover can take three
- * terms, so those leave the timeout unchanged. One thread records; any may read.
+ * <p>Each new term adds a point, and each period without one removes one. One failover can take
+ * three terms, so those leave the timeout unchanged. One thread records; any may read.
  */
 public final class ElectionTimeout {
   private static final int FREE_POINT_COUNT = 3;

@@ -78,8 +78,9 @@ public final class Elections {
   }
 
   /**
-   * Returns whether the candidacy may still win. A peer that has not answered the pre-vote is not
-   * awaited, since it is typically the silent leader. Calls have timeouts, which bound the wait.
+   * Returns whether the candidacy may still win. A peer that has not responded to the pre-vote is
+   * not awaited, since it is typically the unresponsive leader. Calls have timeouts, which bound
+   * the wait.
    */
   synchronized boolean isCandidacyUndecided() {
     return isBefore(ownSyncEndNanos)

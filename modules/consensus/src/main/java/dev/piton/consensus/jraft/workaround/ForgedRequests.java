@@ -24,7 +24,7 @@ public final class ForgedRequests {
   }
 
   /**
-   * Makes {@code successor} start an election. SOFAJRaft refuses a regular transfer until {@code
+   * Makes {@code successor} start an election. SOFAJRaft rejects a regular transfer until {@code
    * leader} has applied its whole log.
    */
   public static TimeoutNowRequest createTimeoutNow(NodeId leader, PeerId successor, long term) {

@@ -28,8 +28,8 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
   /**
    * A heartbeat does not reset the election timer: each expiry checks whether the leader has been
-   * silent for the election timeout. Checking more often shortens detection from up to twice the
-   * timeout, without making it more sensitive.
+   * unresponsive for the election timeout. Checking more often shortens detection from up to twice
+   * the timeout, without making it more sensitive.
    */
   @Override
   public Timer getElectionTimer(boolean shared, String name) {

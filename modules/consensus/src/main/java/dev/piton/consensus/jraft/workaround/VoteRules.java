@@ -32,7 +32,7 @@ public final class VoteRules {
   /**
    * SOFAJRaft denies the pre-vote of a candidate outside {@code voters}, although a log more recent
    * than {@code lastPosition} may have added it. Such a request gets a voter's id, which has no
-   * other effect on a follower's answer.
+   * other effect on a follower's response.
    */
   public static RequestVoteRequest admitCandidate(
       RequestVoteRequest preVote, LogPosition lastPosition, Configuration voters) {
