@@ -12,11 +12,16 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.piton.systemtests.harness.Distribution;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Maven's dependencies are transitive, so they allow more than the architecture does. */
 class ModuleDependencyTest {
@@ -101,6 +106,27 @@ class ModuleDependencyTest {
   @Test
   void packagesFormNoCycle() {
     slices().matching("dev.piton.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"modules", "tools"})
+  void everyPackageHasADescription(String rootDirectory) throws IOException {
+    List<Path> sourceFiles = new ArrayList<>();
+    try (Stream<Path> modules = Files.list(Distribution.getCheckout().resolve(rootDirectory))) {
+      for (Path sourceRoot :
+          modules
+              .map(module -> module.resolve("src/main/java"))
+              .filter(Files::isDirectory)
+              .toList()) {
+        try (Stream<Path> files = Files.walk(sourceRoot)) {
+          files.filter(Files::isRegularFile).forEach(sourceFiles::add);
+        }
+      }
+    }
+    assertThat(
+            sourceFiles.stream().map(file -> file.resolveSibling("package-info.java")).distinct())
+        .isNotEmpty()
+        .allSatisfy(packageInfo -> assertThat(packageInfo).content().startsWith("/**"));
   }
 
   @Test

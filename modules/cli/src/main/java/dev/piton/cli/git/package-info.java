@@ -1,0 +1,2 @@
+/** The commands that import from Git and export to it. */
+package dev.piton.cli.git;

@@ -1,0 +1,2 @@
+/** The entry point of the {@code piton} command. */
+package dev.piton.cli;

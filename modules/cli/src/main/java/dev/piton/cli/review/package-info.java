@@ -1,0 +1,2 @@
+/** The commands that list and abandon drafts. */
+package dev.piton.cli.review;

@@ -1,0 +1,2 @@
+/** The {@link ReplicatedLog} interface and its options, with no type of the Raft library. */
+package dev.piton.consensus;

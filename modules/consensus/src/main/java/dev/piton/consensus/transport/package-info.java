@@ -1,0 +1,2 @@
+/** Framed requests and responses between replicas, over mutual TLS. */
+package dev.piton.consensus.transport;

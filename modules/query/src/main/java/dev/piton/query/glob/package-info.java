@@ -1,0 +1,2 @@
+/** Matches paths against the patterns of gitignore(5). */
+package dev.piton.query.glob;

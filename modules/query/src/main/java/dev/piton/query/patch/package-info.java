@@ -1,0 +1,2 @@
+/** Writes differences between files in Git's patch format. */
+package dev.piton.query.patch;

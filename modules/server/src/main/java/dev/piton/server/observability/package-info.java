@@ -1,0 +1,2 @@
+/** A node's metrics and JSON logs. */
+package dev.piton.server.observability;

@@ -1,0 +1,2 @@
+/** Makes a directory hold exactly the selected paths of one changeset. */
+package dev.piton.workspace.checkout;

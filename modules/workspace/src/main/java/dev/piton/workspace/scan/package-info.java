@@ -1,0 +1,2 @@
+/** Finds local changes by comparing the disk with the index, under the ignore rules. */
+package dev.piton.workspace.scan;
