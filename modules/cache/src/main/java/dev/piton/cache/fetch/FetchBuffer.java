@@ -31,7 +31,7 @@ final class FetchBuffer implements AutoCloseable {
   private long sizeBytes;
 
   /**
-   * Takes a share of {@code sharedFreeBytes}, so windows shrink, and never block, as concurrent
+   * Takes a share of {@code sharedFreeBytes}, so buffers shrink, and never block, as concurrent
    * fetches multiply.
    */
   FetchBuffer(AtomicLong sharedFreeBytes) {

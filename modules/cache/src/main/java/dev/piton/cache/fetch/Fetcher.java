@@ -49,7 +49,7 @@ public final class Fetcher {
     new Fetch(wants).streamResponse(sink);
   }
 
-  /** Loads the first window of {@code want}, which bounds the cost of a wrong guess. */
+  /** Loads the first buffer of {@code want}, which bounds the cost of a wrong guess. */
   public void prefetch(Want want) {
     Fetch fetch = new Fetch(List.of(want));
     try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
@@ -121,7 +121,7 @@ public final class Fetcher {
       return true;
     }
 
-    /** Returns the walk's next object, which the window then holds. */
+    /** Returns the walk's next object, which the buffer then holds. */
     CachedObject fillBuffer(FetchBuffer fetchBuffer) {
       ObjectId nextId = requireNonNull(walker.getNextId());
       if (!(nextId instanceof BlobId)) {

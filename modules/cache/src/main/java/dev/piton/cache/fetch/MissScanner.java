@@ -18,13 +18,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * One pass ahead of a walk: gathers what is local into a window, and lists what is missing until
+ * One pass ahead of a walk: gathers what is local into a buffer, and lists what is missing until
  * that would fill it. A missing tree becomes a want for the rest of its walk, so the number of
  * passes does not depend on depth: at most one for the paths, one for the subtrees and one for the
  * blobs. Not thread-safe.
  */
 final class MissScanner {
-  /** The heap that a file adds to a window in its directory's tree, and as an object. */
+  /** The heap that a file adds to a buffer in its directory's tree, and as an object. */
   private static final int FILE_OVERHEAD_BYTES = 600;
 
   private final ObjectCache objects;
@@ -128,7 +128,7 @@ final class MissScanner {
     return wants;
   }
 
-  /** Asks for as much of a subtree as fits in the window. */
+  /** Asks for as much of a subtree as fits in the buffer. */
   private List<Want> planSubtree(WalkStep.Directory directory) {
     long treeBytes = FILE_OVERHEAD_BYTES * directory.fileCount();
     long contentBytes = directory.depth() == Depth.CONTENT ? directory.sizeBytes() : 0;

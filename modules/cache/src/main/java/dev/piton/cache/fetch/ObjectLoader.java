@@ -142,7 +142,7 @@ public final class ObjectLoader {
                 }
               });
     } catch (BufferFullException _) {
-      // The next window requests the rest.
+      // The next buffer requests the rest.
     } finally {
       // Parents last: a walk that found a parent early would overrun this response and request its
       // children again.

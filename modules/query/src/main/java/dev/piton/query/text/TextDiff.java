@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Compares two files by lines, deterministically, in time and memory linear in their size. Stored
- * blame depends on the exact result; journal/blame-diff.md explains the choice of algorithm.
+ * blame depends on the exact result, so a change of the algorithm invalidates it.
  */
 public final class TextDiff {
   private TextDiff() {}

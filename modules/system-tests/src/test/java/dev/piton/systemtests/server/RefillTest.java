@@ -106,7 +106,7 @@ class RefillTest {
         .toList();
   }
 
-  /** A cold JVM on a small machine may reject some of a burst, but never returns a wrong result. */
+  /** A cold JVM on a small machine may reject part of a burst, but never returns a wrong result. */
   private static void checkJobs(
       List<CompletableFuture<HttpResponse<byte[]>>> jobs, String version) {
     for (int index = 0; index < jobs.size(); index++) {

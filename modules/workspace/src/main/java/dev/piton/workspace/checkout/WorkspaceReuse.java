@@ -244,7 +244,7 @@ final class WorkspaceReuse {
     }
   }
 
-  /** A host must reject before the publication, which reads an entry and a name for each file. */
+  /** A host must fail before the publication, which reads an entry and a name for each file. */
   private void reservePublicationMemory(List<IndexEntry> linked) {
     MemoryCharge.holdTransientBytes(
         2

@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import java.util.concurrent.locks.Lock;
 
 /**
- * Works around a limit of SOFAJRaft 1.4.1: it rejects to transfer leadership while a new voter
+ * Works around a limit of SOFAJRaft 1.4.1: it rejects a leadership transfer while a new voter
  * catches up, and has no call that cancels the catch-up.
  */
 public final class CatchUps {
