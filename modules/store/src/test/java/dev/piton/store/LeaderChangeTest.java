@@ -14,6 +14,7 @@ import static dev.piton.store.Lands.toPaths;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Change;
 import dev.piton.api.Deadline;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
@@ -24,6 +25,7 @@ import dev.piton.consensus.CommittedEntry;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.RepositoryPath;
+import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -124,13 +126,22 @@ class LeaderChangeTest extends ClusterTestBase {
   void givesNoDefiniteResponseFromDeposedLeader() {
     ChangesetId old = landOnTip(store, writeText("f", "1"));
     cluster.isolateLeader(1);
-    ChangesetId fresh = landOnTip(cluster.getLeader(), writeText("g", "1"));
+    ChangesetId fresh = landOnTip(cluster.getLeader(), writeText("g", "1"), writeText("[id]", "1"));
+    // The required path is valid only because it is on main.
+    Change guarded =
+        new Change(
+            old,
+            InMemoryRepository.AUTHOR,
+            "guarded",
+            List.of(writeText("h", "1")),
+            toPaths("[id]"));
 
     List<Runnable> calls =
         List.of(
             store::readMain,
             () -> store.readChangeset(fresh),
             () -> store.resolveSequence(2),
+            () -> store.createDraft(ADMIN, guarded),
             () -> landOnBase(store, fresh, writeText("h", "1")),
             () -> landOnBase(store, GENESIS, writeText("f", "2")),
             () -> landOnBase(store, old, deleteFile("g")));

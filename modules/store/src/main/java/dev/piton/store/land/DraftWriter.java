@@ -62,6 +62,10 @@ public final class DraftWriter {
     long weight = ChangeSize.measureChange(change).getWeight();
     Runnable release = admission.admitWrite(weight);
     try {
+      if (dependsOnMain(change)) {
+        // A deposed leader would reject a required path that its successor has landed.
+        logClient.awaitReadIndex();
+      }
       return logClient.readConfirmingAbsence(() -> writeDraft(caller, change, weight, isListed));
     } finally {
       release.run();
