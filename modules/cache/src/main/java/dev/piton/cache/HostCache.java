@@ -4,6 +4,7 @@ import dev.piton.api.Deadline;
 import dev.piton.api.FeedSource;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.cache.fetch.BundleCollector;
@@ -15,11 +16,14 @@ import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.objects.SharedObjectPool;
 import dev.piton.cache.tip.SchedulePoller;
 import dev.piton.cache.tip.TipPoller;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -30,6 +34,9 @@ public final class HostCache extends CacheRepository {
   private final DecodedBlobs decodedBlobs;
   private final TipPoller poller;
   private final Thread pollThread;
+
+  /** The highest sequence that was resolved here. It may be inside a stack, and so is no tip. */
+  private final AtomicLong resolvedSequence = new AtomicLong();
 
   private HostCache(
       Repository upstreamRepository,
@@ -75,14 +82,38 @@ public final class HostCache extends CacheRepository {
 
   @Override
   public TipBundle readMain(MainRequest request) {
+    long minSequence = resolvedSequence.get();
     Future<TipBundle> response = mainReader.startRead(toUpstreamRequest(request));
     for (MainRequest.Read read : request.reads()) {
       if (read.kind() != MainRequest.Kind.BUNDLE) {
         startPrefetch(read);
       }
     }
+    Tip tip = mainReader.awaitRead(response).tip();
     return BundleCollector.collectBundle(
-        objects, mainReader.awaitRead(response).tip(), request.listBundleReads());
+        objects,
+        tip.sequence() < minSequence ? awaitSequence(minSequence) : tip,
+        request.listBundleReads());
+  }
+
+  /**
+   * If the declared round trip is false, a region cache resolves a sequence before the leader
+   * returns it. Waiting for it keeps this host's responses from going back.
+   */
+  private Tip awaitSequence(long sequence) {
+    Tip tip = poller.awaitTip(sequence - 1, RequestContext.getCurrent().getDeadline());
+    if (tip.sequence() < sequence) {
+      throw PitonException.unavailable(
+          "timeout while waiting for main to reach sequence=" + sequence);
+    }
+    return tip;
+  }
+
+  @Override
+  public ChangesetId resolveSequence(long sequence) {
+    ChangesetId changeset = super.resolveSequence(sequence);
+    resolvedSequence.accumulateAndGet(sequence, Math::max);
+    return changeset;
   }
 
   /** The prefetch loads content at the known tip, and the bundle adds what has changed since. */

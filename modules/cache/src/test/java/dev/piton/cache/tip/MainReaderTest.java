@@ -60,6 +60,25 @@ class MainReaderTest {
     released.countDown();
   }
 
+  /**
+   * Under a false declaration, a region cache releases a tip that the leader does not return yet.
+   */
+  @Test
+  void readIncludesASequenceThatTheHostHasResolved() {
+    InMemoryRepository region =
+        new InMemoryRepository() {
+          @Override
+          public TipBundle readMain(MainRequest request) {
+            return TipBundle.of(Tip.GENESIS);
+          }
+        };
+    Tip released = region.landFiles(FileEdit.writeText("f", "1"));
+    CacheRepository host = openHost(region);
+
+    assertThat(host.resolveSequence(1)).isEqualTo(released.changeset());
+    assertThat(host.readMain()).isEqualTo(released);
+  }
+
   @Test
   void everyReadIncludesEveryEarlierLandAndReadsAreBatched() {
     InMemoryRepository origin =
