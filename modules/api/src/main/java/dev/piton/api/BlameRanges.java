@@ -74,7 +74,7 @@ public final class BlameRanges extends AbstractList<Blame.Range> implements Rand
 
   /** Writes each distinct origin once. */
   void writeTo(Encoder encoder) {
-    // These ranges, and the encoder's buffer while it grows and is copied.
+    // Charges these ranges, and the encoder's buffer while it grows and is copied.
     RequestContext.getCurrent().holdMemory(2 * heapBytes);
     encoder.writeList(origins, Blame.Origin::writeTo).writeVarint(size());
     for (int index = 0; index < size(); index++) {

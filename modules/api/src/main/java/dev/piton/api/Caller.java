@@ -40,7 +40,7 @@ public record Caller(String subject, Scope scope, String token, @Nullable String
     return new Caller(subject, scope, token, key);
   }
 
-  /** Whatever may repeat the creation of a draft calls this first. */
+  /** Code that may retry the creation of a draft calls this first. */
   public Caller ensureDraftKey() {
     return draftKey != null ? this : withDraftKey(UUID.randomUUID().toString());
   }

@@ -10,7 +10,9 @@ import java.util.function.Function;
  * takes 30 times its encoded size in memory. Not thread-safe.
  */
 final class ChargedPathReader implements Function<Decoder, RepositoryPath> {
-  /** Beside the text, which the reservation for the request's body covers. */
+  /**
+   * The heap size of a path without its text, which the reservation for the request's body covers.
+   */
   private static final int PATH_BYTES = 80;
 
   private static final int PATHS_PER_CHARGE = 256;

@@ -31,7 +31,7 @@ public record DraftEvents(List<Event> events, long throughId, boolean hasMore) {
     /** Well below a call's timeout. */
     public static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
-    /** A bulk response with the longest message, encoded and decoded. */
+    /** The heap size of a bulk response with the longest message, encoded and decoded. */
     private static final long MAX_BULK_HEAP_BYTES = 5L * Limits.MAX_MESSAGE_BYTES;
 
     /** Charges the current request before the read, since one event wakes every watcher. */

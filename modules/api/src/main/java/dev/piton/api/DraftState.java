@@ -5,7 +5,7 @@ import dev.piton.model.PitonException;
 import java.util.List;
 import java.util.Locale;
 
-/** Where a draft is in its life. Only an open or a superseded one can change state. */
+/** The lifecycle state of a draft. Only an open or a superseded one can change state. */
 public enum DraftState {
   OPEN(1),
   /** A rebase has replaced it. It can still land. */

@@ -39,8 +39,8 @@ public interface RequestContext {
   default void expectResponseBytes(long sizeBytes) {}
 
   /**
-   * Throws UNAVAILABLE if the request is past its deadline or its client has gone. Work that
-   * neither waits nor writes calls it between steps.
+   * Throws UNAVAILABLE if the request is past its deadline or its client has disconnected. Work
+   * that neither waits nor writes calls it between steps.
    */
   default void checkDeadline() {}
 

@@ -25,7 +25,7 @@ public final class DiskReads implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final int MAX_OFFLOADED_COUNT = 256;
 
-  /** Several times the cost of a hand-off. */
+  /** The mean latency above which reads are offloaded: several times the cost of a hand-off. */
   private static final long SLOW_MEAN_NANOS = 200_000;
 
   private static final int MEAN_SAMPLE_COUNT = 256;

@@ -155,9 +155,9 @@ class AccessTest {
   void unixSocketNeedsToken() {
     String url = "unix://" + server.config.listeners().socket();
     try (PitonClient client = PitonClient.connect(url, server.token);
-        PitonClient stranger = PitonClient.connect(url, "wrong")) {
+        PitonClient unauthorizedClient = PitonClient.connect(url, "wrong")) {
       assertThat(client.readMain()).isEqualTo(Tip.GENESIS);
-      assertThatThrownBy(stranger::readMain)
+      assertThatThrownBy(unauthorizedClient::readMain)
           .isInstanceOfSatisfying(
               PitonException.class,
               e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));

@@ -125,14 +125,14 @@ class DraftIndexTest extends ClusterTestBase {
             startHeldWrite(() -> landDraft(store, upper)),
             startHeldWrite(
                 () -> store.getDrafts().updateDrafts(ADMIN, createPublish(lower, staged))));
-    CompletableFuture<LandResult> bystander =
+    CompletableFuture<LandResult> unrelatedLand =
         startHeldLand(createRequest(GENESIS, writeText("c", "1")));
     cluster.releaseProposals();
 
     abandon.join();
     losers.forEach(
         loser -> assertThatThrownBy(loser::join).hasMessageContaining(lower + " is abandoned"));
-    assertThat(((LandResult.Landed) bystander.join()).sequence()).isEqualTo(1);
+    assertThat(((LandResult.Landed) unrelatedLand.join()).sequence()).isEqualTo(1);
     assertThat(listIds(DraftState.OPEN)).containsExactly(upper);
   }
 

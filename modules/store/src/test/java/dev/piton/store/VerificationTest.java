@@ -61,7 +61,7 @@ class VerificationTest extends ClusterTestBase {
 
   @ParameterizedTest
   @EnumSource
-  void reportsPlantedDamage(Damage damage) throws IOException {
+  void reportsInjectedDamage(Damage damage) throws IOException {
     try (Storage storage = Storage.open(workDirectory, cluster.getFatalError()::complete)) {
       damage.applyTo(storage, new Random(damage.name().hashCode()));
     }

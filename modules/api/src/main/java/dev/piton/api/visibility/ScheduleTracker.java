@@ -87,7 +87,7 @@ public final class ScheduleTracker {
     if (sentNanos.isPresent() && sentNanos.getAsLong() >= quarantineEndNanos) {
       bounds.addSample(sentNanos.getAsLong(), schedule.startNanos(), nowNanos);
     }
-    // The trip up in any sample and this trip down take at least the declared round trip.
+    // Any sample's request and this response together take at least the declared round trip.
     boolean isConsistent =
         bounds.computeUpperBound(nowNanos) >= schedule.sendNanos() + 2 * creditNanos;
     if (!isConsistent) {

@@ -140,10 +140,10 @@ final class SimulatedCache implements SimulatedNode {
 
   private @Nullable Horizon beginLocalRead(Horizon hostHorizon) {
     Horizon horizon = tracker.beginLocalRead(hostHorizon);
-    if (horizon != null && context.hasFault(PlantedFault.NO_HOST_HORIZON)) {
+    if (horizon != null && context.hasFault(InjectedFault.NO_HOST_HORIZON)) {
       return tracker.findHorizon();
     }
-    return horizon != null && context.hasFault(PlantedFault.NO_CACHE_HORIZON)
+    return horizon != null && context.hasFault(InjectedFault.NO_CACHE_HORIZON)
         ? hostHorizon
         : horizon;
   }
@@ -152,7 +152,7 @@ final class SimulatedCache implements SimulatedNode {
     TimedTip local = tracker.findLocalTip(horizon);
     if (local != null) {
       machine.runAtClock(
-          context.hasFault(PlantedFault.NO_RELEASE_WAIT) ? Long.MIN_VALUE : local.nanos(),
+          context.hasFault(InjectedFault.NO_RELEASE_WAIT) ? Long.MIN_VALUE : local.nanos(),
           () -> {
             showTip(local.tip());
             callback.accept(new ReadResult(local.tip(), null));
@@ -176,7 +176,7 @@ final class SimulatedCache implements SimulatedNode {
   }
 
   private void readUpstream(@Nullable Horizon horizon, Consumer<ReadResult> callback) {
-    Tip shownTip = context.hasFault(PlantedFault.NO_NEWEST_TIP) ? Tip.GENESIS : newestTip;
+    Tip shownTip = context.hasFault(InjectedFault.NO_NEWEST_TIP) ? Tip.GENESIS : newestTip;
     OptionalLong sentNanos =
         tracker.isScheduled() ? OptionalLong.of(machine.readClock()) : OptionalLong.empty();
     SimulatedNode upstream = upstreamSelector.get();
@@ -205,7 +205,7 @@ final class SimulatedCache implements SimulatedNode {
   private TimedTip selectResult(Tip tip) {
     return startTip != null
             && startTip.tip().sequence() > tip.sequence()
-            && !context.hasFault(PlantedFault.NO_START_TIP)
+            && !context.hasFault(InjectedFault.NO_START_TIP)
         ? startTip
         : new TimedTip(tip, Long.MIN_VALUE);
   }

@@ -26,7 +26,7 @@ final class SimulatedCluster {
 
   private long remoteHostReadCount;
 
-  SimulatedCluster(EventLoop loop, Scenario scenario, PlantedFault fault) {
+  SimulatedCluster(EventLoop loop, Scenario scenario, InjectedFault fault) {
     this.loop = loop;
     context =
         new SimulationContext(

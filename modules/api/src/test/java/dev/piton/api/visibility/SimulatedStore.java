@@ -114,7 +114,7 @@ final class SimulatedStore implements SimulatedNode {
       return;
     }
     awaitReadIndex(() -> {
-      if (isScheduled() && !context.hasFault(PlantedFault.NO_POLICY_CHECK_AFTER_READ_INDEX)) {
+      if (isScheduled() && !context.hasFault(InjectedFault.NO_POLICY_CHECK_AFTER_READ_INDEX)) {
         routeRead(horizon, callback);
       } else {
         callback.accept(new ReadResult(appliedTip, null));
@@ -159,7 +159,7 @@ final class SimulatedStore implements SimulatedNode {
     OptionalLong nanos = scheduler.findAcknowledgementNanos(sequence);
     if (nanos.isPresent()) {
       long omittedNanos =
-          context.hasFault(PlantedFault.NO_ACKNOWLEDGEMENT_CREDIT)
+          context.hasFault(InjectedFault.NO_ACKNOWLEDGEMENT_CREDIT)
               ? scheduler.getAppliedPolicy().policy().getMaxCreditNanos()
               : 0;
       machine.runAtClock(nanos.getAsLong() - omittedNanos, acknowledgement);
@@ -181,12 +181,12 @@ final class SimulatedStore implements SimulatedNode {
   }
 
   private void readAsLeader(@Nullable Horizon horizon, Consumer<ReadResult> callback) {
-    if (context.hasFault(PlantedFault.START_AFTER_READ_INDEX)) {
+    if (context.hasFault(InjectedFault.START_AFTER_READ_INDEX)) {
       awaitReadIndex(() -> finishRead(scheduler.beginRead(), horizon, callback));
       return;
     }
     VisibilityScheduler.Read read = scheduler.beginRead();
-    if (context.hasFault(PlantedFault.NO_READ_INDEX)) {
+    if (context.hasFault(InjectedFault.NO_READ_INDEX)) {
       finishRead(read, horizon, callback);
     } else {
       awaitReadIndex(() -> finishRead(read, horizon, callback));
@@ -201,7 +201,7 @@ final class SimulatedStore implements SimulatedNode {
       return;
     }
     OptionalLong nanos =
-        context.hasFault(PlantedFault.NO_HORIZON_AT_LEADER)
+        context.hasFault(InjectedFault.NO_HORIZON_AT_LEADER)
             ? OptionalLong.of(Long.MIN_VALUE)
             : scheduler.findResponseNanos(read, horizon);
     machine.runAtClock(

@@ -30,7 +30,7 @@ final class VisibilityFaultInjector {
   void startFaults(List<FaultKind> kinds) {
     enabledKinds = kinds;
     freezableNodes =
-        cluster.context.hasFault(PlantedFault.JOINT_FREEZE)
+        cluster.context.hasFault(InjectedFault.JOINT_FREEZE)
             ? cluster.nodes
             : loop.drawElement(
                 List.of(

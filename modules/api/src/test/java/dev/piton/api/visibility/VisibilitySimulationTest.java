@@ -20,7 +20,7 @@ final class VisibilitySimulationTest {
   private static final long FIRST_SEED = Long.getLong("piton.seed", 1);
   private static final int SEED_COUNT = Integer.getInteger("piton.seedCount", 100);
 
-  /** The limit for finding a planted fault. The rarest shows in 3% of the seeds. */
+  /** The limit for finding an injected fault. The rarest shows in 3% of the seeds. */
   private static final int MAX_SEARCH_SEED = 500;
 
   @Test
@@ -28,7 +28,7 @@ final class VisibilitySimulationTest {
     List<String> violations =
         LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> findViolation(seed, PlantedFault.NONE))
+            .mapToObj(seed -> findViolation(seed, InjectedFault.NONE))
             .flatMap(Optional::stream)
             .toList();
     assertThat(violations).isEmpty();
@@ -36,7 +36,7 @@ final class VisibilitySimulationTest {
 
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
-  void detectsPlantedFault(PlantedFault fault) {
+  void detectsInjectedFault(InjectedFault fault) {
     assertThat(
             LongStream.rangeClosed(1, MAX_SEARCH_SEED)
                 .anyMatch(seed -> findViolation(seed, fault).isPresent()))
@@ -47,7 +47,7 @@ final class VisibilitySimulationTest {
   void servesRemoteReadsLocallyWithoutFaults() {
     EventLoop loop = new EventLoop(1);
     SimulatedCluster cluster =
-        new SimulatedCluster(loop, Scenario.createNominal(), PlantedFault.NONE);
+        new SimulatedCluster(loop, Scenario.createNominal(), InjectedFault.NONE);
     loop.runFor(convertMillis(2000));
     long warmupReadCount = cluster.getRemoteHostReadCount();
     long warmupLocalCount = countLocalReads(cluster);
@@ -66,7 +66,7 @@ final class VisibilitySimulationTest {
     return cluster.regionCaches.stream().mapToLong(SimulatedCache::getLocalReadCount).sum();
   }
 
-  private static Optional<String> findViolation(long seed, PlantedFault fault) {
+  private static Optional<String> findViolation(long seed, InjectedFault fault) {
     try {
       runSimulation(seed, fault);
       return Optional.empty();
@@ -76,13 +76,13 @@ final class VisibilitySimulationTest {
   }
 
   /** Each run has a subset, so that two kinds often coincide. */
-  private static List<FaultKind> selectFaultKinds(EventLoop loop, PlantedFault fault) {
-    return fault == PlantedFault.NONE
+  private static List<FaultKind> selectFaultKinds(EventLoop loop, InjectedFault fault) {
+    return fault == InjectedFault.NONE
         ? Stream.of(FaultKind.values()).filter(_ -> loop.drawChance(0.4)).toList()
         : fault.listTriggers();
   }
 
-  private static void runSimulation(long seed, PlantedFault fault) {
+  private static void runSimulation(long seed, InjectedFault fault) {
     EventLoop loop = new EventLoop(seed);
     Scenario scenario = Scenario.drawScenario(loop);
     SimulatedCluster cluster = new SimulatedCluster(loop, scenario, fault);

@@ -27,7 +27,7 @@ final class BlameVersions {
   static final int MAX_TOUCH_COUNT = 16;
   private static final int MAX_VERSION_COUNT = 4;
 
-  /** The entry, its key, the version and the empty blame. */
+  /** The heap size of an entry, its key, the version and the empty blame. */
   private static final int OVERHEAD_BYTES = 600;
 
   /** One blame. It holds from its last change through {@code throughSequence}, which only grows. */

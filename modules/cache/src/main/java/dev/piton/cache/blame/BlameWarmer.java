@@ -65,7 +65,7 @@ public final class BlameWarmer implements Runnable {
     this.history = history;
     this.objects = objects;
     this.tipSource = tipSource;
-    // The rest is for the previous versions of changed files.
+    // The last quarter of maxBytes is for the previous versions of changed files.
     scanBytes = maxBytes * 3 / 4;
   }
 

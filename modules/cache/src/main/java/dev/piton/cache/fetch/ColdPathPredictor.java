@@ -17,8 +17,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Guesses whether a host holds a version of a path. If not, one upstream request brings trees and
- * content. A wrong guess costs only bytes or a round trip. Thread-safe.
+ * Predicts whether a host holds a version of a path. If not, one upstream request brings trees and
+ * content. A misprediction costs only bytes or a round trip. Thread-safe.
  */
 public final class ColdPathPredictor implements FetchPolicy {
   private static final int MAX_PATH_COUNT = 4096;

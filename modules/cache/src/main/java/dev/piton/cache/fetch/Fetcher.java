@@ -49,7 +49,7 @@ public final class Fetcher {
     new Fetch(wants).streamResponse(sink);
   }
 
-  /** Loads the first buffer of {@code want}, which bounds the cost of a wrong guess. */
+  /** Loads the first buffer of {@code want}, which bounds the cost of a misprediction. */
   public void prefetch(Want want) {
     Fetch fetch = new Fetch(List.of(want));
     try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * decompress them again. Thread-safe.
  */
 public final class DecodedBlobs {
-  /** A mean checkout. More would survive young collections, which then take longer. */
+  /**
+   * The size of an average checkout. More content would survive young collections, which then take
+   * longer.
+   */
   private static final int MAX_BYTES = 2 << 20;
 
   private static final int ENTRY_BYTES = 128;

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * reads locally, and elsewhere to learn when the feed's tip is visible. One thread runs it.
  */
 public final class SchedulePoller implements Runnable {
-  /** A region cache's knowledge is on average half of this older than its last response. */
+  /** Polling adds half of this interval to the average age of a region cache's schedule. */
   private static final Duration SHARED_INTERVAL = Duration.ofMillis(10);
 
   /** A host's bound loosens by a millisecond in this time. */

@@ -23,7 +23,7 @@ import picocli.CommandLine.Command;
 public final class BlameCommand extends FileCommand {
   private static final int MAX_AUTHOR_WIDTH = 24;
 
-  /** A growing buffer, and a string of two bytes for each. */
+  /** Heap bytes per content byte: two in a growing buffer, and two in the string. */
   private static final int CONTENT_COPY_COUNT = 4;
 
   @Override

@@ -173,7 +173,7 @@ public final class CallExecutor {
   private static byte[] readChargedBody(Attempt attempt) throws IOException {
     byte[] body = attempt.readNBytes(FIRST_READ_BYTES);
     for (int length = FIRST_READ_BYTES; body.length == length; length *= 2) {
-      // The body, and its copy of twice the length.
+      // Charges the body, and its copy of twice the length.
       RequestContext.getCurrent().holdMemory(3L * length);
       body = Arrays.copyOf(body, 2 * length);
       int readBytes = attempt.readNBytes(body, length, length);

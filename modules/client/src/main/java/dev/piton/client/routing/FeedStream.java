@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /** One feed, from a node that serves no other feed to this client. Runs on the calling thread. */
 public final class FeedStream {
-  /** Five heartbeats. */
+  /** Five heartbeat intervals. */
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(2500);
 
   /** Bounds the moves between sources that are not down. */

@@ -200,7 +200,7 @@ public final class RecoveryGate {
   }
 
   /**
-   * Returns no responses once the bound is reached, so that a unresponsive peer cannot delay the
+   * Returns no responses once the bound is reached, so that an unresponsive peer cannot delay the
    * gate.
    */
   private Map<String, PeerState> awaitResponses(

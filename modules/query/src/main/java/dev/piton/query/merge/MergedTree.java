@@ -37,19 +37,19 @@ final class MergedTree {
     files.putAll(replacements);
     List<RepositoryPath> writtenPaths =
         replacements.keySet().stream().filter(path -> getFile(path) != null).toList();
-    Set<RepositoryPath> obstacles = new TreeSet<>();
+    Set<RepositoryPath> blockingPaths = new TreeSet<>();
     for (RepositoryPath path : writtenPaths) {
       for (RepositoryPath above = path.getParent(); !above.isRoot(); above = above.getParent()) {
-        obstacles.add(above);
+        blockingPaths.add(above);
       }
       files.tailMap(path, false).keySet().stream()
           .takeWhile(below -> below.isBelow(path))
-          .forEach(obstacles::add);
+          .forEach(blockingPaths::add);
     }
-    obstacles.addAll(
+    blockingPaths.addAll(
         listOurFiles(
             writtenPaths.stream().filter(path -> ours.getDirectory(path) != null).toList()));
-    for (RepositoryPath path : obstacles) {
+    for (RepositoryPath path : blockingPaths) {
       if (getFile(path) != null) {
         MergedFile replacement = replacements.get(path);
         if (replacement != null && replacement.conflict() == null) {

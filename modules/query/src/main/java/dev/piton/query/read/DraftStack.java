@@ -18,7 +18,7 @@ import java.util.function.Function;
  * @param drafts oldest first; none if the changeset is landed
  */
 public record DraftStack(Header base, List<Header> drafts) {
-  /** A decoded changeset with a full inline message and file list. */
+  /** The heap size of a decoded changeset with a full inline message and file list. */
   private static final long HEADER_BYTES = 8 << 10;
 
   /** Costs a round trip per draft. */

@@ -37,11 +37,11 @@ final class HunkSlider {
         advanceOtherRun();
       }
       end = changed.nextClearBit(start);
-      positionRun();
+      alignRun();
     }
   }
 
-  private void positionRun() {
+  private void alignRun() {
     int lineCount;
     int highestEnd;
     int alignedEnd;

@@ -99,7 +99,7 @@ final class Dispatcher {
           if (System.nanoTime() - lastSuccessNanos < stallTimeout.toNanos() / 3) {
             continue;
           }
-          // A cache that is cut off sees the same as one whose main is idle.
+          // Only a read of main distinguishes a partition from an idle main.
           var _ = repository.readMain();
         }
         lastSuccessNanos = System.nanoTime();

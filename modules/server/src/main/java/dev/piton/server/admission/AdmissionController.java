@@ -177,7 +177,7 @@ public final class AdmissionController implements AutoCloseable {
         : requestClass == RequestClass.LARGE ? largeMemory : responseMemory;
   }
 
-  /** Watches have their own, since thousands of them need it at the same moment. */
+  /** Watches have a separate budget, since thousands of them need it at the same moment. */
   MemoryBudget getResultMemory(RequestClass requestClass) {
     return requestClass == RequestClass.STREAM ? eventMemory : resultMemory;
   }

@@ -28,7 +28,10 @@ public final class Ticket implements RequestContext {
    */
   private static final Duration IDLE_GRACE_PERIOD = Duration.ofMillis(250);
 
-  /** What the bound on running requests covers. Streams are many more, and have less. */
+  /**
+   * The memory that a request may hold without a reservation, since the number of running requests
+   * is bounded. Streams are more numerous, so their limit is lower.
+   */
   private static final long FREE_BYTES = 64 << 10;
 
   private static final long FREE_STREAM_BYTES = 4 << 10;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one connection has charged to the {@link ConnectionBudget}. Thread-safe. */
 final class ConnectionAccount {
-  /** The most that a connection has proved. */
+  /** The highest level at which a connection has authenticated. */
   enum Peer {
     ANONYMOUS,
     CLIENT,
@@ -205,7 +205,7 @@ final class ConnectionAccount {
             ByteBuffer.wrap(ErrorResponses.formatHttp1Rejection(budget.createRejection())));
       }
     } catch (IOException _) {
-      // The client has gone.
+      // The client has disconnected.
     } finally {
       socket.close();
     }

@@ -20,7 +20,7 @@ final class TlsSocket extends SocketChannelEndPoint {
   /** The engine, the session, HTTP/2's tables, and an unfinished record. */
   private static final int BASE_BYTES = 48 << 10;
 
-  /** One read, which the base covers. */
+  /** The size of one read, which the connection's base charge covers. */
   private static final int UNCHARGED_BYTES = 20 << 10;
 
   /** The reply to a ping takes this multiple of the frame. */
@@ -54,7 +54,7 @@ final class TlsSocket extends SocketChannelEndPoint {
               event.getSSLEngine().getSession().getPeerCertificates();
               account.setPeer(ConnectionAccount.Peer.NODE);
             } catch (SSLPeerUnverifiedException _) {
-              // A client proves itself with a token.
+              // A client authenticates with a token.
             }
           }
         });

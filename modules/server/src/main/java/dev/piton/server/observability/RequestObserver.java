@@ -30,7 +30,7 @@ import org.slf4j.spi.LoggingEventBuilder;
 public final class RequestObserver implements Consumer<RequestRecord> {
   private static final Logger LOG = LoggerFactory.getLogger("dev.piton.requests");
   private static final long SLOW_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int MAX_NOTABLE_LINES_PER_SECOND = 20;
+  private static final int MAX_FAILED_OR_SLOW_LINES_PER_SECOND = 20;
   private static final int MAX_TARGET_LENGTH = 512;
   private static final Duration[] BUCKETS =
       LongStream.of(1, 2, 5, 10, 25, 50, 100, 150, 250, 500, 1000, 2500, 5000, 10_000)
@@ -101,9 +101,10 @@ public final class RequestObserver implements Consumer<RequestRecord> {
     } else if (!isStream) {
       meters.duration.record(request.durationNanos(), TimeUnit.NANOSECONDS);
     }
-    boolean isNotable = isFailure(request) || (!isStream && request.durationNanos() > SLOW_NANOS);
+    boolean isFailedOrSlow =
+        isFailure(request) || (!isStream && request.durationNanos() > SLOW_NANOS);
     Level level =
-        request.outcome() != null || (isNotable && takeLogPermit()) ? Level.INFO : Level.DEBUG;
+        request.outcome() != null || (isFailedOrSlow && takeLogPermit()) ? Level.INFO : Level.DEBUG;
     if (LOG.isEnabledForLevel(level)) {
       logRequest(LOG.atLevel(level), endpoint, request);
     }
@@ -131,7 +132,7 @@ public final class RequestObserver implements Consumer<RequestRecord> {
       windowSecond = second;
       windowLineCount = 0;
     }
-    return ++windowLineCount <= MAX_NOTABLE_LINES_PER_SECOND;
+    return ++windowLineCount <= MAX_FAILED_OR_SLOW_LINES_PER_SECOND;
   }
 
   private static void logRequest(LoggingEventBuilder line, String endpoint, RequestRecord request) {

@@ -113,7 +113,7 @@ final class LandPreparer {
     resolver.checkRequiredPaths(change, base.root(), tip);
     List<RepositoryPath> conflicts = history.findConflicts(paths, baseSequence, tip);
     if (!conflicts.isEmpty()) {
-      // An invalid change is invalid first.
+      // A validation error takes precedence over a conflict.
       resolver.checkApplicable(
           resolver.resolveFiles(change, base.root(), base.root(), _ -> {}), base.root());
       return new Settled(new LandResult.Conflict(conflicts));

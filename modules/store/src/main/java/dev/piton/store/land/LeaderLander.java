@@ -45,8 +45,9 @@ final class LeaderLander implements AutoCloseable {
   private final Sequencer sequencer;
 
   /**
-   * Finding it may outlast the caller's timeout each time, so the retry gets it from here. A
-   * conflict is permanent, and only one large land runs at a time.
+   * Caches the conflict of the last large land for its retry, because detection may exceed the
+   * caller's timeout in every attempt. A conflict is permanent, and only one large land runs at a
+   * time.
    */
   private volatile SoftReference<LargeConflict> lastLargeConflict = new SoftReference<>(null);
 

@@ -32,7 +32,7 @@ record PreparedLand(
   /** So many files take the sequencer about as long as a full batch does. */
   static final int MAX_SMALL_FILE_COUNT = 256;
 
-  /** So many directories per file count as part of the file. */
+  /** The number of directories that the weight of one file includes. */
   private static final int TYPICAL_DEPTH = 16;
 
   /** Returns the number of files at a typical depth that take as long to apply. */

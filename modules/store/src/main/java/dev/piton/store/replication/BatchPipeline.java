@@ -102,7 +102,7 @@ final class BatchPipeline {
     storage.getMain().setTip(buffer, tip);
     Runnable publish =
         () -> {
-          // Here, because it reads what the previous batch wrote.
+          // Runs in this stage because it reads what the previous batch wrote.
           addLandedDrafts(buffer, index, steps, advance.indexesDrafts());
           storage.getMain().setAppliedIndex(buffer, index);
           buffer.writeRecords();

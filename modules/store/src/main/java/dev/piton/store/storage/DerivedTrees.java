@@ -46,7 +46,8 @@ public final class DerivedTrees {
   public TreeId applyChanges(TreeSource source, TreeId root, Iterator<FileChange> files) {
     TreeSource overlay =
         id -> {
-          // The editor reads a tree in order to replace it. A wrong guess only costs a cache miss.
+          // The editor reads a tree in order to replace it. A misprediction only costs a cache
+          // miss.
           replacedIds.add(id);
           Tree tree = newTrees.get(id);
           return tree != null ? tree : source.readTree(id);

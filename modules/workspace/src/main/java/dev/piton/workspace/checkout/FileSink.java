@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /** Receives the files of a checkout, on one thread. */
 public interface FileSink {
-  /** If not, {@link #appendContent} is never called. */
+  /** If this returns false, {@link #appendContent} is never called. */
   default boolean needsContent() {
     return true;
   }

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Which of a workspace's tracked files stay, go and arrive. Every list is in path order. */
+/** The tracked files that a checkout keeps, removes and adds. Every list is in path order. */
 final class ReusePlan {
   /** The files that keep their inode. */
   final List<IndexEntry> kept = new ArrayList<>();

@@ -41,7 +41,7 @@ final class UntrackedFiles {
     }
   }
 
-  /** Returns false if all of {@code file} goes, and otherwise records each of its parts. */
+  /** Returns false if all of {@code file} is removed, and otherwise records each of its parts. */
   private boolean divideFiles(DirectoryCursor cursor, TreeListing.Untracked file) {
     if (keptFileRules == null) {
       return false;

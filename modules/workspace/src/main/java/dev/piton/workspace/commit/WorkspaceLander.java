@@ -104,7 +104,10 @@ public final class WorkspaceLander {
     throw new WorkspaceException(request.describeScope() + " has no changes to land");
   }
 
-  /** If so, an earlier run of this command committed its paths and did not land them. */
+  /**
+   * Returns whether {@code draft} has {@code message}. If it does, an earlier run of this command
+   * committed its paths and did not land them.
+   */
   private boolean hasMessage(ChangesetId draft, String message) {
     Repository repository = workspace.getRepository();
     return Blobs.readText(repository, repository.readChangeset(draft).description().message())

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory that a job's process has open. Not thread-safe. */
 final class RemoteDirectory extends Directory {
-  /** A string, its status, and their nodes in a map and a list. */
+  /** The heap size of a name's string, its status, and their nodes in a map and a list. */
   private static final int NAME_OVERHEAD_BYTES = 220;
 
-  /** Whoever descends holds a path and stack frames for each open directory. */
+  /** A traversal holds a path and stack frames for each open directory. */
   private static final int OPEN_OVERHEAD_BYTES = 512;
 
   private static final int PATH_COPY_COUNT = 3;

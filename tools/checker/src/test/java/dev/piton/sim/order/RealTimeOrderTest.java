@@ -51,18 +51,18 @@ class RealTimeOrderTest {
   }
 
   @Property(seed = "3", tries = 200)
-  void reportsPlantedStaleReadWhateverTheOffsets(
+  void reportsInjectedStaleReadWhateverTheOffsets(
       @ForAll long seed, @ForAll @IntRange(min = 10, max = COMMIT_COUNT - 10) int tip) {
     Fleet fleet = new Fleet(seed, HOUR_MICROS, 400).addMerges(0).addReads(0);
     // It begins 20 ms after the commit that it misses.
     long startMicros = fleet.readClock(0, (tip + 1) * COMMIT_PERIOD_MICROS);
-    fleet.timelines.getFirst().addMiss("planted", startMicros, tip);
+    fleet.timelines.getFirst().addMiss("injected", startMicros, tip);
 
     assertThat(fleet.solve(ClockAssumptions.UNKNOWN_OFFSETS).contradictions())
         .singleElement()
         .satisfies(contradiction ->
             assertThat(contradiction.message())
-                .contains("0 planted at start_micros=" + startMicros + " missed sequence=" + tip)
+                .contains("0 injected at start_micros=" + startMicros + " missed sequence=" + tip)
                 .contains("had seen sequence="));
   }
 

@@ -3,7 +3,7 @@ package dev.piton.api.visibility;
 import java.util.List;
 
 /** A rule that the simulated nodes omit, or an assumption that the simulation breaks. */
-enum PlantedFault {
+enum InjectedFault {
   NONE,
   NO_HOST_HORIZON,
   NO_CACHE_HORIZON,
