@@ -99,3 +99,22 @@ pytest's history (7,979 changesets), three stores and two hosts, at a load avera
 four directories, made three commits each with the CLI and waited for `examples/merge_queue.py`. The leader was killed three times.
 All 60 direct lands were refused. All 60 changes landed once, under the queue's subject, in 244 s, with 78 superseded drafts and none left open.
 `verify` found nothing.
+
+## Latency by query
+
+`DraftBenchmark` with a million drafts, one store on tmpfs and an idle 32-core machine.
+Each row below is 200 consecutive pages over HTTP, through a host and two caches, after 200 others.
+
+| Query | Drafts a page | p50 | p99 |
+|---|---|---|---|
+| `state=open` | 96 | 14 ms | 31 ms |
+| `state=landed` | 100 | 9 ms | 17 ms |
+| `state=abandoned`, which no draft has | 0 | 17 ms | 31 ms |
+| The busiest subject, open | 82 | 24 ms | 39 ms |
+| The busiest directory, open | 91 | 20 ms | 37 ms |
+| The busiest directory, landed | 100 | 9 ms | 16 ms |
+| The busiest directory, and a subject that has only the oldest 200 drafts, landed | 20 | 5 ms | 15 ms |
+| A rare directory and a rare subject, landed | 77 | 18 ms | 29 ms |
+| Two directories and a subject, open | Under 1 | 18 ms | 31 ms |
+| 400 directories, landed | 100 | 13 ms | 21 ms |
+| 400 directories, open | 11 | 19 ms | 33 ms |
