@@ -117,7 +117,7 @@ public final class Endpoint {
   private HttpFields.Mutable createHeaders(Call call, Duration timeout) {
     String token = call.token() != null ? call.token() : options.token();
     // The deadline can pass while this process is paused. A negative value would be a final 400.
-    long remainingMillis = Math.max(1, timeout.toMillis());
+    long remainingMillis = Math.max(2, timeout.toMillis());
     long timeoutMillis = Math.max(remainingMillis - ERROR_MARGIN_MILLIS, remainingMillis / 2);
     HttpFields.Mutable headers = HttpFields.build();
     // Rounded, so that HTTP/2 finds the value in its header table.
