@@ -41,6 +41,12 @@ public final class BlameWarmer implements Runnable {
   /** Past this, as in an import, the blames would be outdated before anyone reads them. */
   private static final int MAX_CHANGED_FILE_COUNT = 4096;
 
+  /**
+   * Above this rate the stores are near their capacity, so requests for blames would delay lands.
+   * See journal/blame-warming.md.
+   */
+  private static final int MAX_CHANGESETS_PER_SECOND = 2000;
+
   private final BlameTracker tracker;
   private final RecentHistory history;
   private final ObjectSource objects;
@@ -71,11 +77,14 @@ public final class BlameWarmer implements Runnable {
 
   @Override
   public void run() {
+    long previousStartNanos = System.nanoTime();
     while (!Thread.currentThread().isInterrupted()) {
       long startNanos = System.nanoTime();
+      Duration elapsed = Duration.ofNanos(startNanos - previousStartNanos);
+      previousStartNanos = startNanos;
       Duration pause = MAX_INTERVAL;
       try {
-        followFeed();
+        followFeed(elapsed);
         Deadline nextFollow =
             Deadline.after(
                 Duration.ofNanos(
@@ -98,8 +107,12 @@ public final class BlameWarmer implements Runnable {
     }
   }
 
-  /** Brings the blames of the files that were written since the last call to the tip. */
-  void followFeed() {
+  /**
+   * Brings the blames of the files that were written since the last call to the tip.
+   *
+   * @param elapsed the time since the last call started
+   */
+  void followFeed(Duration elapsed) {
     Tip tip = tipSource.get();
     if (tip == null) {
       return;
@@ -109,8 +122,11 @@ public final class BlameWarmer implements Runnable {
       needsScan |= extendedSequence < history.getLowerBound();
       extendedSequence = tip.sequence();
     }
+    long maxChangesetCount = MAX_CHANGESETS_PER_SECOND * elapsed.toMillis() / 1000;
     Set<RepositoryPath> files =
-        history.findWrittenFiles(followedSequence, tip.sequence(), MAX_CHANGED_FILE_COUNT);
+        tip.sequence() - followedSequence > maxChangesetCount
+            ? null
+            : history.findWrittenFiles(followedSequence, tip.sequence(), MAX_CHANGED_FILE_COUNT);
     if (files == null) {
       scan = null;
       needsScan = true;

@@ -23,6 +23,7 @@ import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Plays the feed and the warmer's thread, one step at a time. */
 class BlameWarmerTest {
   private static final long LARGE_BYTES = 64 << 20;
+  private static final Duration INTERVAL = Duration.ofMillis(250);
 
   private final InMemoryRepository origin =
       new InMemoryRepository() {
@@ -65,7 +67,7 @@ class BlameWarmerTest {
     tracker = new BlameTracker(objects, upstream, history, new TipTracker(), blameBytes);
     warmer = new BlameWarmer(tracker, history, origin, origin::readMain, blameBytes);
     admitTip();
-    warmer.followFeed();
+    warmer.followFeed(INTERVAL);
   }
 
   private void admitTip() {
@@ -84,7 +86,7 @@ class BlameWarmerTest {
 
   private void runWarmer() {
     do {
-      warmer.followFeed();
+      warmer.followFeed(INTERVAL);
     } while (warmer.scanBatch());
   }
 
@@ -117,6 +119,24 @@ class BlameWarmerTest {
     runWarmer();
 
     assertThat(blameCount).isEqualTo(BlameBatch.MAX_PATH_COUNT);
+  }
+
+  @Test
+  void warmingStopsAtAHighLandRateAndRescansAfterwards() {
+    List<FileEdit> files = createFiles("a", 10);
+    origin.landFiles(files);
+    startCache(LARGE_BYTES, LARGE_BYTES);
+    files.forEach(file -> landAndFeed(FileEdit.writeText(file.path().toString(), "changed\n")));
+
+    warmer.followFeed(Duration.ofMillis(1));
+
+    assertThat(warmer.scanBatch()).isFalse();
+    assertThat(blameCount).isZero();
+
+    runWarmer();
+
+    files.forEach(file -> checkBlame(origin.readMain(), file.path()));
+    assertThat(upstream.requestCount.sum()).isZero();
   }
 
   @Test
