@@ -369,3 +369,22 @@ fault is as long without those JVMs. The run still failed, by 5 watch timeouts a
 
 Both had `-Xmx1g`, and the simulator ran out of heap. Seed 61902 did so in `reserveHeap`, as in the fourth check; `b2e9220` fixes that. Seed 61911 did so at `b2e9220`, during the same fault, which lasted 94 s. It
 left no verdict, and what filled the heap is not known. Its run in the table had `-Xmx4g`.
+
+## Sixth check, with and without local reads
+
+**The checked commit is `840e0f6`**, built with its AOT caches; later commits were not checked. The model that [checked local reads](local-reads-check.md) ran the fifth check's commands, one at a time, at scale 0.05 on 12 cores.
+Seed 61911 kept [its own command](restart-of-every-store.md) and 8 cores. The load average was 21 to 78. **All six runs passed every validator,** and none was repeated.
+
+*Aimed* is a hung disk and a failed writeback on the leader, and then a missed change of the voters that ends in wipes or rollbacks. Runs with local reads also had `--observe-main`.
+
+| Seed | Local reads | Stores | Jobs run as | Seconds | Faults | Jobs | Errors | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 61911 | Off | 5 | Containers | 140 | 6, and 1 skipped | 2,779 | 544 | 0 |
+| 72001 | Off | 3 | SDK | 110 | 9 | 3,031 | 38 | 0 |
+| 72004, aimed, wipes | Off | 3 | SDK | 120 | 3 | 3,258 | 125 | 0 |
+| 72002 | On | 5 | SDK | 110 | 8 | 2,902 | 139 | 0 |
+| 72003 | On | 3 | Containers | 110 | 5 | 2,213 | 106 | 0 |
+| 72004, aimed, rollbacks | On | 5 | SDK | 120 | 3 | 3,258 | 135 | 0 |
+
+Lands stalled for at most 2.1 s after a disk fault on the leader, for 14 to 17 s in three changes of the voters, and for 27 s when seed 61911 restarted every store.
+A fourth change of the voters, in seed 72002, outlasted its trace, so its stall was not measured.

@@ -60,6 +60,7 @@ region caches logged the warning, and their local share was under 5%, against 41
 The first runs had up to 171 jobs/s and the default compilers, with two clusters at once on the 12 cores. The load average was 130 to 240, and where it was noted, the median checkout took 4 to 13 s.
 Their 104,097 jobs and 174 faults, 14 of them handovers, broke none of Land, Host and Region, and Global only on asymmetric paths. **Three of the six failed `explicit-failure`:**
 88, 14 and 1 watches did not reach main's tip in time. Most reads fell back to the stores, so they tested little of the protocol, and the table uses a lower load.
+To find the cause, the trace with 88 ran unchanged at `840e0f6`, with AOT caches and alone on those cores: no violation, and a median checkout of 14 ms. That points to CPU starvation. The other two were not repeated.
 
 ## Planted bugs
 
@@ -75,6 +76,14 @@ Each mutant changes one expression, and ran for 15 to 45 s. The counts are viola
 | A new leader does not wait for earlier schedules | 6 handovers | 2 |
 | A tip is released 40 ms early | None | 3 |
 | A tip is released 20 ms early | None | **0** |
+
+Two more mutants also lacked detection, had a false declaration, and were checked by the script, twice each. **Neither broke Host,** so the recorded evidence for it is weak:
+only the first mutant above did, 15 times.
+
+| Mutant | Result |
+|---|---|
+| A cache may return a tip older than one that it has shown | 182 and 164 violations of Region, against at most 8 without this mutation |
+| A restarted cache ignores its first schedule's tips | No effect in 140 restarts of hosts. Probably the region cache's own newest tip hides it. `VisibilitySimulationTest` catches this bug |
 
 ## Findings
 
