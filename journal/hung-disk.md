@@ -35,6 +35,18 @@ the same for the common pool, in which small subtrees are read.
 
 Old RocksDB versions answer a memory-only read of an unopened table file with success and no value. `MemoryReadTest` checks that this one does not.
 
+## Threads that the watchdog did not add
+
+`DiskReadsTest` failed occasionally under load. With 2 to 32 reported processors on 4 cores, its scenario stalled in 45 of 56 rounds.
+
+| Cause | Fix |
+|---|---|
+| `managedBlock` adds no spare thread while another worker is active, and a worker in a hung native call counts as active. So later reads blocked every added worker | The watchdog counts those reads too |
+| A pool activates a thread only for a submission to an empty queue. In 2 rounds no added carrier started | During a stall, each tick submits from a new thread, which selects another queue |
+
+The first guess was that the second cause explained all of it; that fix alone still failed the test. With both, 59 of 60 rounds
+started every read within 4 s. The other lacked one read: a pool of one worker grows by one thread for every two ticks.
+
 ## Handover to a store that is down, and during a catch-up
 
 The library stops proposals for an election timeout when it starts a transfer. To a paused store that failed with a retryable

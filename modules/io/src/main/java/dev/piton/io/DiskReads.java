@@ -24,6 +24,8 @@ import jdk.management.VirtualThreadSchedulerMXBean;
 public final class DiskReads implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final int MAX_OFFLOADED_COUNT = 256;
+  private static final int MAX_ADDED_WORKER_COUNT =
+      MAX_OFFLOADED_COUNT + Runtime.getRuntime().availableProcessors();
 
   /** The mean latency above which reads are offloaded: several times the cost of a hand-off. */
   private static final long SLOW_MEAN_NANOS = 200_000;
@@ -97,10 +99,11 @@ public final class DiskReads implements AutoCloseable {
     if (!isOffloading()) {
       return trackRead(read, threadKind, threadKind != ThreadKind.DEDICATED);
     }
-    BlockingCalls.Call<T, E> offloaded = () -> trackRead(read, ThreadKind.DEDICATED, true);
     if (threadKind == ThreadKind.COMMON_POOL) {
-      return BlockingCalls.runCompensated(offloaded);
+      // The watchdog counts this read: the pool adds no spare while a hung worker looks active.
+      return BlockingCalls.runCompensated(() -> trackRead(read, threadKind, true));
     }
+    BlockingCalls.Call<T, E> offloaded = () -> trackRead(read, ThreadKind.DEDICATED, true);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     if (getStallTime().compareTo(timeout) >= 0 || !acquirePermit()) {
       throw new TimeoutException("disk reads have exceeded timeout=" + timeout);
@@ -175,24 +178,40 @@ public final class DiskReads implements AutoCloseable {
         }
       }
       stallTicks = maxAge;
+      workerCount = Math.min(workerCount, MAX_ADDED_WORKER_COUNT);
       resizePools(carrierCount - addedCarrierCount, workerCount - addedWorkerCount);
       addedCarrierCount = carrierCount;
       addedWorkerCount = workerCount;
+      if (maxAge > 0) {
+        signalPools();
+      }
     }
     resizePools(-addedCarrierCount, -addedWorkerCount);
   }
 
-  /** A pool starts a thread only for a submission, so an empty task follows each change. */
+  /**
+   * A pool activates a thread only for a submission to an empty queue, so queued tasks can wait
+   * despite spare parallelism. The submitting thread selects the queue, so each call uses a new
+   * one.
+   */
+  private static void signalPools() {
+    Thread.ofPlatform()
+        .name("piton-pool-signal")
+        .daemon()
+        .start(() -> {
+          Thread.startVirtualThread(() -> {});
+          ForkJoinPool.commonPool().execute(() -> {});
+        });
+  }
+
   private static synchronized void resizePools(int carrierDelta, int workerDelta) {
     if (carrierDelta != 0) {
       var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
       scheduler.setParallelism(scheduler.getParallelism() + carrierDelta);
-      Thread.startVirtualThread(() -> {});
     }
     if (workerDelta != 0) {
       ForkJoinPool pool = ForkJoinPool.commonPool();
       pool.setParallelism(pool.getParallelism() + workerDelta);
-      pool.execute(() -> {});
     }
   }
 

@@ -16,7 +16,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class DiskReadsTest {
-  private static final int READ_COUNT = Runtime.getRuntime().availableProcessors() + 16;
+  /** Also blocks every thread that the watchdog adds. */
+  private static final int READ_COUNT = 2 * Runtime.getRuntime().availableProcessors() + 16;
 
   private volatile boolean isHung = true;
 
