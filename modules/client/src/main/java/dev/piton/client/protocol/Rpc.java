@@ -256,10 +256,4 @@ public record Rpc<Q, A>(
       Handler<Q, A> handler) {
     return new Rpc<>("/v1/rpc/" + name, kind, requestCodec, responseCodec, handler);
   }
-
-  /** The server side: returns the response's body for a request's body. */
-  public byte[] serveRequest(Repository repository, Caller caller, byte[] body) {
-    return responseCodec.encode(
-        handler.handleRequest(repository, caller, requestCodec.decodeRequest(body)));
-  }
 }

@@ -4,11 +4,13 @@ import dev.piton.api.Caller;
 import dev.piton.api.FeedSource;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
+import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.client.protocol.FeedProtocol;
 import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Rpc;
+import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
@@ -62,12 +64,17 @@ public final class RpcEndpoints {
     return new Route("POST", path, requestClass, List.of(), MAX_READ_REQUEST_BYTES, endpoint);
   }
 
-  private void serveRead(Exchange exchange, Rpc<?, ?> rpc) throws IOException {
+  private <Q, A> void serveRead(Exchange exchange, Rpc<Q, A> rpc) throws IOException {
     byte[] body = exchange.readBodyBytes();
     exchange.sendBytes(
         Headers.BINARY_TYPE,
         exchange.computeWithMemory(() -> {
-          byte[] response = rpc.serveRequest(repository, exchange.getCaller(), body);
+          Q request = rpc.requestCodec().decodeRequest(body);
+          byte[] response =
+              encodeResponse(
+                  exchange,
+                  rpc,
+                  rpc.handler().handleRequest(repository, exchange.getCaller(), request));
           exchange.holdMemory(response.length);
           return response;
         }));
@@ -79,13 +86,32 @@ public final class RpcEndpoints {
     A response = rpc.handler().handleRequest(repository, caller, request);
     if (response instanceof LandResult.Landed landed) {
       exchange.setOutcome(WriteEndpoints.describeLand(landed));
-      if (!Headers.RPC_TYPE.equals(exchange.findHeader("Content-Type"))) {
-        LandResult unmarked = new LandResult.Landed(landed.changeset(), landed.sequence());
-        exchange.sendBytes(Headers.BINARY_TYPE, Rpc.LAND.responseCodec().encode(unmarked));
-        return;
-      }
     }
-    exchange.sendBytes(Headers.BINARY_TYPE, rpc.responseCodec().encode(response));
+    exchange.sendBytes(Headers.BINARY_TYPE, encodeResponse(exchange, rpc, response));
+  }
+
+  /** For a sender of release 0.1.0, omits the fields that it cannot decode. */
+  @SuppressWarnings("unchecked") // Each replacement has the class of the response.
+  private static <A> byte[] encodeResponse(Exchange exchange, Rpc<?, A> rpc, A response) {
+    if (Headers.RPC_TYPE.equals(exchange.findHeader("Content-Type"))) {
+      return rpc.responseCodec().encode(response);
+    }
+    Object compatible =
+        switch (response) {
+          case LandResult.Landed landed ->
+              new LandResult.Landed(landed.changeset(), landed.sequence());
+          case TipBundle bundle when bundle.schedule() != null -> {
+            // A client needs only the tip, but a cache without the schedule could expose a pending
+            // one.
+            if (exchange.isFromNode()) {
+              throw PitonException.unavailable(
+                  "local reads are enabled, which a node of release 0.1.0 does not support: upgrade the node");
+            }
+            yield new TipBundle(bundle.tip(), bundle.objects());
+          }
+          default -> response;
+        };
+    return rpc.responseCodec().encode((A) compatible);
   }
 
   private void serveFetch(Exchange exchange) throws IOException {

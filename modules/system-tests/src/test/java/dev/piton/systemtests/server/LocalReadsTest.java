@@ -2,8 +2,13 @@ package dev.piton.systemtests.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.MainRequest;
+import dev.piton.api.Tip;
+import dev.piton.api.TipBundle;
+import dev.piton.client.protocol.Rpc;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.model.Changeset;
+import dev.piton.model.Decoder;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
@@ -44,6 +49,27 @@ class LocalReadsTest {
   @AfterAll
   static void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void clientOfTheFirstReleaseGetsTheTipWithoutASchedule() throws IOException {
+    declareRoundTrip(Duration.ZERO);
+    waitForLocalReads(1);
+    byte[] bundleRequest = Rpc.READ_MAIN_BUNDLE.requestCodec().encode(MainRequest.TIP_ONLY);
+    for (String role : List.of("store", "central", "region", "host")) {
+      for (TestNode node : cluster.getNodes(role)) {
+        long sequence = landFile(localHost);
+        HttpApi api = cluster.getApi(node);
+
+        byte[] encodedTip = api.sendRequest("POST", Rpc.READ_MAIN.path(), NO_BODY).body();
+        byte[] bundle = api.sendRequest("POST", Rpc.READ_MAIN_BUNDLE.path(), bundleRequest).body();
+
+        Tip tip = Decoder.decodeAll(encodedTip, Tip::readFrom);
+        assertThat(tip.sequence()).as(node.name()).isEqualTo(sequence);
+        assertThat(Rpc.READ_MAIN_BUNDLE.responseCodec().decode(bundle))
+            .isEqualTo(TipBundle.of(tip));
+      }
+    }
   }
 
   @Test
