@@ -23,6 +23,9 @@ import picocli.CommandLine.Parameters;
       "A workspace moves to the draft, so that piton land lands it."
     })
 public final class RevertCommand implements Subcommand {
+  /** The stored key also covers the base and the change, so a rerun finds the earlier draft. */
+  private static final String DRAFT_KEY = "revert";
+
   @Parameters(paramLabel = "ID", description = "A changeset id, a sequence number or git:COMMIT.")
   private Revision reverted;
 
@@ -77,7 +80,7 @@ public final class RevertCommand implements Subcommand {
     return invocation
         .getQueries()
         .revertChangeset(
-            invocation.getCaller(),
+            invocation.getCaller().withDraftKey(DRAFT_KEY),
             reverted.resolveId(invocation.getRepository()),
             onto,
             Workspaces.findAuthor(invocation, author).orElse(null));

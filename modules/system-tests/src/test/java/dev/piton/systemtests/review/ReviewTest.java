@@ -134,6 +134,18 @@ class ReviewTest {
   }
 
   @Test
+  void revertThatIsRunAgainFindsItsDraft() {
+    api.landFiles("Add a file", Map.of("reverted/file", "1"));
+    TestCommand revert = CLUSTER.createCommand("revert", api.readTip());
+    String first = revert.runSuccessfully().getStdout().strip();
+    String second = revert.runSuccessfully().getStdout().strip();
+    api.postJson("/v1/drafts/abandon", Map.of("draft", first));
+
+    assertThat(second).isEqualTo(first);
+    assertThat(api.getJson("/v1/drafts?path=reverted").get("drafts")).isEmpty();
+  }
+
+  @Test
   void queueNeverLandsBothOfTwoDraftsThatFailTogether() throws Exception {
     api.landFiles("create the project", Map.of("app/main", "1"));
     List<String> changes = List.of(createDraft("app/left"), createDraft("app/right"));
