@@ -43,6 +43,18 @@ took 146 s, on one thread.
   and more needs a bulk read that is charged first. With 500 stalled watchers of distinct paths and eight such drafts, a default host
   answered 100 of 100 reads of main, the slowest in 19 ms.
 
+## Abandoning a draft that was rebased
+
+An abandonment first affected one draft. A queue rebases a draft at once, so the author got a 200 and the change could still land. The documented
+remedy, to abandon the open draft, was a 403: that draft has the queue's subject.
+
+| Option | Outcome |
+|---|---|
+| Refuse a superseded draft | Truthful, but an author still cannot withdraw a change |
+| Let the author abandon the queue's draft | Races with the next rebase, and the superseded drafts between them can still land |
+| Abandon every later draft of the change | Any subject could rebase a draft, and then abandon its author's newer ones |
+| **The same, only for the subject that started the change** | Chosen. The state machine selects the drafts, so a rebase in flight is included. No format changes |
+
 ## A draft that is created twice
 
 The SDK, each cache and a forwarding store repeat a write whose answer is lost. A draft's id covers its time, so each repetition

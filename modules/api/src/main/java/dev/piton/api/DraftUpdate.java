@@ -11,6 +11,7 @@ import java.util.List;
 public sealed interface DraftUpdate {
   /**
    * Keeps a draft, and every stack that holds it, from landing. Only its subject or an admin may.
+   * If that subject started the change, the later drafts of the change are abandoned too.
    */
   record Abandon(ChangesetId draft) implements DraftUpdate {}
 

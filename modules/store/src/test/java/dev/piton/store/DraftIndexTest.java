@@ -149,6 +149,49 @@ class DraftIndexTest extends ClusterTestBase {
   }
 
   @Test
+  void authorsAbandonWithdrawsRebasesIncludingOneInFlight() {
+    ChangesetId draft = store.createDraft(AGENT, createChange(GENESIS, writeText("own/f", "1")));
+    ChangesetId first = rebaseDraft(QUEUE, draft, "2");
+    ChangesetId second =
+        store.getDrafts().stageDraft(QUEUE, createChange(GENESIS, writeText("own/f", "3")));
+    CompletableFuture<Void> rebase =
+        startHeldWrite(() -> store.getDrafts().updateDrafts(QUEUE, createPublish(first, second)));
+    CompletableFuture<Void> abandon = startHeldWrite(() -> abandonDraft(AGENT, draft));
+    cluster.releaseProposals();
+
+    rebase.join();
+    abandon.join();
+    assertThat(listIds(DraftState.ABANDONED)).containsExactly(second, first, draft);
+    assertThatThrownBy(() -> landDraft(store, second)).hasMessageContaining("is abandoned");
+  }
+
+  @Test
+  void abandonFailsAndChangesNothingOnceARebaseHasLanded() {
+    ChangesetId draft = store.createDraft(AGENT, createChange(GENESIS, writeText("own/f", "1")));
+    ChangesetId rebased = rebaseDraft(QUEUE, draft, "2");
+    CompletableFuture<LandResult> land = startHeldLand(new LandRequest.OfDraft("key", rebased));
+    CompletableFuture<Void> abandon = startHeldWrite(() -> abandonDraft(AGENT, draft));
+    cluster.releaseProposals();
+
+    String expected = "has landed as changeset=" + ((LandResult.Landed) land.join()).changeset();
+    assertThatThrownBy(abandon::join).hasMessageContaining(expected);
+    assertThatThrownBy(() -> abandonDraft(AGENT, draft)).hasMessageContaining(expected);
+    assertThat(listIds(DraftState.SUPERSEDED)).containsExactly(draft);
+  }
+
+  @Test
+  void rebaseOfAnotherSubjectIsAbandonedAlone() {
+    ChangesetId draft = store.createDraft(AGENT, createChange(GENESIS, writeText("own/f", "1")));
+    ChangesetId foreign = rebaseDraft(QUEUE, draft, "2");
+    ChangesetId own = rebaseDraft(AGENT, draft, "3");
+
+    abandonDraft(QUEUE, foreign);
+
+    assertThat(listIds(DraftState.ABANDONED)).containsExactly(foreign);
+    assertThat(listIds(DraftState.OPEN)).containsExactly(own);
+  }
+
+  @Test
   void checksLanderPathsSinceBaseOfStack() {
     ChangesetId lower = createDraft(GENESIS, "a");
     landOnTip(store, writeText("lib/f", "1"));
@@ -268,6 +311,13 @@ class DraftIndexTest extends ClusterTestBase {
 
   private ChangesetId createDraft(ChangesetId base, String path) {
     return store.createDraft(ADMIN, createChange(base, writeText(path, "1")));
+  }
+
+  private ChangesetId rebaseDraft(Caller caller, ChangesetId source, String content) {
+    ChangesetId draft =
+        store.getDrafts().stageDraft(caller, createChange(GENESIS, writeText("own/f", content)));
+    store.getDrafts().updateDrafts(caller, createPublish(source, draft));
+    return draft;
   }
 
   private void abandonDraft(Caller caller, ChangesetId draft) {

@@ -108,7 +108,7 @@ class DraftKeyTest extends ClusterTestBase {
   }
 
   @Test
-  void abandonOfASourceLeavesItsRebaseOpenAndLandable() {
+  void abandonOfASourceAbandonsItsRebase() {
     ChangesetId source = store.createDraft(ADMIN, change);
     ChangesetId tip = landOnTip(store, writeText("g", "1"));
     ChangesetId rebased =
@@ -120,11 +120,10 @@ class DraftKeyTest extends ClusterTestBase {
 
     store.getDrafts().updateDrafts(ADMIN, new DraftUpdate.Abandon(source));
 
-    assertThat(listIds(DraftState.ABANDONED)).containsExactly(source);
+    assertThat(listIds(DraftState.ABANDONED)).containsExactly(rebased, source);
     assertThat(store.readChangeset(source).isDraft()).isTrue();
     assertFailsWith(ErrorCode.INVALID_REQUEST, () -> landDraft(store, source));
-    assertThat(listIds(DraftState.OPEN)).containsExactly(rebased);
-    landDraft(store, rebased);
-    assertThat(listIds(DraftState.LANDED)).containsExactly(rebased);
+    assertThat(listIds(DraftState.OPEN)).isEmpty();
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> landDraft(store, rebased));
   }
 }

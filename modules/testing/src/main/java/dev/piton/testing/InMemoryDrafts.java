@@ -92,10 +92,9 @@ final class InMemoryDrafts implements DraftService {
     switch (update) {
       case DraftUpdate.Abandon(ChangesetId draft) -> {
         caller.checkCanActFor(getEntry(draft).subject());
-        if (getEntry(draft).state() == DraftState.LANDED) {
-          throw PitonException.invalidRequest("draft=" + draft + " has landed");
+        if (getEntry(draft).state() != DraftState.ABANDONED) {
+          abandonDraft(getEntry(draft));
         }
-        setState(draft, DraftState.ABANDONED, null);
       }
       case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements) -> {
         replacements.forEach(each -> checkNotAbandoned(each.source()));
@@ -111,6 +110,19 @@ final class InMemoryDrafts implements DraftService {
         }
       }
     }
+  }
+
+  private void abandonDraft(DraftEntry draft) {
+    boolean isOwner = draft.subject().equals(getEntry(draft.change()).subject());
+    List<DraftEntry> withdrawn =
+        entries.values().stream()
+            .dropWhile(entry -> !entry.equals(draft))
+            .filter(entry -> isOwner ? entry.change().equals(draft.change()) : entry.equals(draft))
+            .toList();
+    if (withdrawn.stream().anyMatch(entry -> entry.state() == DraftState.LANDED)) {
+      throw PitonException.invalidRequest("draft=" + draft.changeset() + " has landed");
+    }
+    withdrawn.forEach(entry -> setState(entry.changeset(), DraftState.ABANDONED, null));
   }
 
   synchronized void checkNotAbandoned(ChangesetId draft) {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "abandon",
-    description = "Keep a draft, and every stack that holds it, from landing.")
+    description = "Keep a draft, its rebases, and their stacks from landing.")
 public final class AbandonCommand implements Subcommand {
   @Parameters(
       paramLabel = "DRAFT",

@@ -51,15 +51,27 @@ public final class DraftUpdater {
 
   private void abandonDraft(Caller caller, DraftUpdate.Abandon update) {
     caller.checkCanActFor(readDraft(update.draft()).description().subject());
-    DraftState state = index.readRow(update.draft()).state();
-    if (state == DraftState.OPEN || state == DraftState.SUPERSEDED) {
+    if (checkAbandonment(update.draft())) {
       commitUpdate(update);
+      checkAbandonment(update.draft());
     }
-    ChangesetId landedAs = index.readRow(update.draft()).landedAs();
-    if (landedAs != null) {
-      throw PitonException.invalidRequest(
-          "draft=" + update.draft() + " has landed as changeset=" + landedAs);
+  }
+
+  /**
+   * Returns false if {@code draft} is abandoned already. Throws INVALID_REQUEST if a draft that its
+   * abandonment would withdraw has landed.
+   */
+  private boolean checkAbandonment(ChangesetId draft) {
+    if (index.isAbandoned(draft)) {
+      return false;
     }
+    for (DraftIndex.Row row : index.listWithdrawnRows(draft, objects)) {
+      if (row.state() == DraftState.LANDED) {
+        throw PitonException.invalidRequest(
+            "draft=" + draft + " has landed as changeset=" + row.landedAs());
+      }
+    }
+    return true;
   }
 
   private void publishDrafts(Caller caller, DraftUpdate.Publish update) {

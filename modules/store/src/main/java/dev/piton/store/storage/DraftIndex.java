@@ -7,10 +7,12 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.PitonException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +135,26 @@ public final class DraftIndex {
     return readRow(
         ~DraftKeys.decodeNumber(
             requireNonNull(RecordStreams.findRecord(database, Column.DRAFTS, term, term)).key()));
+  }
+
+  /**
+   * Returns the drafts that abandoning {@code id} withdraws, oldest first: that draft and, if it
+   * has the subject that started its change, the change's later drafts.
+   */
+  public List<Row> listWithdrawnRows(ChangesetId id, ObjectTable objects) {
+    Row row = readRow(id);
+    String owner = objects.readChangeset(row.change()).description().subject();
+    if (!objects.readChangeset(id).description().subject().equals(owner)) {
+      return List.of(row);
+    }
+    Stream<Row> laterRows =
+        RecordStreams.streamRecords(
+                database, Column.DRAFTS, DraftKeys.encodeChangeTerm(row.change()))
+            .map(posting -> ~DraftKeys.decodeNumber(posting.key()))
+            .takeWhile(number -> number > row.number())
+            .limit(DraftIndexWriter.EVENT_IDS_PER_ENTRY - 1)
+            .map(this::readRow);
+    return Stream.concat(laterRows, Stream.of(row)).toList().reversed();
   }
 
   Head readHead() {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DraftIndexWriter {
   /** An event's id is its entry's log index times this, plus its position in the entry. */
-  private static final long EVENT_IDS_PER_ENTRY = 10_000;
+  static final long EVENT_IDS_PER_ENTRY = 10_000;
 
   /** Bounds the apply thread's work for one draft. */
   private static final int MAX_PATH_TERM_COUNT = 1024;
@@ -79,10 +79,15 @@ public final class DraftIndexWriter {
     return row != null && changedRows.getOrDefault(row.id(), row).state() != DraftState.ABANDONED;
   }
 
-  /** Has no effect if a source is abandoned, or on a draft that has landed. */
+  /** Has no effect if a source is abandoned, or if a draft to abandon has landed. */
   public void applyUpdate(DraftUpdate update, ObjectTable objects) {
     switch (update) {
-      case DraftUpdate.Abandon(ChangesetId draft) -> setState(draft, DraftState.ABANDONED, null);
+      case DraftUpdate.Abandon(ChangesetId draft) -> {
+        List<Row> rows = index.listWithdrawnRows(draft, objects);
+        if (rows.stream().noneMatch(row -> row.state() == DraftState.LANDED)) {
+          rows.forEach(row -> setState(row.id(), DraftState.ABANDONED, null));
+        }
+      }
       case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements) -> {
         if (replacements.stream().noneMatch(each -> index.isAbandoned(each.source()))) {
           for (DraftUpdate.Replacement each : replacements) {
