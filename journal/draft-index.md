@@ -74,6 +74,12 @@ decides, since the first attempt may still be in flight when the second is check
 The stored key also covers the change, so `piton commit` can use its workspace's generation as the key and needs no record of a
 pending commit. An abandoned draft must then give its key up, or the same commit could never be made again.
 
+## The queue through failovers
+
+On an import of pytest, 20 agents with draft tokens each sent 6 changes through the example queue, with `true` as its check, while the leader was
+killed twice. All 120 landed once, in 20 s by default and 19 s with local reads, at a load average of about 100. All 120 direct lands were refused in each run.
+The incremental mirror's tree equaled a checkout at each new changeset, and a full export at all 8,099.
+
 ## Land rate
 
 `DraftBenchmark`, 128 writers against the leader of three empty stores, alternately, on a shared 32-core machine. Each cell is the rate

@@ -35,3 +35,23 @@ overwrite another event of a rebase's entry.
 
 A store of 0.1.0 that receives an upgraded leader's snapshot stops. After its own upgrade it caught up, and `piton verify` found no problem.
 The CI guide, the agent guide and the SDK example of 0.1.0 ran unchanged against the upgraded cluster.
+
+## After the read of main, the feed and the log entries changed
+
+The trial was repeated on a deployment of 13 nodes on loopback: 3 stores, 2 central caches, and 2 regions with 2 caches and 2 hosts each. It held
+pytest's 7,979 changesets. Four writers landed, two of them through a rebase, and repeated each land in the other region. Readers on every
+node checked that no read was older than an acknowledged land or an earlier read, and a watch that no sequence was skipped.
+After the upgrade, local reads were turned on with a true declaration, changed to a false one, and turned off, under the same load.
+
+| Run | Lands, each on main once | HTTP reads | Reads by the 0.1.0 command | Violations | Slowest call during the restarts |
+|---|---|---|---|---|---|
+| The documented order | 6,688 | 20,780 | 4,704 | 0 | 0.31 s |
+| An upgraded leader over two followers of 0.1.0 | 7,055 | 20,946 | 4,769 | 0 | 0.32 s |
+
+One call of the second run took 2.6 s after the upgrade, at a load average above 50. In both runs the backup of 0.1.0 was restored and verified,
+both commands landed from its workspaces, its guides and its SDK example ran, and `piton verify` found no problem.
+
+The first run found one fault. With local reads on, `cat`, `checkout` and the SDK of 0.1.0 failed against a region cache, a central cache or a store with
+"the encoding has trailing bytes" and an exit code that invites a retry: the response ends with the leader's schedule. The manual said only that they need a host.
+A client needs just the tip, which is the one that `/v1/main` returns, so a sender without `version=2` now gets no schedule. In the second run they
+worked against every role. A node of 0.1.0 gets a 503 instead, since it cannot tell a pending tip from a visible one.

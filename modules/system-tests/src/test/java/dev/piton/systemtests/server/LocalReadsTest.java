@@ -1,5 +1,6 @@
 package dev.piton.systemtests.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.MainRequest;
@@ -8,7 +9,7 @@ import dev.piton.api.TipBundle;
 import dev.piton.client.protocol.Rpc;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.model.Changeset;
-import dev.piton.model.Decoder;
+import dev.piton.client.protocol.Codec;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
@@ -55,16 +56,14 @@ class LocalReadsTest {
   void clientOfTheFirstReleaseGetsTheTipWithoutASchedule() throws IOException {
     declareRoundTrip(Duration.ZERO);
     waitForLocalReads(1);
-    byte[] bundleRequest = Rpc.READ_MAIN_BUNDLE.requestCodec().encode(MainRequest.TIP_ONLY);
     for (String role : List.of("store", "central", "region", "host")) {
       for (TestNode node : cluster.getNodes(role)) {
         long sequence = landFile(localHost);
-        HttpApi api = cluster.getApi(node);
 
-        byte[] encodedTip = api.sendRequest("POST", Rpc.READ_MAIN.path(), NO_BODY).body();
-        byte[] bundle = api.sendRequest("POST", Rpc.READ_MAIN_BUNDLE.path(), bundleRequest).body();
+        byte[] encodedTip = callUnversionedRpc(node, Rpc.READ_MAIN, true);
+        byte[] bundle = callUnversionedRpc(node, Rpc.READ_MAIN_BUNDLE, MainRequest.TIP_ONLY);
 
-        Tip tip = Decoder.decodeAll(encodedTip, Tip::readFrom);
+        Tip tip = new Codec<>(Tip::writeTo, Tip::readFrom).decode(encodedTip);
         assertThat(tip.sequence()).as(node.name()).isEqualTo(sequence);
         assertThat(Rpc.READ_MAIN_BUNDLE.responseCodec().decode(bundle))
             .isEqualTo(TipBundle.of(tip));
@@ -221,5 +220,14 @@ class LocalReadsTest {
           }
         },
         Thread::startVirtualThread);
+  }
+
+  private static <Q> byte[] callUnversionedRpc(TestNode node, Rpc<Q, ?> rpc, Q request) {
+    byte[] body = rpc.requestCodec().encode(request);
+    HttpResponse<byte[]> response = cluster.getApi(node).sendRequest("POST", rpc.path(), body);
+    assertThat(response.statusCode())
+        .as("%s: %s", node.name(), new String(response.body(), UTF_8))
+        .isEqualTo(200);
+    return response.body();
   }
 }
