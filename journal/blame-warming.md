@@ -59,3 +59,20 @@ With local reads, one more run at a load average of 120 had these p99s: small ti
 Not measured; these are the bounds. All blames would take about 5 GB, which needs a `cache_memory` of 26 GB. With less, the scan stops at three quarters of the budget, in path order, and
 W-TinyLFU then prefers what is read or changed often. The other files' first blames cost one round trip, so the p99 of blames then includes it. A cache has one batch in flight. It follows
 no more than 4,096 changed files at a time; past that, as in an import or after a gap in the feed, it does nothing until the rate falls, and then scans again. A response holds at most 4 MiB.
+
+## The cost to lands
+
+Warming lowered the highest land rate. In six alternating runs of 15 s at scale 0.1, `9846a76` landed 9,748 a second (8,752 to 10,345) and `acaddf0` 10,516 (9,266 to 11,206).
+CPU time by thread, from one run on a busy machine, showed more work in the warmers and in the followers' request threads. The benchmark rewrites exactly 4,096 files, so the limit above never applied.
+
+Since `f7dae89` the warmer also stops above 2,000 changesets a second, which is 40 times the peak load. On an idle machine at scale 0.3, for 12 s, alternately:
+
+| Version | Lands/s | Median against `acaddf0` |
+|---|---|---|
+| `a0eaae0` | 9,987, 11,573, 11,126 | 0.96 |
+| `acaddf0` | 11,508, 11,634, 11,763 | |
+| The parent of `f7dae89` | 9,878, 9,774, 10,396 | 0.85 |
+| `f7dae89` | 10,831, 10,402, 10,681 | 0.92 |
+
+The parent ran only the section `lands`, and the others ran it after `container` and `cold`, so their nodes had run longer. The remaining 8% has no known cause.
+A comparison with the periodic flush off gave no result: the machine's host was contended, and `acaddf0` itself ranged from 978 to 4,477.
