@@ -129,6 +129,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [The first run on separate machines](first-fleet-run.md)
 - [From 30 machines to 1,000](thousand-machines.md)
 - [The main job in containers, on separate machines](container-fleet.md)
+- [The fleet with and without local reads](fleet-with-local-reads.md)
 - [Faults and operations on real machines](real-machine-faults.md)
 
 ## Checks and reviews

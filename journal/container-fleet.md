@@ -82,7 +82,7 @@ a lease holder leaves the core idle, and no differences between machines; which 
 
 ## Three runs on 90 hosts
 
-[Performance](../docs/performance.md#real-machines) has their figures, at `16ee4d9`. Their checkout p99s of 169 to 198 ms are worse than the 162 to 169 of the runs before, on nearly the same
+They ran at `16ee4d9`, with the seeds 88101 to 88103, for 210 s each. Their checkout p99s of 169 to 198 ms are worse than the 162 to 169 of the runs before, on nearly the same
 code. They have other seeds, and the first has 314 files per checkout against 270 to 285. The hosts' own p99s range from under 100 ms to over 300.
 
 **The third run missed with slow servers:** 328 ms against 198. Region 1 had a p99 of 419, and the others 152 and 191. Its hosts had left the delayed cache, as designed, but the machine of the
@@ -92,6 +92,44 @@ cache had the same load and neither symptom. The slowness outlasted the injected
 **A cut** heals more slowly than required. The first waiting read is answered after 0.5 to 0.9 s, and then each host has about 15 waiting checkouts to finish on its one core. After a cut of 30 s
 the median read was under 150 ms after 2.25 s, and reads that had passed their deadline had ended with exit code 4. One earlier run with such cuts lacked a fault mark in its trace,
 so the checker, which found no violation, failed it for answering only 97.4% of the jobs.
+
+### At peak
+
+From 30 to 90 s, over all three runs, in ms.
+
+| Job | p50 | p99 (each run) | Maximum | p99 beside the stores | Required p99 | Goal |
+|---|---|---|---|---|---|---|
+| Tip checkout | 100 | **182** (185, 169, 198) | 656 | 160 | 160, missed | 125 |
+| One file | 98 | 136 (134, 135, 138) | 495 | 64 | 135, missed | 110 |
+| Blame | 104 | 192 (199, 188, 189) | 496 | 80 | 160, missed | 120 |
+| Land request | 99 | 222 (211, 221, 242) | 1,064 | 113 | 300 | 150, missed |
+| Tip checkout in a stampede | 102 | 230 | 593 | | | |
+| Larger checkout | 101 | 248 | 409 | 250 | | |
+| Tip checkout in a new host's first 30 s of jobs | 104 | 352 (317, 327, 419) | 3,101 | | 500 | 250, missed |
+
+A host is ready 12 s after its start at the median, and 24 s at most; its jobs begin 3 to 15 s later. The tail comes from checkouts that overlap on the host's one core.
+The stores used 3.7 of their 20 cores and the region caches 3.5 of 24. A host had 52% of its objects cached, and 9% of the merges conflicted.
+
+A host machine spends **45 to 48 ms of CPU per checkout**, the other reads included, which misses the required 30. The host cache takes 23, the job's process 16, the tunnel 4 and
+kernel threads 5. That leaves out the load generator, the containers, and 9 ms of the virtual machine's own agents.
+
+### With faults
+
+At the same load. Each cell has the three runs.
+
+| Fault | Measure | Result | Required | Goal |
+|---|---|---|---|---|
+| One central cache, and one cache in each region, send 30 to 60 ms late | Tip checkout p99 from 2 s after the onset, against none | 0.95, 1.01, 1.66 × | 1.15, missed in one run | 1.05 |
+| A region cache is killed | Tip checkout p99 in the next 10 s | 227, 206, 293 ms | 250, missed in one run | 160 |
+| A follower is killed | The same | 176, 155, 312 ms | 250, missed in one run | 160 |
+| The leader is killed | Longest gap between two lands; between two reads of main | 0.98, 0.70, 0.76 s; at most 0.58 | 2 | 1 |
+| The leader is paused | The same | 0.83, 0.75, 0.59 s; at most 0.53 | 2 | 1 |
+| A region is cut off for 5 s | From the heal until its median read is within 15% of normal | 1.5, 1.75, 2.0 s | 1.5, missed in two runs | 0.5 |
+
+During the first three faults of the third run, the machine of one region's other cache was slow too, so that region had no fast cache.
+
+One run at commit `66acf07` degraded one cache of a region. That region's tip checkout p99 was 174 ms without a fault, 174 with the cache paused, 204 with 1% packet loss,
+238 with a cap of 50 Mbit/s, and 247 with 48 busy loops on its cores.
 
 ## Left
 

@@ -33,3 +33,22 @@ a one-core host. Instead the first schedule after a start sets a minimum: its ne
   and passed, so the search began in the wrong place, with the polling.
 - A region cache sent a horizon with its polls, and took a response without a schedule for a local one. It would have polled for ever after the switch went off.
 - The review of the model found two more: a policy proposal that was not bound to its term, and one that a failed handover forgot.
+
+## Trade-offs
+
+On 30 real hosts at 50 merges/s with slow servers, three periods of 40 s each. Figures are p50; p99 in ms, in the remote regions. They were measured on
+the same patches before a move of packages; `f220804` removes them.
+
+| Variant | Commit | Result | Decision |
+|---|---|---|---|
+| Off | | Checkout 103; 197. One file 99; 145. Land 99; 194 | The default |
+| On: the leader acknowledges, with a fixed delay | | Checkout 47; 177. One file 11; 48. Land 259; 383. Every read was local | **Chosen** |
+| The lander's region releases the acknowledgement | `7475c25` | Land 185; 347 | An acknowledged land would be in later reads only if the declaration is true. The prototype also failed the check when it was switched at run time |
+| The delay adapts to recent reads | `3aa3e5e` | Land 243; 346. 0.55% of the reads went to the stores | 16 ms for each land does not pay for fallbacks near the reads' p99, and for more state |
+| No speculative checkout | `23185b5` | The same p50, and 23.3 ms of CPU against 24.2 | Without local reads it costs 37 ms, so removing it only there would add a second path |
+
+Half of the blames still went to the stores, for a p50 of 97 ms. [Warming them](blame-warming.md) brought that to 15.
+
+## Result
+
+[The runs on 90 hosts](fleet-with-local-reads.md) have the figures against the targets.
