@@ -52,3 +52,7 @@ Half of the blames still went to the stores, for a p50 of 97 ms. [Warming them](
 ## Result
 
 [The runs on 90 hosts](fleet-with-local-reads.md) have the figures against the targets.
+
+The land rate was measured at `840e0f6` on five stores of 8 cores, with 8,000 lands a second offered for 10 s to 4,096 writers, alternately. After a first run on cold stores at 3,646, it was
+4,457, 4,442 and 4,102 with local reads, and 4,275, 5,391 and 4,543 without: 0.98 times at the median, and 0.82 in the worst pair. **These runs are unchecked:** reading 84,000 lands back outlasted
+the time allowed for each. An earlier attempt on the fleet's own stores also timed out, and its output was not collected.

@@ -94,7 +94,7 @@ class PackagingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"model", "api", "client", "history", "workspace"})
+  @ValueSource(strings = {"model", "api", "client", "query", "workspace"})
   void sdkArtifactHasSourcesAndJavadoc(String module) throws IOException {
     try (Stream<Path> files = Files.walk(sdk.resolve("repository/dev/piton/piton-" + module))) {
       assertThat(files.map(file -> file.getFileName().toString().replaceFirst("-[0-9.]*[0-9]", "")))
