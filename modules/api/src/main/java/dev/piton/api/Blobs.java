@@ -41,7 +41,8 @@ public final class Blobs {
             .toList();
     AtomicLong position = new AtomicLong((long) firstIndex * Manifest.CHUNK_BYTES);
     try {
-      repository.fetch(
+      Walker.fetchInOrder(
+          repository,
           wants,
           chunk -> {
             byte[] content = chunk.decode();

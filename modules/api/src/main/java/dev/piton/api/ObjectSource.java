@@ -29,7 +29,7 @@ public interface ObjectSource extends TreeSource {
   default List<StoredObject> readObjects(Collection<? extends ObjectId> ids) {
     List<StoredObject> objects = new ArrayList<>(ids.size());
     if (!ids.isEmpty()) {
-      fetch(ids.stream().<Want>map(Want.Single::new).toList(), objects::add);
+      Walker.fetchInOrder(this, ids.stream().<Want>map(Want.Single::new).toList(), objects::add);
     }
     return objects;
   }

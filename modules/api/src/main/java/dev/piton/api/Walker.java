@@ -60,7 +60,22 @@ public final class Walker implements Consumer<StoredObject> {
   public static void visitWalk(ObjectSource source, Want.Walk want, Visitor visitor) {
     Walker walker = new Walker(List.of(want), visitor, source::parseTree);
     source.fetch(List.of(want), walker);
-    Decoder.check(walker.getNextId() == null, "the response to a fetch ended early");
+    walker.checkComplete();
+  }
+
+  /**
+   * As {@link ObjectSource#fetch}, for a {@code sink} that identifies objects by their position.
+   * Throws {@link CorruptDataException} at one that was not requested there, or at an early end.
+   */
+  public static void fetchInOrder(
+      ObjectSource source, List<Want> wants, Consumer<StoredObject> sink) {
+    Walker walker = new Walker(wants, null, source::parseTree);
+    source.fetch(wants, walker.andThen(sink));
+    walker.checkComplete();
+  }
+
+  private void checkComplete() {
+    Decoder.check(getNextId() == null, "the response to a fetch ended early");
   }
 
   /** Serves a fetch from a local {@code reader}. */

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.util.RawParseUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies Git blobs, and skips the recently copied ones that moves and reverts repeat. Thread-safe.
@@ -77,6 +78,20 @@ final class BlobImporter {
     return new ImportedFile(new TreeValue.File(file.mode(), blob.reference()), blob.isLfsPointer());
   }
 
+  /** Returns whether both are absent, or have the same mode and content. Uploads nothing. */
+  boolean isSameFile(@Nullable TreeValue mainFile, @Nullable GitFile gitFile) throws IOException {
+    if (mainFile == null || gitFile == null || mainFile.mode() != gitFile.mode()) {
+      return mainFile == null && gitFile == null;
+    }
+    if (!(mainFile instanceof TreeValue.File file)) {
+      return mainFile.equals(importFile(gitFile).value());
+    }
+    CopiedBlob blob = copiedBlobs.getIfPresent(gitFile.id());
+    return file.blob()
+        .id()
+        .equals(blob != null ? blob.reference().id() : computeId(git.openBlob(gitFile.id())));
+  }
+
   private CopiedBlob copyBlob(ObjectLoader loader) throws IOException {
     Limits.checkLimit("blob size_bytes", loader.getSize(), Limits.MAX_BLOB_BYTES);
     if (loader.getSize() > Limits.MAX_OBJECT_BYTES) {
@@ -91,11 +106,7 @@ final class BlobImporter {
 
   /** Reads the blob twice, because an upload states its id first. */
   private BlobRef streamLargeBlob(ObjectLoader loader) throws IOException {
-    MessageDigest hasher = Digest.createHasher();
-    try (InputStream content = new DigestInputStream(loader.openStream(), hasher)) {
-      content.transferTo(OutputStream.nullOutputStream());
-    }
-    BlobId id = new BlobId(Digest.fromBytes(hasher.digest(), 0));
+    BlobId id = computeId(loader);
     streamPermits.acquireUninterruptibly();
     try {
       return Retries.sendRequest(() -> {
@@ -106,5 +117,13 @@ final class BlobImporter {
     } finally {
       streamPermits.release();
     }
+  }
+
+  private static BlobId computeId(ObjectLoader loader) throws IOException {
+    MessageDigest hasher = Digest.createHasher();
+    try (InputStream content = new DigestInputStream(loader.openStream(), hasher)) {
+      content.transferTo(OutputStream.nullOutputStream());
+    }
+    return new BlobId(Digest.fromBytes(hasher.digest(), 0));
   }
 }

@@ -11,20 +11,26 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeSource;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a page of main's changesets in batches. */
+/** Reads a page of main's changesets in batches, and retries transient failures. */
 final class Changesets {
   private static final int MAX_PREFETCHED_MESSAGE_BYTES = 32 << 10;
 
@@ -33,9 +39,9 @@ final class Changesets {
   private Changesets() {}
 
   /** Returns the result of {@code lookup}, or null if that is NOT_FOUND. */
-  static <T> @Nullable T findIfPresent(Supplier<T> lookup) {
+  static <T> @Nullable T findIfPresent(Retries.Request<T> lookup) throws IOException {
     try {
-      return lookup.get();
+      return Retries.sendRequest(lookup);
     } catch (PitonException e) {
       if (e.getCode() != ErrorCode.NOT_FOUND) {
         throw e;
@@ -45,13 +51,15 @@ final class Changesets {
   }
 
   /** {@code query} must select at least one changeset. */
-  static List<Header> readHistory(Repository repository, HistoryQuery query) {
+  static List<Header> readHistory(Repository repository, HistoryQuery query) throws IOException {
     List<ChangesetId> ids =
-        repository.readHistory(query).stream().map(HistoryEntry::changeset).toList();
+        Retries.sendRequest(() -> repository.readHistory(query)).stream()
+            .map(HistoryEntry::changeset)
+            .toList();
     if (ids.isEmpty()) {
       throw new IllegalStateException("main has no changeset for " + query);
     }
-    return repository.readObjects(ids).stream()
+    return Retries.sendRequest(() -> repository.readObjects(ids)).stream()
         .map(object -> new Header((ChangesetId) object.id(), Changeset.decode(object)))
         .toList();
   }
@@ -74,5 +82,21 @@ final class Changesets {
           text instanceof Text.Stored(BlobRef blob) ? objects.get(blob.id()) : null;
       return object == null ? Blobs.readText(repository, text) : new String(object.decode(), UTF_8);
     };
+  }
+
+  static Iterator<FileChange> iterateFiles(Repository repository, FileList files) {
+    return files.iterateFiles(id -> readObject(repository, id));
+  }
+
+  static TreeSource createTreeSource(Repository repository) {
+    return id -> Tree.decode(readObject(repository, id));
+  }
+
+  private static StoredObject readObject(Repository repository, ObjectId id) {
+    try {
+      return Retries.sendRequest(() -> repository.readObject(id));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

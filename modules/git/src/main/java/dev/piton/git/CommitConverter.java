@@ -1,5 +1,7 @@
 package dev.piton.git;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.ImportedCommit;
 import dev.piton.git.GitTreeDiff.Difference;
 import dev.piton.model.Description;
@@ -39,6 +41,7 @@ record CommitConverter(
     ObjectUploader uploader,
     ResumePoint resumePoint,
     OmissionCounter omissions,
+    MirrorCommits mirrorCommits,
     ExecutorService fileExecutor) {
   /**
    * The files of one task. A task for each file costs more in thread wakeups than a small file's
@@ -59,10 +62,12 @@ record CommitConverter(
   Conversion convertCommit(ObjectId id, Set<RepositoryPath> appliedPaths) throws IOException {
     try {
       GitCommit commit = git.readCommit(id);
+      mirrorCommits.checkNotMirrored(commit);
       ObjectId parentTree =
           commit.parents().isEmpty() ? null : git.readTreeId(commit.parents().getFirst());
       FileListBuilder files =
-          new FileListBuilder(new GitTreeDiff(git, parentTree, commit.tree()), appliedPaths);
+          new FileListBuilder(
+              new GitTreeDiff(git, parentTree, commit.tree(), omissions), appliedPaths);
       return new Conversion(
           commit, new ImportedCommit(describeCommit(commit), files.buildList()), files.overlaps);
     } catch (PitonException e) {
@@ -81,23 +86,35 @@ record CommitConverter(
         Utf8.countBytes("message", commit.message()),
         Limits.MAX_MESSAGE_BYTES);
     Map<String, String> extensions = new HashMap<>(resumePoint.getExtensions());
-    if (!commit.committer().equals(commit.author())) {
-      String committer = commit.committer().formatHeader();
-      Limits.checkLimit(
-          "committer length_bytes",
-          Utf8.countBytes("committer", committer),
-          Limits.MAX_AUTHOR_BYTES);
-      extensions.put(GitIdentity.COMMITTER_EXTENSION, committer);
+    extensions.put(ResumePoint.REPLACEMENTS_EXTENSION, git.getReplacementsDigest());
+    GitIdentity author = GitIdentity.parse(commit.authorHeader().strip());
+    String authorHeader = GitIdentity.repairHeader(commit.authorHeader());
+    String committerHeader = GitIdentity.repairHeader(commit.committerHeader());
+    if (!authorHeader.equals(author.formatHeader())) {
+      extensions.put(GitIdentity.AUTHOR_EXTENSION, checkHeaderLength("author", authorHeader));
+    }
+    if (!committerHeader.equals(authorHeader)) {
+      extensions.put(
+          GitIdentity.COMMITTER_EXTENSION, checkHeaderLength("committer", committerHeader));
+    }
+    if (commit.encoding().isDeclaredUtf8()) {
+      extensions.put(CommitEncoding.EXTENSION, requireNonNull(commit.encoding().name()));
     }
     return new Description(
-        commit.author().person(),
+        author.person(),
         /* subject= */ "",
-        commit.author().time(),
+        author.time(),
         Text.create(commit.message(), uploader::addObject),
         new GitCommitId(commit.id().name()),
         /* draft= */ null,
         Text.empty(),
         extensions);
+  }
+
+  private static String checkHeaderLength(String name, String header) {
+    Limits.checkLimit(
+        name + " length_bytes", Utf8.countBytes(name, header), Limits.MAX_AUTHOR_BYTES);
+    return header;
   }
 
   private List<FileChange> convertFiles(

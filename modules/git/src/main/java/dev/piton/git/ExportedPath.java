@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.FileMode;
 import dev.piton.model.GitPathRule;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A path as an export spells it, C-quoted in ASCII. Each name is that of {@link GitNames}, except
@@ -31,35 +32,68 @@ final class ExportedPath {
   }
 
   String formatPath(FileMode mode) {
-    return joinNames(mode);
+    return joinNames(substituteNames(mode));
   }
 
   boolean isRenamed(FileMode mode) {
-    return !joinNames(mode).equals(joinNames(null))
-        || names.stream().anyMatch(name -> name.startsWith(PREFIX));
+    return !substituteNames(mode).equals(names);
   }
 
   /**
    * Returns every spelling under which a parent commit may hold this path: as a file, as any other
-   * entry, and as an old Git wrote it. An ordinary path has one.
+   * entry, and as it was imported. An ordinary path has one.
    */
   Set<String> listSpellings() {
     return new LinkedHashSet<>(
-        List.of(joinNames(FileMode.FILE), joinNames(FileMode.DIRECTORY), joinNames(null)));
+        List.of(formatPath(FileMode.FILE), formatPath(FileMode.DIRECTORY), joinNames(names)));
   }
 
-  /** With a null {@code mode}, no name counts as rejected. */
-  private String joinNames(@Nullable FileMode mode) {
-    StringJoiner path = new StringJoiner("/", "\"", "\"");
+  /**
+   * Returns the other paths that may share a spelling with this one. An imported commit has each
+   * name unchanged, also one that an export gives to another path. An ordinary path has none.
+   */
+  Set<RepositoryPath> listAliases() {
+    Set<RepositoryPath> aliases = new LinkedHashSet<>();
+    List<String> originalNames = names.stream().map(ExportedPath::removePrefix).toList();
+    for (List<String> alias :
+        List.of(
+            substituteNames(FileMode.FILE), substituteNames(FileMode.DIRECTORY), originalNames)) {
+      if (!alias.equals(names)) {
+        try {
+          RepositoryPath path = RepositoryPath.ROOT;
+          for (String name : alias) {
+            path = path.resolve(GitNames.escapeName(name.getBytes(ISO_8859_1)));
+          }
+          aliases.add(path);
+        } catch (PitonException _) {
+          // Main cannot have an illegal path.
+        }
+      }
+    }
+    return aliases;
+  }
+
+  private List<String> substituteNames(FileMode mode) {
+    List<String> substitutes = new ArrayList<>();
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
       boolean needsPrefix =
           name.startsWith(PREFIX)
-              || (mode != null
-                  && isRejected(name, index + 1 < names.size() ? FileMode.DIRECTORY : mode));
-      path.add(
-          quoteName(needsPrefix ? PREFIX + name.replace("%", "%25").replace("\\", "%5C") : name));
+              || isRejected(name, index + 1 < names.size() ? FileMode.DIRECTORY : mode);
+      substitutes.add(needsPrefix ? PREFIX + name.replace("%", "%25").replace("\\", "%5C") : name);
     }
+    return substitutes;
+  }
+
+  private static String removePrefix(String name) {
+    return name.startsWith(PREFIX)
+        ? name.substring(PREFIX.length()).replace("%5C", "\\").replace("%25", "%")
+        : name;
+  }
+
+  private static String joinNames(List<String> names) {
+    StringJoiner path = new StringJoiner("/", "\"", "\"");
+    names.forEach(name -> path.add(quoteName(name)));
     return path.toString();
   }
 

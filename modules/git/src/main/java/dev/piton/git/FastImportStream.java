@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.eclipse.jgit.util.io.CountingOutputStream;
 
 /**
  * Writes text and blob content in order, fetching the small blobs of many commits in one round
@@ -40,6 +41,16 @@ final class FastImportStream {
     addPendingBytes(bytes.length);
   }
 
+  /** Starts a commit that no ref will reach. It precedes the first commit of main. */
+  void startUnreachableCommit(String message) throws IOException {
+    writeText("commit refs/heads/main\ncommitter Piton <> 0 +0000\n");
+    writeData(message);
+  }
+
+  void finishUnreachableCommit() throws IOException {
+    writeText("\nreset refs/heads/main\n\n");
+  }
+
   /** Writes a {@code data} command. */
   void writeData(String text) throws IOException {
     writeText("data " + text.getBytes(UTF_8).length + "\n" + text + "\n");
@@ -54,7 +65,7 @@ final class FastImportStream {
       addPendingBytes(blob.sizeBytes());
     } else {
       flush();
-      Blobs.copyRange(repository, blob, 0, blob.sizeBytes(), output);
+      copyLargeBlob(blob);
     }
     writeText("\n");
   }
@@ -71,6 +82,16 @@ final class FastImportStream {
     trailingText.reset();
     pendingBlobs.clear();
     pendingBytes = 0;
+  }
+
+  /** A retry continues after the bytes that have been written. */
+  private void copyLargeBlob(BlobRef blob) throws IOException {
+    CountingOutputStream counter = new CountingOutputStream(output);
+    Retries.sendRequest(() -> {
+      Blobs.copyRange(
+          repository, blob, counter.getCount(), blob.sizeBytes() - counter.getCount(), counter);
+      return counter;
+    });
   }
 
   private void addPendingBytes(long sizeBytes) throws IOException {

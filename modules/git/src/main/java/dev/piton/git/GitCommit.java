@@ -2,9 +2,9 @@ package dev.piton.git;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.util.RawParseUtils;
 
@@ -17,27 +17,45 @@ record GitCommit(
     ObjectId id,
     ObjectId tree,
     List<ObjectId> parents,
-    GitIdentity author,
-    GitIdentity committer,
+    String authorHeader,
+    String committerHeader,
+    CommitEncoding encoding,
     String message,
-    boolean isSigned) {
+    List<String> headerNames) {
   private static final int TREE_ID_OFFSET = "tree ".length();
   private static final int PARENT_LINE_OFFSET = TREE_ID_OFFSET + 41;
   private static final byte[] PARENT_PREFIX = "parent ".getBytes(UTF_8);
-  private static final byte[] SIGNATURE_HEADER = "gpgsig".getBytes(UTF_8);
+  private static final String SIGNATURE_HEADER = "gpgsig";
+  private static final Set<String> KNOWN_HEADERS =
+      Set.of("tree", "parent", "author", "committer", "encoding", SIGNATURE_HEADER);
 
   /** JGit's RevCommit is not used because it throws on the malformed identities of old tools. */
   static GitCommit parse(ObjectId id, byte[] raw, List<ObjectId> parents) {
-    Charset charset = RawParseUtils.guessEncoding(raw);
+    int encodingStart = RawParseUtils.encoding(raw, 0);
+    CommitEncoding encoding =
+        new CommitEncoding(
+            encodingStart < 0 ? null : readHeader(raw, encodingStart, new CommitEncoding(null)));
     int messageStart = RawParseUtils.commitMessage(raw, 0);
     return new GitCommit(
         id,
         parseTree(raw),
         parents,
-        parseIdentity(raw, RawParseUtils.author(raw, 0), charset),
-        parseIdentity(raw, RawParseUtils.committer(raw, 0), charset),
-        messageStart < 0 ? "" : RawParseUtils.decode(charset, raw, messageStart, raw.length),
-        RawParseUtils.headerStart(SIGNATURE_HEADER, raw, 0) >= 0);
+        readHeader(raw, RawParseUtils.author(raw, 0), encoding),
+        readHeader(raw, RawParseUtils.committer(raw, 0), encoding),
+        encoding,
+        messageStart < 0 ? "" : encoding.decodeText(raw, messageStart, raw.length),
+        listHeaderNames(raw));
+  }
+
+  boolean isSigned() {
+    return headerNames.contains(SIGNATURE_HEADER);
+  }
+
+  /** Returns whether an export drops or rewrites a header other than a parent or the signature. */
+  boolean hasLostHeader() {
+    return !KNOWN_HEADERS.containsAll(headerNames)
+        || !GitIdentity.repairHeader(authorHeader).equals(authorHeader)
+        || !GitIdentity.repairHeader(committerHeader).equals(committerHeader);
   }
 
   static ObjectId parseTree(byte[] raw) {
@@ -54,10 +72,24 @@ record GitCommit(
     return parents;
   }
 
-  private static GitIdentity parseIdentity(byte[] raw, int start, Charset charset) {
-    return GitIdentity.parse(
-        start < 0
-            ? ""
-            : RawParseUtils.decode(charset, raw, start, RawParseUtils.nextLF(raw, start)).strip());
+  private static String readHeader(byte[] raw, int start, CommitEncoding encoding) {
+    if (start < 0) {
+      return "";
+    }
+    int end = RawParseUtils.nextLF(raw, start);
+    return encoding.decodeText(raw, start, raw[end - 1] == '\n' ? end - 1 : end);
+  }
+
+  /** A line that starts with a space continues a header, and an empty line ends them. */
+  private static List<String> listHeaderNames(byte[] raw) {
+    List<String> names = new ArrayList<>();
+    for (int start = 0;
+        start < raw.length && raw[start] != '\n';
+        start = RawParseUtils.nextLF(raw, start)) {
+      if (raw[start] != ' ') {
+        names.add(new String(raw, start, RawParseUtils.nextLF(raw, start, ' ') - start - 1, UTF_8));
+      }
+    }
+    return names;
   }
 }

@@ -1,34 +1,34 @@
 package dev.piton.git;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.Blobs;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.Tip;
-import dev.piton.model.BlobRef;
+import dev.piton.git.CommitWriter.Commit;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
-import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
-import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.eclipse.jgit.lib.Constants;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes main as a {@code git fast-import} stream for {@code refs/heads/main}. */
@@ -46,31 +46,59 @@ public final class GitExporter {
   private final Repository repository;
   private final FastImportStream stream;
   private final Listener listener;
-  private final Set<RepositoryPath> substitutedPaths = new HashSet<>();
-
+  private final CommitWriter writer;
   private final boolean hasTrailers;
-
-  /** The parent of the next commit, until that is written. */
-  private @Nullable GitCommitId pendingParent;
-
-  /** The files in which {@code pendingParent} may differ from the parent changeset. */
-  private List<FileChange> pendingFiles = List.of();
 
   /** An export of one page reads it once for both of its passes. */
   private List<Changesets.Header> lastPage = List.of();
 
+  /**
+   * Where an export starts.
+   *
+   * @param carriedLands the commit that adds to an imported {@code parent} what landed before it
+   * @param parentCandidates if {@code parent} was not imported, the commits of which it must be one
+   */
+  private record Start(
+      long sequence,
+      @Nullable GitCommitId parent,
+      @Nullable Commit carriedLands,
+      List<Commit> parentCandidates) {
+    static final Start ROOT = new Start(0, null, null, List.of());
+  }
+
   private GitExporter(
-      Repository repository, OutputStream output, Listener listener, boolean hasTrailers) {
+      Repository repository, OutputStream output, Listener listener, boolean hasTrailers)
+      throws IOException {
+    requireDone(output);
     this.hasTrailers = hasTrailers;
     this.listener = listener;
     this.repository = repository;
     this.stream = new FastImportStream(repository, output);
+    Set<RepositoryPath> substitutedPaths = new HashSet<>();
+    this.writer =
+        new CommitWriter(
+            repository,
+            stream,
+            path -> {
+              if (substitutedPaths.add(path)) {
+                listener.onSubstituted(path);
+              }
+            });
+  }
+
+  /**
+   * Makes Git reject the stream unless it is completed. Git accepts an empty one, so this precedes
+   * everything that can fail. It may be repeated.
+   */
+  public static void requireDone(OutputStream output) throws IOException {
+    output.write("feature done\n".getBytes(UTF_8));
+    output.flush();
   }
 
   /** Exports through the tip at the start of the call. Git rejects a stream that is truncated. */
   public static void exportMain(Repository repository, OutputStream output, Listener listener)
       throws IOException {
-    new GitExporter(repository, output, listener, false).writeHistory(0);
+    new GitExporter(repository, output, listener, false).writeHistory(Start.ROOT);
   }
 
   /**
@@ -88,68 +116,151 @@ public final class GitExporter {
       OutputStream output,
       Listener listener)
       throws IOException {
-    ChangesetId baseId = after.resolveId(repository);
-    Changeset base = repository.readChangeset(baseId);
-    if (base.isDraft()) {
-      throw PitonException.invalidRequest("after=" + after + " is a draft");
-    }
-    if (parent == null && base.getLandedSequence() > 0) {
-      throw PitonException.invalidRequest("after=" + after + " needs a parent commit");
-    }
     GitExporter exporter = new GitExporter(repository, output, listener, true);
-    if (parent != null) {
-      exporter.startFromParent(parent, Tip.of(baseId, base));
-    }
-    exporter.writeHistory(base.getLandedSequence());
+    exporter.writeHistory(exporter.findStart(after, parent));
   }
 
-  private void startFromParent(GitCommitId parent, Tip base) throws IOException {
-    if (!isValidSha1(parent)) {
+  private Start findStart(Revision after, @Nullable GitCommitId parent) throws IOException {
+    if (parent != null && !CommitWriter.isValidSha1(parent)) {
       throw PitonException.invalidRequest("parent=" + parent + " is not a SHA-1 commit id");
     }
-    pendingParent = parent;
-    ChangesetId imported = Changesets.findIfPresent(() -> repository.resolveGitCommit(parent));
-    if (imported == null) {
-      return;
+    ChangesetId imported =
+        parent == null ? null : Changesets.findIfPresent(() -> repository.resolveGitCommit(parent));
+    Changesets.Header base = resolveBase(after, imported);
+    if (base.changeset().isDraft()) {
+      throw PitonException.invalidRequest("after=" + after + " is a draft");
     }
-    if (!imported.equals(base.changeset())) {
+    long sequence = base.changeset().getLandedSequence();
+    if (imported != null && !imported.equals(base.id())) {
       throw PitonException.invalidRequest(
           "parent=%s was imported as sequence %d, so it does not hold the files of after=%d"
-              .formatted(parent, repository.readChangeset(imported).sequence(), base.sequence()));
+              .formatted(parent, readHeader(imported).changeset().sequence(), sequence));
     }
-    // An imported commit lacks whatever landed before it, so the first new commit adds that.
-    ResumePoint resumePoint = ResumePoint.read(repository, base);
+    if ((parent == null) != (sequence == 0)) {
+      throw PitonException.invalidRequest(
+          "after="
+              + after
+              + (parent == null ? " needs a parent commit" : " takes no parent commit"));
+    }
+    if (parent == null) {
+      return Start.ROOT;
+    }
+    return imported != null
+        ? new Start(sequence, parent, findCarriedLands(base), List.of())
+        : new Start(sequence, parent, null, listExportedCommits(base));
+  }
+
+  /** An imported commit's trailer may name a changeset of another cluster, or of a lost history. */
+  private Changesets.Header resolveBase(Revision after, @Nullable ChangesetId imported)
+      throws IOException {
+    try {
+      return readHeader(Retries.sendRequest(() -> after.resolveId(repository)));
+    } catch (PitonException e) {
+      if (imported == null
+          || e.getCode() != ErrorCode.NOT_FOUND
+          || !(after instanceof Revision.Id)) {
+        throw e;
+      }
+      return readHeader(imported);
+    }
+  }
+
+  /** Returns null unless {@code header} was imported after a land. */
+  private @Nullable Commit findCarriedLands(Changesets.Header header) throws IOException {
+    if (header.changeset().description().gitCommit() == null) {
+      return null;
+    }
+    ResumePoint resumePoint = ResumePoint.read(repository, Tip.of(header.id(), header.changeset()));
     List<RepositoryPath> landedPaths = List.copyOf(resumePoint.landedPaths());
     Map<RepositoryPath, TreeValue> values = resumePoint.readValues(repository, landedPaths);
-    pendingFiles =
+    List<FileChange> files =
         landedPaths.stream()
             .filter(path -> !(values.get(path) instanceof TreeValue.Directory))
             .map(path -> new FileChange(path, values.get(path), null))
             .toList();
+    return files.isEmpty()
+        ? null
+        : new Commit(
+            header, ChangesetTrailer.appendTrailer(readMessage(header), header.id()), files, null);
   }
 
-  private void writeHistory(long afterSequence) throws IOException {
-    long tipSequence = repository.readMain().sequence();
-    stream.writeText("feature done\n");
-    SubmoduleTrees.declareCommits(stream, listSubmoduleCommits(afterSequence, tipSequence));
-    long sequence = afterSequence;
+  /** Returns every commit to which an export may have written {@code header}. */
+  private List<Commit> listExportedCommits(Changesets.Header header) throws IOException {
+    Changeset changeset = header.changeset();
+    String message = readMessage(header);
+    // Release 0.2.0 wrote carried lands into the commit of the next changeset.
+    Commit previous = findCarriedLands(readHeader(requireNonNull(changeset.parent())));
+    return Stream.of(
+            new Commit(header, message, List.of(), changeset.files()),
+            new Commit(
+                header,
+                ChangesetTrailer.appendTrailer(message, header.id()),
+                previous == null ? List.of() : previous.carriedFiles(),
+                changeset.files()),
+            findCarriedLands(header))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private void writeHistory(Start start) throws IOException {
+    long tipSequence = Retries.sendRequest(repository::readMain).sequence();
+    SubmoduleTrees.declareCommits(stream, listSubmoduleCommits(start, tipSequence));
+    String parent = start.parent() == null ? null : start.parent().hex();
+    if (parent != null && !start.parentCandidates().isEmpty() && start.sequence() < tipSequence) {
+      writeParentCheck(start, parent);
+    }
+    if (start.carriedLands() != null) {
+      writer.writeCommit(start.carriedLands(), 0, parent);
+      parent = null;
+    }
+    long sequence = start.sequence();
     while (sequence < tipSequence) {
       List<Changesets.Header> page = readHeaders(sequence, tipSequence);
       Function<Text, String> messages =
           Retries.sendRequest(() -> Changesets.prefetchMessages(repository, page));
       for (Changesets.Header header : page) {
         Changeset changeset = header.changeset();
-        String message =
-            Retries.sendRequest(() -> messages.apply(changeset.description().message()));
-        writeCommit(
-            changeset,
-            hasTrailers ? ChangesetTrailer.appendTrailer(message, header.id()) : message);
+        String text = Retries.sendRequest(() -> messages.apply(changeset.description().message()));
+        String message = hasTrailers ? ChangesetTrailer.appendTrailer(text, header.id()) : text;
+        writer.writeCommit(new Commit(header, message, List.of(), changeset.files()), 0, parent);
+        parent = null;
         sequence = changeset.getLandedSequence();
         listener.onExported(sequence, tipSequence);
       }
     }
     stream.writeText("done\n");
     stream.flush();
+  }
+
+  /**
+   * Makes Git stop, before it updates a ref, unless {@code parent} is one of the candidates. Each
+   * is built again on the parent's parent and gets a note, whose path is its commit id. The rename
+   * of an absent path is fatal. No ref reaches these commits.
+   */
+  private void writeParentCheck(Start start, String parent) throws IOException {
+    CommitWriter candidateWriter = new CommitWriter(repository, stream, _ -> {});
+    int markCount = 0;
+    for (Commit candidate : start.parentCandidates()) {
+      candidateWriter.writeCommit(
+          candidate, ++markCount, start.sequence() == 1 ? null : parent + "^");
+      stream.writeText("reset refs/heads/main\n\n");
+    }
+    stream.startUnreachableCommit("Candidates for the parent of an export\n");
+    for (int mark = 1; mark <= markCount; mark++) {
+      stream.writeText("N inline :" + mark + "\n");
+      stream.writeData("candidate\n");
+    }
+    stream.writeText("R " + parent + " parent\n");
+    stream.finishUnreachableCommit();
+  }
+
+  private Changesets.Header readHeader(ChangesetId id) throws IOException {
+    return new Changesets.Header(id, Retries.sendRequest(() -> repository.readChangeset(id)));
+  }
+
+  private String readMessage(Changesets.Header header) throws IOException {
+    return Retries.sendRequest(
+        () -> Blobs.readText(repository, header.changeset().description().message()));
   }
 
   private List<Changesets.Header> readHeaders(long afterSequence, long tipSequence)
@@ -161,115 +272,33 @@ public final class GitExporter {
     HistoryQuery query =
         new HistoryQuery(
             List.of(RepositoryPath.ROOT), afterSequence, tipSequence, false, PAGE_SIZE);
-    lastPage = Retries.sendRequest(() -> Changesets.readHistory(repository, query));
+    lastPage = Changesets.readHistory(repository, query);
     return lastPage;
   }
 
-  private Set<GitCommitId> listSubmoduleCommits(long afterSequence, long tipSequence)
-      throws IOException {
+  private Set<GitCommitId> listSubmoduleCommits(Start start, long tipSequence) throws IOException {
     Set<GitCommitId> commits = new LinkedHashSet<>();
     Consumer<FileChange> collector =
         file -> {
           if (file.value() instanceof TreeValue.Submodule(GitCommitId commit)
-              && isValidSha1(commit)) {
+              && CommitWriter.isValidSha1(commit)) {
             commits.add(commit);
           }
         };
-    long sequence = afterSequence;
+    long sequence = start.sequence();
     while (sequence < tipSequence) {
       for (Changesets.Header header : readHeaders(sequence, tipSequence)) {
-        header.changeset().files().iterateFiles(this::readPage).forEachRemaining(collector);
+        writer.visitFiles(
+            new Commit(header, "", List.of(), header.changeset().files()), collector::accept);
         sequence = header.changeset().getLandedSequence();
       }
     }
-    if (afterSequence < tipSequence) {
-      pendingFiles.forEach(collector);
+    if (start.carriedLands() != null) {
+      writer.visitFiles(start.carriedLands(), collector::accept);
+    }
+    for (Commit candidate : start.parentCandidates()) {
+      writer.visitFiles(candidate, collector::accept);
     }
     return commits;
-  }
-
-  private void writeCommit(Changeset changeset, String message) throws IOException {
-    Description description = changeset.description();
-    GitIdentity author = new GitIdentity(description.author(), description.time());
-    String committerHeader = description.extensions().get(GitIdentity.COMMITTER_EXTENSION);
-    GitIdentity committer = committerHeader == null ? author : GitIdentity.parse(committerHeader);
-    stream.writeText(
-        "commit refs/heads/main\nauthor %s\ncommitter %s\n"
-            .formatted(author.formatHeader(), committer.formatHeader()));
-    // Git's tools end a message at NUL, and its object check rejects one.
-    stream.writeData(message.replace('\0', '\ufffd'));
-    if (pendingParent != null) {
-      stream.writeText("from " + pendingParent + "\n");
-      for (FileChange file : pendingFiles) {
-        writeFile(file);
-      }
-      pendingParent = null;
-    }
-    RepositoryPath lastWritten = null;
-    for (Iterator<FileChange> files = changeset.files().iterateFiles(this::readPage);
-        files.hasNext(); ) {
-      FileChange file = files.next();
-      // A file that replaces a directory has already removed what was under it.
-      if (lastWritten == null || !file.path().isBelow(lastWritten)) {
-        writeFile(file);
-        lastWritten = file.isDeletion() ? null : file.path();
-      }
-    }
-    stream.writeText("\n");
-  }
-
-  private StoredObject readPage(ObjectId id) {
-    try {
-      return Retries.sendRequest(() -> repository.readObject(id));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void writeFile(FileChange change) throws IOException {
-    ExportedPath path = new ExportedPath(change.path());
-    TreeValue value = change.value();
-    if (value == null) {
-      writeDeletions(path.listSpellings());
-      return;
-    }
-    boolean isInvalidSubmodule =
-        value instanceof TreeValue.Submodule(GitCommitId commit) && !isValidSha1(commit);
-    FileMode mode = isInvalidSubmodule ? FileMode.FILE : value.mode();
-    String spelling = path.formatPath(mode);
-    Set<String> otherSpellings = path.listSpellings();
-    otherSpellings.remove(spelling);
-    writeDeletions(otherSpellings);
-    if ((isInvalidSubmodule || path.isRenamed(mode)) && substitutedPaths.add(change.path())) {
-      listener.onSubstituted(change.path());
-    }
-    String gitMode =
-        mode == FileMode.SYMLINK ? "120000" : mode == FileMode.EXECUTABLE ? "100755" : "100644";
-    switch (value) {
-      case TreeValue.Submodule(GitCommitId commit) when isInvalidSubmodule -> {
-        stream.writeText("M " + gitMode + " inline " + spelling + "\n");
-        stream.writeData("Subproject commit " + commit + "\n");
-      }
-      case TreeValue.Submodule(GitCommitId commit) ->
-          SubmoduleTrees.writeEntry(stream, commit, spelling);
-      case TreeValue.File(FileMode _, BlobRef blob) -> {
-        stream.writeText("M " + gitMode + " inline " + spelling + "\n");
-        stream.writeData(blob);
-      }
-      case TreeValue.Directory _ ->
-          throw new IllegalStateException("a changeset lists the directory " + spelling);
-    }
-  }
-
-  /** Git ignores the deletion of an absent path. */
-  private void writeDeletions(Set<String> spellings) throws IOException {
-    for (String spelling : spellings) {
-      stream.writeText("D " + spelling + "\n");
-    }
-  }
-
-  private static boolean isValidSha1(GitCommitId commit) {
-    return commit.hex().length() == Constants.OBJECT_ID_STRING_LENGTH
-        && commit.hex().chars().anyMatch(digit -> digit != '0');
   }
 }

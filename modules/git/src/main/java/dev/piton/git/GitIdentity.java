@@ -18,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 record GitIdentity(String person, OffsetDateTime time) {
   static final String COMMITTER_EXTENSION = GitCommitter.EXTENSION;
 
+  /** Holds the author header, if {@link #formatHeader} does not reproduce it. */
+  static final String AUTHOR_EXTENSION = "git.author";
+
+  /** What {@code git fast-import} keeps unchanged, and {@code git fsck} accepts. */
+  private static final Pattern VALID_HEADER =
+      Pattern.compile(
+          "[^<>\\n\\x00]* <[^<>\\n\\x00]*> (?:0|[1-9][0-9]{0,13}) [+-](?:(?:0[0-9]|1[0-3])[0-9]{2}|1400)");
+
   private static final Pattern TIME =
       Pattern.compile(" *(-?[0-9]{1,14})(?: +([+-][0-9]{4}))?\\b.*");
   private static final int MAX_OFFSET_SECONDS = 14 * 3600;
@@ -32,6 +40,11 @@ record GitIdentity(String person, OffsetDateTime time) {
     }
     Instant instant = Instant.ofEpochSecond(Long.parseLong(time.group(1)));
     return new GitIdentity(person.strip(), instant.atOffset(parseOffset(time.group(2))));
+  }
+
+  /** Returns {@code header} if it is valid, and otherwise the nearest valid one. */
+  static String repairHeader(String header) {
+    return VALID_HEADER.matcher(header).matches() ? header : parse(header.strip()).formatHeader();
   }
 
   /** Returns a header that {@code git fast-import} accepts, whatever text {@code person} holds. */

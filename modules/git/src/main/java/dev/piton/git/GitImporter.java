@@ -9,7 +9,6 @@ import dev.piton.git.CommitConverter.Conversion;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Encoder;
-import dev.piton.model.GitCommitId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -39,10 +39,10 @@ import org.jspecify.annotations.Nullable;
 public final class GitImporter {
   private static final int THREAD_COUNT = Math.min(Runtime.getRuntime().availableProcessors(), 8);
   private static final int MAX_PENDING_COMMIT_COUNT = 2048;
-  private static final int MAX_BATCH_COMMIT_COUNT = 512;
+  static final int MAX_BATCH_COMMIT_COUNT = 512;
 
   /** Bounds the store's work for one request, which must not delay lands for long. */
-  private static final int MAX_BATCH_FILE_COUNT = 10_000;
+  static final int MAX_BATCH_FILE_COUNT = 10_000;
 
   private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 10;
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
@@ -53,10 +53,14 @@ public final class GitImporter {
   private final Consumer<ImportProgress> listener;
   private final LongAdder contentBytes = new LongAdder();
   private final OmissionCounter omissions;
+  private final MirrorCommits mirrorCommits;
   private long importedCount;
   private long commitCount;
   private ChangesetId tip = Changeset.GENESIS_ID;
   private long sequence;
+
+  /** The newest commit that this run has compared with main. */
+  private @Nullable ObjectId verifiedCommit;
 
   private GitImporter(
       GitSource git, Repository repository, Caller caller, Consumer<ImportProgress> listener) {
@@ -65,6 +69,7 @@ public final class GitImporter {
     this.caller = caller;
     this.listener = listener;
     this.omissions = new OmissionCounter(git);
+    this.mirrorCommits = new MirrorCommits(git, repository);
   }
 
   /**
@@ -92,16 +97,21 @@ public final class GitImporter {
     omissions.countRefs(branch.refName());
     int failedAttemptCount = 0;
     while (failedAttemptCount < MAX_ATTEMPTS_WITHOUT_PROGRESS) {
-      ResumePoint resumePoint = ResumePoint.read(repository, repository.readMain());
-      List<ObjectId> commits = listNewCommits(resumePoint.lastCommit(), branch.tip());
-      if (!commits.isEmpty()) {
-        checkNotMirrored(git.readCommit(commits.getFirst()));
-      }
+      ResumePoint resumePoint =
+          ResumePoint.read(repository, Retries.sendRequest(repository::readMain));
+      ObjectId lastCommit =
+          resumePoint.lastCommit() == null
+              ? null
+              : ObjectId.fromString(resumePoint.lastCommit().hex());
+      List<ObjectId> newCommits = git.listCommits(lastCommit, branch.tip());
+      int restoredCount = mirrorCommits.countRestoredCommits(newCommits);
+      ObjectId base = restoredCount == 0 ? lastCommit : newCommits.get(restoredCount - 1);
+      List<ObjectId> commits = newCommits.subList(restoredCount, newCommits.size());
       long previousCount = importedCount;
       commitCount = importedCount + commits.size();
       tip = resumePoint.tip().changeset();
       sequence = resumePoint.tip().sequence();
-      if (importCommits(commits, resumePoint)) {
+      if (importCommits(base, commits, resumePoint)) {
         return getProgress();
       }
       failedAttemptCount = importedCount > previousCount ? 0 : failedAttemptCount + 1;
@@ -110,36 +120,22 @@ public final class GitImporter {
         "main moved during each of " + failedAttemptCount + " attempts; pause other writers");
   }
 
-  private List<ObjectId> listNewCommits(@Nullable GitCommitId lastCommit, ObjectId branchTip)
-      throws IOException, InterruptedException {
-    return git.listCommits(
-            lastCommit == null ? null : ObjectId.fromString(lastCommit.hex()), branchTip)
-        .orElseThrow(() ->
-            PitonException.invalidRequest(
-                "the last imported commit, %s, is not a first-parent ancestor of %s: the branch is older, rewritten or unrelated"
-                    .formatted(lastCommit, branchTip.name())));
-  }
-
-  /** An import and an export that both kept running would feed each other without end. */
-  private void checkNotMirrored(GitCommit commit) {
-    ChangesetId source = ChangesetTrailer.findChangeset(commit.message());
-    if (source != null
-        && Changesets.findIfPresent(() -> repository.readChangeset(source)) != null) {
-      throw PitonException.invalidRequest(
-          "commit %s was exported from changeset %s: the branch now mirrors main, so stop importing it"
-              .formatted(commit.id().name(), source));
-    }
-  }
-
-  /** Returns false if another writer moved main. */
-  private boolean importCommits(List<ObjectId> commits, ResumePoint resumePoint)
+  /** Returns false if another writer moved main, which has the files of {@code base}. */
+  private boolean importCommits(
+      @Nullable ObjectId base, List<ObjectId> commits, ResumePoint resumePoint)
       throws IOException, InterruptedException {
     try (ObjectUploader uploader = new ObjectUploader(repository, caller);
         ExecutorService fileExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
         ExecutorService commitExecutor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       BlobImporter blobs = new BlobImporter(git, repository, caller, uploader, contentBytes);
       CommitConverter converter =
-          new CommitConverter(git, blobs, uploader, resumePoint, omissions, fileExecutor);
+          new CommitConverter(
+              git, blobs, uploader, resumePoint, omissions, mirrorCommits, fileExecutor);
+      ImportVerifier verifier = new ImportVerifier(git, repository, blobs, resumePoint);
+      if (base != null && !Objects.equals(base, verifiedCommit)) {
+        verifier.verifyResumption(base);
+        verifiedCommit = base;
+      }
       LandReconciler reconciler = new LandReconciler(repository, blobs, resumePoint);
       Iterator<ObjectId> remainingCommits = commits.iterator();
       Deque<Future<Conversion>> conversions = new ArrayDeque<>();
@@ -161,6 +157,8 @@ public final class GitImporter {
           if (!landBatch(batch)) {
             return false;
           }
+          verifier.verifyBatch(batch.stream().map(Conversion::source).toList(), sequence);
+          verifiedCommit = batch.getLast().source().id();
         }
         return true;
       } finally {

@@ -1,5 +1,8 @@
 package dev.piton.git;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -7,8 +10,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jgit.errors.RepositoryNotFoundException;
@@ -34,11 +35,13 @@ final class GitSource implements AutoCloseable {
 
   private final Repository repository;
   private final Grafts grafts;
+  private final String replacementsDigest;
   private final Map<Thread, ObjectReader> readers = new ConcurrentHashMap<>();
 
   private GitSource(Repository repository) throws IOException {
     this.repository = repository;
     this.grafts = Grafts.read(repository);
+    this.replacementsDigest = grafts.computeReplacementsDigest();
   }
 
   /** Opens a bare repository, a {@code .git} directory or a work tree. */
@@ -92,12 +95,12 @@ final class GitSource implements AutoCloseable {
   }
 
   /**
-   * Returns the first-parent commits after {@code base} through {@code tip}, oldest first, or empty
-   * if {@code base} is not among the first-parent ancestors.
+   * Returns the first-parent commits after {@code base} through {@code tip}, oldest first.
    *
    * @param base null for the whole history
+   * @throws PitonException INVALID_REQUEST if {@code base} is not among the first-parent ancestors
    */
-  Optional<List<ObjectId>> listCommits(@Nullable ObjectId base, ObjectId tip)
+  List<ObjectId> listCommits(@Nullable ObjectId base, ObjectId tip)
       throws IOException, InterruptedException {
     List<ObjectId> commits = new ArrayList<>();
     Set<ObjectId> graftedCommits = new HashSet<>();
@@ -110,10 +113,32 @@ final class GitSource implements AutoCloseable {
         throw new IOException("grafts make commit " + id.name() + " its own ancestor");
       }
       commits.add(id);
-      List<ObjectId> parents = getParents(id, readRawCommit(id));
+      List<ObjectId> parents = readParents(id);
       id = parents.isEmpty() ? null : parents.getFirst();
     }
-    return Objects.equals(id, base) ? Optional.of(commits.reversed()) : Optional.empty();
+    if (base != null && id == null) {
+      throw PitonException.invalidRequest(
+          "the last imported commit, %s, is not a first-parent ancestor of %s: %s"
+              .formatted(base.name(), tip.name(), describeRoot(commits.getLast())));
+    }
+    return commits.reversed();
+  }
+
+  private String describeRoot(ObjectId root) throws IOException {
+    if (isShallow(root) && !GitCommit.parseParents(readRawCommit(root)).isEmpty()) {
+      return "the clone is shallow at commit " + root.name() + "; run `git fetch --unshallow`";
+    }
+    return grafts.isGrafted(root) && !isShallow(root)
+        ? "a graft or a replace ref ends the history at commit " + root.name()
+        : "the branch is older, rewritten or unrelated";
+  }
+
+  boolean isShallow(ObjectId commit) {
+    return grafts.shallowCommits().contains(commit);
+  }
+
+  String getReplacementsDigest() {
+    return replacementsDigest;
   }
 
   GitCommit readCommit(ObjectId id) throws IOException {
@@ -121,8 +146,17 @@ final class GitSource implements AutoCloseable {
     return GitCommit.parse(id, raw, getParents(id, raw));
   }
 
+  List<ObjectId> readParents(ObjectId commit) throws IOException {
+    return getParents(commit, readRawCommit(commit));
+  }
+
   ObjectId readTreeId(ObjectId commit) throws IOException {
     return GitCommit.parseTree(readRawCommit(commit));
+  }
+
+  /** Returns the changeset that a commit's trailer names, whatever the encoding of the rest. */
+  @Nullable ChangesetId readTrailer(ObjectId commit) throws IOException {
+    return ChangesetTrailer.findChangeset(new String(readRawCommit(commit), ISO_8859_1));
   }
 
   ObjectLoader openBlob(ObjectId id) throws IOException {

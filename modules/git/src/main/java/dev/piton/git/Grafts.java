@@ -2,6 +2,7 @@ package dev.piton.git;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.piton.model.Digest;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Ref;
@@ -20,8 +23,12 @@ import org.eclipse.jgit.lib.Repository;
  *
  * @param parents from {@code info/grafts}; none for a commit at the boundary of a shallow clone
  * @param replacements from {@code refs/replace/}
+ * @param shallowCommits the boundary of a shallow clone
  */
-record Grafts(Map<ObjectId, List<ObjectId>> parents, Map<ObjectId, ObjectId> replacements) {
+record Grafts(
+    Map<ObjectId, List<ObjectId>> parents,
+    Map<ObjectId, ObjectId> replacements,
+    Set<ObjectId> shallowCommits) {
   private static final String REPLACE_PREFIX = "refs/replace/";
 
   /** Git's limit on a chain of replacements. */
@@ -30,7 +37,8 @@ record Grafts(Map<ObjectId, List<ObjectId>> parents, Map<ObjectId, ObjectId> rep
   static Grafts read(Repository repository) throws IOException {
     Map<ObjectId, List<ObjectId>> parents =
         readGraftFile(repository.getCommonDirectory().toPath().resolve("info/grafts"));
-    repository.getObjectDatabase().getShallowCommits().forEach(id -> parents.put(id, List.of()));
+    Set<ObjectId> shallowCommits = repository.getObjectDatabase().getShallowCommits();
+    shallowCommits.forEach(id -> parents.put(id, List.of()));
     Map<ObjectId, ObjectId> replacements = new HashMap<>();
     if (repository.getConfig().getBoolean("core", "useReplaceRefs", true)) {
       for (Ref ref : repository.getRefDatabase().getRefsByPrefix(REPLACE_PREFIX)) {
@@ -40,7 +48,7 @@ record Grafts(Map<ObjectId, List<ObjectId>> parents, Map<ObjectId, ObjectId> rep
         }
       }
     }
-    return new Grafts(parents, replacements);
+    return new Grafts(parents, replacements, shallowCommits);
   }
 
   /** Returns the object whose content stands for {@code id}. */
@@ -56,6 +64,16 @@ record Grafts(Map<ObjectId, List<ObjectId>> parents, Map<ObjectId, ObjectId> rep
     throw new IOException(
         "object %s has a chain of %d or more replace refs"
             .formatted(id.name(), MAX_REPLACEMENT_DEPTH));
+  }
+
+  /** Identifies the replace refs, which decide what files a commit id has. Empty without any. */
+  String computeReplacementsDigest() {
+    String text =
+        replacements.entrySet().stream()
+            .map(entry -> entry.getKey().name() + entry.getValue().name())
+            .sorted()
+            .collect(Collectors.joining());
+    return text.isEmpty() ? "" : Digest.compute(text.getBytes(ISO_8859_1)).toString();
   }
 
   boolean isGrafted(ObjectId commit) {

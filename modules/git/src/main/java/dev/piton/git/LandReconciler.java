@@ -12,9 +12,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an import from overwriting a land. A commit applies if, at each of its files, main has the
@@ -57,9 +55,9 @@ final class LandReconciler {
       RepositoryPath path = difference.path();
       if (resumePoint.landedPaths().contains(path) && settledPaths.add(path)) {
         TreeValue mainFile = mainFiles.remove(path);
-        if (isSameFile(mainFile, difference.newFile())) {
+        if (blobs.isSameFile(mainFile, difference.newFile())) {
           appliedPaths.add(path);
-        } else if (!isSameFile(mainFile, difference.oldFile())) {
+        } else if (!blobs.isSameFile(mainFile, difference.oldFile())) {
           throw createConflict(commit, path);
         }
       }
@@ -83,11 +81,6 @@ final class LandReconciler {
         .filter(path -> !settledPaths.contains(path))
         .distinct()
         .toList();
-  }
-
-  private boolean isSameFile(@Nullable TreeValue mainFile, @Nullable GitFile gitFile)
-      throws IOException {
-    return Objects.equals(mainFile, gitFile == null ? null : blobs.importFile(gitFile).value());
   }
 
   private PitonException createConflict(GitCommit commit, RepositoryPath path) throws IOException {

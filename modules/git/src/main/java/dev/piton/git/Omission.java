@@ -10,7 +10,10 @@ public enum Omission {
   LFS_POINTERS("contents of Git LFS files (the pointer is imported)"),
   SUBMODULES("contents of submodules (the commit id is imported)"),
   ATTRIBUTE_FILES(".gitattributes files whose eol, text, filter or export rules are not applied"),
-  ESCAPED_PATHS("paths whose original name is illegal (an escaped name is imported)");
+  ESCAPED_PATHS("paths whose original name is illegal (an escaped name is imported)"),
+  EMPTY_DIRECTORIES("empty directories"),
+  MALFORMED_ENTRIES("legacy modes and repeated entries of trees (a regular entry is imported)"),
+  COMMIT_HEADERS("commits with an unknown header, or with a malformed author or committer");
 
   private final String description;
 

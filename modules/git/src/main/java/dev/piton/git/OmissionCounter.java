@@ -47,6 +47,7 @@ final class OmissionCounter {
   void countCommit(GitCommit commit) {
     addCount(Omission.MERGES, commit.parents().size() > 1 ? 1 : 0);
     addCount(Omission.SIGNATURES, commit.isSigned() ? 1 : 0);
+    addCount(Omission.COMMIT_HEADERS, commit.hasLostHeader() ? 1 : 0);
   }
 
   void countFile(RepositoryPath path, GitFile file, boolean isLfsPointer) throws IOException {
@@ -69,7 +70,7 @@ final class OmissionCounter {
     return new EnumMap<>(counts);
   }
 
-  private synchronized void addPath(Omission omission, RepositoryPath path) {
+  synchronized void addPath(Omission omission, RepositoryPath path) {
     addCount(omission, countedPaths.add(Map.entry(omission, path)) ? 1 : 0);
   }
 

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * machine. Immutable.
  *
  * @param lastCommit the newest imported commit; null if there is none
+ * @param lastImportedSequence the changeset of {@code lastCommit}; 0 if there is none
+ * @param replacementsDigest of the replace refs with which it was imported; null if not recorded
  * @param firstLandedSequence the oldest changeset that did not come from Git; null if there is none
  * @param landedPaths the files that such changesets touched, the only ones at which main can differ
  *     from {@code lastCommit}
@@ -30,16 +32,22 @@ import org.jspecify.annotations.Nullable;
 record ResumePoint(
     Tip tip,
     @Nullable GitCommitId lastCommit,
+    long lastImportedSequence,
+    @Nullable String replacementsDigest,
     @Nullable Long firstLandedSequence,
     NavigableSet<RepositoryPath> landedPaths) {
   /** Carries firstLandedSequence forward, so a main that only imports is never scanned. */
   private static final String FIRST_LANDED_EXTENSION = "git.first_landed";
 
+  static final String REPLACEMENTS_EXTENSION = "git.replace";
+
   private static final int MAX_PAGE_SIZE = 1000;
   private static final int MAX_FETCHED_PATH_COUNT = 1000;
 
-  static ResumePoint read(Repository repository, Tip tip) {
+  static ResumePoint read(Repository repository, Tip tip) throws IOException {
     GitCommitId lastCommit = null;
+    long lastImportedSequence = 0;
+    String replacementsDigest = null;
     Long firstLandedSequence = null;
     NavigableSet<RepositoryPath> landedPaths = new TreeSet<>();
     long oldestSequence = 1;
@@ -54,18 +62,24 @@ record ResumePoint(
         Description description = changeset.description();
         if (description.gitCommit() == null) {
           firstLandedSequence = changeset.getLandedSequence();
-          changeset
-              .files()
-              .iterateFiles(repository::readObject)
+          Changesets.iterateFiles(repository, changeset.files())
               .forEachRemaining(file -> landedPaths.add(file.path()));
         } else if (lastCommit == null) {
           lastCommit = description.gitCommit();
+          lastImportedSequence = changeset.getLandedSequence();
+          replacementsDigest = description.extensions().get(REPLACEMENTS_EXTENSION);
           String firstLanded = description.extensions().get(FIRST_LANDED_EXTENSION);
           oldestSequence = firstLanded == null ? sequence + 1 : Long.parseLong(firstLanded);
         }
       }
     }
-    return new ResumePoint(tip, lastCommit, firstLandedSequence, landedPaths);
+    return new ResumePoint(
+        tip,
+        lastCommit,
+        lastImportedSequence,
+        replacementsDigest,
+        firstLandedSequence,
+        landedPaths);
   }
 
   /** Returns the extensions of the changesets that are imported from here on. */

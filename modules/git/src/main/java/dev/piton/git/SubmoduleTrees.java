@@ -24,8 +24,7 @@ final class SubmoduleTrees {
     if (commits.isEmpty()) {
       return;
     }
-    stream.writeText("commit refs/heads/main\ncommitter Piton <> 0 +0000\n");
-    stream.writeData("Submodule commits of an export\n");
+    stream.startUnreachableCommit("Submodule commits of an export\n");
     for (GitCommitId commit : commits) {
       String hex = commit.hex();
       // Git searches a directory linearly.
@@ -33,7 +32,7 @@ final class SubmoduleTrees {
           "M 160000 %s %s/%s/%s\n"
               .formatted(hex, hex.substring(0, 2), hex.substring(2), ENTRY_NAME));
     }
-    stream.writeText("\nreset refs/heads/main\n\n");
+    stream.finishUnreachableCommit();
   }
 
   /** {@code commit} was declared, and {@code quotedPath} is in double quotes. */

@@ -3,7 +3,10 @@ package dev.piton.git;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.piton.api.Blobs;
+import dev.piton.api.Repository;
+import dev.piton.api.Revision;
 import dev.piton.model.Changeset;
+import dev.piton.model.GitCommitId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,8 +37,12 @@ abstract class GitFixture {
   }
 
   ImportProgress importMain() throws Exception {
+    return importMain(repository);
+  }
+
+  ImportProgress importMain(Repository target) throws Exception {
     return GitImporter.importBranch(
-        git.directory(), "main", repository, InMemoryRepository.ADMIN, _ -> {});
+        git.directory(), "main", target, InMemoryRepository.ADMIN, _ -> {});
   }
 
   TestGitRepository exportMain() throws Exception {
@@ -44,6 +52,18 @@ abstract class GitFixture {
         TestGitRepository.create(Files.createTempDirectory(directory, "exported"));
     exported.loadStream(stream.toString(ISO_8859_1));
     return exported;
+  }
+
+  static String exportAfter(Repository repository, String after, @Nullable String parent)
+      throws Exception {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    GitExporter.exportAfter(
+        repository,
+        Revision.parse(after),
+        parent == null ? null : new GitCommitId(parent),
+        stream,
+        (_, _) -> {});
+    return stream.toString(ISO_8859_1);
   }
 
   Changeset readTip() {

@@ -3,17 +3,13 @@ package dev.piton.git;
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.git.TestGitRepository.formatFile;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Change;
 import dev.piton.api.LandRequest;
-import dev.piton.api.Revision;
 import dev.piton.api.Tip;
-import dev.piton.model.GitCommitId;
 import dev.piton.testing.InMemoryRepository;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -139,13 +135,6 @@ class MirrorTest extends GitFixture {
   }
 
   private String exportAfter(String after, @Nullable String parent) throws Exception {
-    ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    GitExporter.exportAfter(
-        repository,
-        Revision.parse(after),
-        parent == null ? null : new GitCommitId(parent),
-        stream,
-        (_, _) -> {});
-    return stream.toString(ISO_8859_1);
+    return exportAfter(repository, after, parent);
   }
 }

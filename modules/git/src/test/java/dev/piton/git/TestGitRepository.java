@@ -43,6 +43,21 @@ record TestGitRepository(Path directory) {
     loadStream(stream.toString());
   }
 
+  /** Writes an object that Git may consider malformed, and returns its id. */
+  String writeObject(String type, String content) throws Exception {
+    return runGitWithInput(content, "hash-object", "--literally", "-t", type, "-w", "--stdin");
+  }
+
+  /** Appends a commit whose {@code text} follows its tree and parent headers. */
+  void addRawCommit(String tree, String text) throws Exception {
+    String parent = runGit("for-each-ref", "--format=parent %(objectname)", "refs/heads/main");
+    runGit(
+        "update-ref",
+        "refs/heads/main",
+        writeObject(
+            "commit", "tree " + tree + "\n" + (parent.isEmpty() ? "" : parent + "\n") + text));
+  }
+
   void loadStream(String stream) throws Exception {
     runGitWithInput(stream, "fast-import", "--quiet");
   }

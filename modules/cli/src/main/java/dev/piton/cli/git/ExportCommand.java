@@ -51,18 +51,20 @@ public final class ExportCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) throws IOException {
+    if (invocation.getStdout().isTerminal()) {
+      throw new CommandException(
+          ExitCode.USAGE, "the stream is binary; use `piton export | git -C DIR fast-import`");
+    }
+    OutputStream output = invocation.getStdout().getStream();
+    GitExporter.requireDone(output);
     if (after == null
         ? parent != null
         : parent == null && !after.equals(new Revision.Sequence(0))) {
       throw new CommandException(ExitCode.USAGE, "--after and --parent need each other");
     }
-    if (invocation.getStdout().isTerminal()) {
-      throw new CommandException(
-          ExitCode.USAGE, "the stream is binary; use `piton export | git -C DIR fast-import`");
-    }
     try (ProgressReporter reporter = invocation.startProgress()) {
       GitExporter.Listener listener = createListener(invocation, reporter);
-      OutputStream output = invocation.getStdout().getStream();
+
       if (after == null) {
         GitExporter.exportMain(invocation.getRepository(), output, listener);
       } else {

@@ -2,6 +2,7 @@ package dev.piton.query.read;
 
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
+import dev.piton.api.Walker;
 import dev.piton.api.Want;
 import dev.piton.model.StoredObject;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class BoundedFetch implements Consumer<StoredObject> {
     BoundedFetch fetch = new BoundedFetch(minCount, maxBytes);
     try {
       if (!wants.isEmpty()) {
-        repository.fetch(wants, fetch);
+        Walker.fetchInOrder(repository, wants, fetch);
       }
     } catch (BoundReachedException _) {
       // The caller asks for the rest later.

@@ -1,0 +1,195 @@
+package dev.piton.git;
+
+import dev.piton.api.Repository;
+import dev.piton.model.BlobRef;
+import dev.piton.model.Description;
+import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
+import dev.piton.model.FileMode;
+import dev.piton.model.GitCommitId;
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Tree;
+import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeId;
+import dev.piton.model.TreeValue;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.eclipse.jgit.lib.Constants;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the commits of an export, with their files. Not thread-safe. */
+final class CommitWriter {
+  /**
+   * A commit with the tree and the description of a changeset.
+   *
+   * @param carriedFiles the files in which the parent commit may differ from its own changeset
+   * @param files the changeset's files, or null if the parent commit has them
+   */
+  record Commit(
+      Changesets.Header header,
+      String message,
+      List<FileChange> carriedFiles,
+      @Nullable FileList files) {}
+
+  interface FileVisitor {
+    void visitFile(FileChange file) throws IOException;
+  }
+
+  private final Repository repository;
+  private final FastImportStream stream;
+  private final Consumer<RepositoryPath> substitutionListener;
+
+  CommitWriter(
+      Repository repository,
+      FastImportStream stream,
+      Consumer<RepositoryPath> substitutionListener) {
+    this.repository = repository;
+    this.stream = stream;
+    this.substitutionListener = substitutionListener;
+  }
+
+  static boolean isValidSha1(GitCommitId commit) {
+    return commit.hex().length() == Constants.OBJECT_ID_STRING_LENGTH
+        && commit.hex().chars().anyMatch(digit -> digit != '0');
+  }
+
+  /**
+   * Writes {@code commit} to {@code refs/heads/main}.
+   *
+   * @param mark 0 for none
+   * @param parent a Git revision; null to continue the stream's branch
+   */
+  void writeCommit(Commit commit, int mark, @Nullable String parent) throws IOException {
+    Description description = commit.header().changeset().description();
+    Map<String, String> extensions = description.extensions();
+    String author =
+        extensions.getOrDefault(
+            GitIdentity.AUTHOR_EXTENSION,
+            new GitIdentity(description.author(), description.time()).formatHeader());
+    String committer = extensions.getOrDefault(GitIdentity.COMMITTER_EXTENSION, author);
+    stream.writeText("commit refs/heads/main\n" + (mark == 0 ? "" : "mark :" + mark + "\n"));
+    stream.writeText(
+        "author %s\ncommitter %s\n"
+            .formatted(GitIdentity.repairHeader(author), GitIdentity.repairHeader(committer)));
+    CommitEncoding encoding = new CommitEncoding(extensions.get(CommitEncoding.EXTENSION));
+    if (encoding.isDeclaredUtf8()) {
+      stream.writeText("encoding " + encoding.name() + "\n");
+    }
+    // Git's tools end a message at NUL, and its object check rejects one.
+    stream.writeData(commit.message().replace('\0', '\ufffd'));
+    if (parent != null) {
+      stream.writeText("from " + parent + "\n");
+    }
+    visitFiles(commit, this::writeFile);
+    stream.writeText("\n");
+  }
+
+  /** Visits each file that {@code commit} writes or deletes, in order. */
+  void visitFiles(Commit commit, FileVisitor visitor) throws IOException {
+    Deque<RepositoryPath> aliases = new ArrayDeque<>();
+    visitSortedFiles(commit.carriedFiles().iterator(), aliases, visitor);
+    if (commit.files() != null) {
+      visitSortedFiles(Changesets.iterateFiles(repository, commit.files()), aliases, visitor);
+    }
+    visitAliases(commit.header().changeset().root(), aliases, visitor);
+  }
+
+  private static void visitSortedFiles(
+      Iterator<FileChange> files, Deque<RepositoryPath> aliases, FileVisitor visitor)
+      throws IOException {
+    RepositoryPath lastWritten = null;
+    while (files.hasNext()) {
+      FileChange file = files.next();
+      // A file that replaces a directory has already removed what was under it.
+      if (lastWritten == null || !file.path().isBelow(lastWritten)) {
+        ExportedPath path = new ExportedPath(file.path());
+        if (!file.isDeletion() && path.listSpellings().size() > 1) {
+          visitor.visitFile(new FileChange(file.path(), null, null));
+        }
+        visitor.visitFile(file);
+        aliases.addAll(path.listAliases());
+        lastWritten = file.isDeletion() ? null : file.path();
+      }
+    }
+  }
+
+  /**
+   * The files at and under {@code aliases} are written again, since their spelling was replaced.
+   */
+  private void visitAliases(TreeId root, Deque<RepositoryPath> aliases, FileVisitor visitor)
+      throws IOException {
+    Set<RepositoryPath> visitedPaths = new HashSet<>();
+    Set<FileChange> files = new LinkedHashSet<>();
+    while (!aliases.isEmpty()) {
+      RepositoryPath alias = aliases.removeFirst();
+      if (visitedPaths.add(alias)) {
+        TreeDiff.visitDifferences(
+            Changesets.createTreeSource(repository),
+            Tree.EMPTY_ID,
+            root,
+            PathSelection.of(List.of(alias)),
+            null,
+            difference -> {
+              files.add(new FileChange(difference.path(), difference.newValue(), null));
+              aliases.addAll(new ExportedPath(difference.path()).listAliases());
+              return true;
+            });
+      }
+    }
+    // One file's deletion can remove another, so all deletions come first.
+    for (FileChange file : files) {
+      visitor.visitFile(new FileChange(file.path(), null, null));
+    }
+    for (FileChange file : files) {
+      visitor.visitFile(file);
+    }
+  }
+
+  private void writeFile(FileChange change) throws IOException {
+    ExportedPath path = new ExportedPath(change.path());
+    TreeValue value = change.value();
+    if (value == null) {
+      writeDeletions(path.listSpellings());
+      return;
+    }
+    boolean isInvalidSubmodule =
+        value instanceof TreeValue.Submodule(GitCommitId commit) && !isValidSha1(commit);
+    FileMode mode = isInvalidSubmodule ? FileMode.FILE : value.mode();
+    String spelling = path.formatPath(mode);
+    if (isInvalidSubmodule || path.isRenamed(mode)) {
+      substitutionListener.accept(change.path());
+    }
+    String gitMode =
+        mode == FileMode.SYMLINK ? "120000" : mode == FileMode.EXECUTABLE ? "100755" : "100644";
+    switch (value) {
+      case TreeValue.Submodule(GitCommitId commit) when isInvalidSubmodule -> {
+        stream.writeText("M " + gitMode + " inline " + spelling + "\n");
+        stream.writeData("Subproject commit " + commit + "\n");
+      }
+      case TreeValue.Submodule(GitCommitId commit) ->
+          SubmoduleTrees.writeEntry(stream, commit, spelling);
+      case TreeValue.File(FileMode _, BlobRef blob) -> {
+        stream.writeText("M " + gitMode + " inline " + spelling + "\n");
+        stream.writeData(blob);
+      }
+      case TreeValue.Directory _ ->
+          throw new IllegalStateException("a changeset lists the directory " + spelling);
+    }
+  }
+
+  /** Git ignores the deletion of an absent path. */
+  private void writeDeletions(Set<String> spellings) throws IOException {
+    for (String spelling : spellings) {
+      stream.writeText("D " + spelling + "\n");
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.piton.git;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.HistoryQuery;
+import dev.piton.api.Repository;
+import dev.piton.git.TreeComparison.Pair;
+import dev.piton.model.Changeset;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
+
+/**
+ * Checks that the trees which the stores built have the files of their commits, except at landed
+ * paths. An import sends only differences, so one wrong file would stay in every later changeset.
+ */
+record ImportVerifier(
+    GitSource git, Repository repository, BlobImporter blobs, ResumePoint resumePoint) {
+  /**
+   * Checks main's tip against {@code base}, on which the import continues.
+   *
+   * <p>The previous run may have ended before it had checked its last batch, or because of that
+   * check. So this covers as many commits as a batch can have, and everything if that run saw other
+   * replace refs or was of a release that did not check.
+   */
+  void verifyResumption(ObjectId base) throws IOException {
+    Pair verifiedRoot =
+        git.getReplacementsDigest().equals(resumePoint.replacementsDigest())
+            ? findVerifiedRoot()
+            : Pair.EMPTY;
+    verifyRoots(
+        List.of(verifiedRoot, new Pair(git.readTreeId(base), resumePoint.tip().root())),
+        List.of(base));
+  }
+
+  /** Checks {@code commits}, the last of which has just landed as {@code lastSequence}. */
+  void verifyBatch(List<GitCommit> commits, long lastSequence) throws IOException {
+    List<Changesets.Header> headers = readHeaders(lastSequence, commits.size() + 1).reversed();
+    List<ObjectId> parents = commits.getFirst().parents();
+    List<Pair> roots = new ArrayList<>();
+    roots.add(
+        parents.isEmpty()
+            ? Pair.EMPTY
+            : new Pair(git.readTreeId(parents.getFirst()), headers.getFirst().changeset().root()));
+    for (int index = 0; index < commits.size(); index++) {
+      Changeset changeset = headers.get(headers.size() - commits.size() + index).changeset();
+      roots.add(new Pair(commits.get(index).tree(), changeset.root()));
+    }
+    verifyRoots(roots, commits.stream().map(GitCommit::id).toList());
+  }
+
+  /** Returns a root from before the last batch, or the oldest one that a shallow clone has. */
+  private Pair findVerifiedRoot() throws IOException {
+    Pair root = Pair.EMPTY;
+    ObjectId id = ObjectId.fromString(requireNonNull(resumePoint.lastCommit()).hex());
+    int commitCount = 0;
+    long fileCount = 0;
+    for (Changesets.Header header :
+        readHeaders(resumePoint.lastImportedSequence(), GitImporter.MAX_BATCH_COMMIT_COUNT + 1)) {
+
+      Changeset changeset = header.changeset();
+      root = new Pair(git.readTreeId(id), changeset.root());
+      fileCount += changeset.files().getFileCount();
+      if (changeset.description().gitCommit() == null
+          || (++commitCount > 1 && fileCount > GitImporter.MAX_BATCH_FILE_COUNT)) {
+        return root;
+      }
+      if (changeset.getLandedSequence() == 1
+          || !changeset.description().gitCommit().hex().equals(id.name())) {
+        return Pair.EMPTY;
+      }
+      List<ObjectId> parents = git.readParents(id);
+      if (parents.isEmpty()) {
+        return git.isShallow(id) ? root : Pair.EMPTY;
+      }
+      id = parents.getFirst();
+    }
+    return root;
+  }
+
+  /** Returns at most {@code count} changesets, newest first. */
+  private List<Changesets.Header> readHeaders(long lastSequence, int count) throws IOException {
+    HistoryQuery query =
+        new HistoryQuery(List.of(RepositoryPath.ROOT), 0, lastSequence, true, count);
+    return Changesets.readHistory(repository, query);
+  }
+
+  private void verifyRoots(List<Pair> roots, List<ObjectId> commits) throws IOException {
+    TreeComparison.Mismatch mismatch =
+        new TreeComparison(git, repository, blobs, resumePoint.landedPaths()).findMismatch(roots);
+    if (mismatch != null) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          ("main differs from commit %s at paths that no land has touched, including %s; land the"
+                  + " content that the commit has there, or restore the replace refs of the earlier"
+                  + " import, and import again")
+              .formatted(
+                  commits.get(mismatch.index() - 1).name(),
+                  mismatch.paths().stream()
+                      .sorted()
+                      .map(path -> PitonException.quoteValue(path.toString()))
+                      .toList()));
+    }
+  }
+}
