@@ -1,6 +1,7 @@
 package dev.piton.api;
 
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.time.Duration;
@@ -12,7 +13,15 @@ import java.util.function.Consumer;
  * that was acknowledged before it began.
  */
 public interface DraftService {
+  /** The most ids in one {@link #readStatuses}: those of two stacks. */
+  int MAX_STATUS_COUNT = 2 * Limits.MAX_STACK_DRAFT_COUNT;
+
   DraftPage listDrafts(DraftQuery query);
+
+  /**
+   * Returns the status of each of {@code drafts} that is listed, in the order of {@code drafts}.
+   */
+  List<DraftStatus> readStatuses(List<ChangesetId> drafts);
 
   /** NOT_FOUND if the index has not reached the query's {@code afterId}. */
   DraftEvents readEvents(DraftEvents.Query query);

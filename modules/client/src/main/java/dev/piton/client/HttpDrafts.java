@@ -6,16 +6,23 @@ import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftService;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.client.protocol.ContentUploader;
 import dev.piton.client.protocol.Rpc;
 import dev.piton.model.ChangesetId;
+import java.util.List;
 
 /** The draft index over HTTP. Thread-safe. */
 record HttpDrafts(HttpRepository repository) implements DraftService {
   @Override
   public DraftPage listDrafts(DraftQuery query) {
     return repository.callRpc(Rpc.LIST_DRAFTS, null, query);
+  }
+
+  @Override
+  public List<DraftStatus> readStatuses(List<ChangesetId> drafts) {
+    return repository.callRpc(Rpc.READ_DRAFT_STATUSES, null, drafts);
   }
 
   @Override

@@ -7,9 +7,11 @@ import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftService;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Limits;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.DraftUpdater;
 import dev.piton.store.land.DraftWriter;
@@ -19,6 +21,7 @@ import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.VisibleMain;
 import dev.piton.store.storage.DraftSearch;
 import dev.piton.store.storage.Storage;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 
@@ -55,6 +58,15 @@ final class StoreDrafts implements DraftService {
     DraftPage page = new DraftSearch(storage).listDrafts(query);
     visibleMain.awaitStoredStateVisible();
     return page;
+  }
+
+  @Override
+  public List<DraftStatus> readStatuses(List<ChangesetId> drafts) {
+    Limits.checkLimit("drafts count", drafts.size(), MAX_STATUS_COUNT);
+    logClient.awaitReadIndex();
+    List<DraftStatus> statuses = storage.getDrafts().readStatuses(drafts, storage.getObjects());
+    visibleMain.awaitStoredStateVisible();
+    return statuses;
   }
 
   @Override

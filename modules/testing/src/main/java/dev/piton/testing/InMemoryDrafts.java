@@ -12,6 +12,7 @@ import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftService;
 import dev.piton.api.DraftState;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
@@ -57,6 +58,34 @@ final class InMemoryDrafts implements DraftService {
         matches.stream().limit(query.limit()).toList(),
         events.size(),
         matches.size() > query.limit() ? matches.get(query.limit()).changeset() : null);
+  }
+
+  @Override
+  public synchronized List<DraftStatus> readStatuses(List<ChangesetId> drafts) {
+    return drafts.stream().filter(entries::containsKey).map(this::readStatus).toList();
+  }
+
+  private DraftStatus readStatus(ChangesetId draft) {
+    ChangesetId change = getEntry(draft).change();
+    ChangesetId openDraft = null;
+    List<DraftStatus.Landing> landings = new ArrayList<>();
+    for (DraftEntry entry : listChangeEntries(change)) {
+      if (entry.state() == DraftState.OPEN) {
+        openDraft = entry.changeset();
+      } else if (entry.landedAs() != null) {
+        landings.add(
+            new DraftStatus.Landing(
+                entry.changeset(),
+                entry.landedAs(),
+                repository.readChangeset(entry.landedAs()).getLandedSequence()));
+      }
+    }
+    return new DraftStatus(
+        draft, change, getEntry(draft).state(), getEntry(change).subject(), openDraft, landings);
+  }
+
+  private List<DraftEntry> listChangeEntries(ChangesetId change) {
+    return entries.values().stream().filter(entry -> entry.change().equals(change)).toList();
   }
 
   @Override

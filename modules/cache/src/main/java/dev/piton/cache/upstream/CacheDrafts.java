@@ -7,9 +7,11 @@ import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftService;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.RequestContext;
 import dev.piton.model.ChangesetId;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +32,11 @@ public final class CacheDrafts implements DraftService {
   @Override
   public DraftPage listDrafts(DraftQuery query) {
     return beginRequest().listDrafts(query);
+  }
+
+  @Override
+  public List<DraftStatus> readStatuses(List<ChangesetId> drafts) {
+    return beginRequest().readStatuses(drafts);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
+import dev.piton.api.DraftStatus;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
@@ -71,6 +72,33 @@ final class DraftCodecs {
                       input -> new DraftEvents.Event(input.readVarint(), readEntry(input))),
                   decoder.readVarint(),
                   decoder.readBoolean()));
+
+  static final Codec<DraftStatus> STATUS =
+      new Codec<>(
+          (status, encoder) ->
+              encoder
+                  .writeDigest(status.draft().digest())
+                  .writeDigest(status.change().digest())
+                  .writeByte(status.state().getCode())
+                  .writeString(status.owner())
+                  .writeOptional(status.openDraft(), DraftCodecs::writeId)
+                  .writeList(
+                      status.landings(),
+                      (landing, output) ->
+                          output
+                              .writeDigest(landing.draft().digest())
+                              .writeDigest(landing.changeset().digest())
+                              .writeVarint(landing.sequence())),
+          decoder ->
+              new DraftStatus(
+                  decoder.readChangesetId(),
+                  decoder.readChangesetId(),
+                  DraftState.fromCode(decoder.readByte()),
+                  decoder.readString(),
+                  decoder.readOptional(Decoder::readChangesetId),
+                  decoder.readList(input ->
+                      new DraftStatus.Landing(
+                          input.readChangesetId(), input.readChangesetId(), input.readVarint()))));
 
   private DraftCodecs() {}
 

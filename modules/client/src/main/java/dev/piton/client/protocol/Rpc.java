@@ -7,6 +7,7 @@ import dev.piton.api.Change;
 import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
@@ -227,6 +228,14 @@ public record Rpc<Q, A>(
           DraftCodecs.EVENTS,
           (repository, _, query) -> repository.getDrafts().readEvents(query));
 
+  public static final Rpc<List<ChangesetId>, List<DraftStatus>> READ_DRAFT_STATUSES =
+      create(
+          "read-draft-statuses",
+          Kind.QUERY,
+          CHANGESET_ID.toListCodec(),
+          DraftCodecs.STATUS.toListCodec(),
+          (repository, _, drafts) -> repository.getDrafts().readStatuses(drafts));
+
   public static final List<Rpc<?, ?>> ALL =
       List.of(
           READ_MAIN,
@@ -246,6 +255,7 @@ public record Rpc<Q, A>(
           STAGE_DRAFT,
           UPDATE_DRAFTS,
           LIST_DRAFTS,
+          READ_DRAFT_STATUSES,
           READ_DRAFT_EVENTS);
 
   private static <Q, A> Rpc<Q, A> create(

@@ -3,11 +3,14 @@ package dev.piton.store.storage;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftState;
+import dev.piton.api.DraftStatus;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.PitonException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
@@ -128,6 +131,41 @@ public final class DraftIndex {
                 input.readVarint(),
                 DraftState.fromCode(input.readByte()),
                 input.readOptional(Decoder::readChangesetId)));
+  }
+
+  /** Implements {@link DraftService#readStatuses}. */
+  public List<DraftStatus> readStatuses(List<ChangesetId> drafts, ObjectTable objects) {
+    return drafts.stream()
+        .map(this::findRow)
+        .filter(Objects::nonNull)
+        .map(row -> readStatus(row, objects))
+        .toList();
+  }
+
+  private DraftStatus readStatus(Row draft, ObjectTable objects) {
+    ChangesetId openDraft = null;
+    List<DraftStatus.Landing> landings = new ArrayList<>();
+    for (Row row : listChangeRows(draft.change())) {
+      if (row.state() == DraftState.OPEN) {
+        openDraft = row.id();
+      } else if (row.landedAs() != null) {
+        landings.add(
+            new DraftStatus.Landing(
+                row.id(),
+                row.landedAs(),
+                objects.readChangeset(row.landedAs()).getLandedSequence()));
+      }
+    }
+    String owner = objects.readChangeset(draft.change()).description().subject();
+    return new DraftStatus(draft.id(), draft.change(), draft.state(), owner, openDraft, landings);
+  }
+
+  /** Returns the drafts of {@code change}, oldest first. */
+  List<Row> listChangeRows(ChangesetId change) {
+    return RecordStreams.streamRecords(database, Column.DRAFTS, DraftKeys.encodeChangeTerm(change))
+        .map(posting -> readRow(~DraftKeys.decodeNumber(posting.key())))
+        .toList()
+        .reversed();
   }
 
   Row readNewestRow(ChangesetId change) {

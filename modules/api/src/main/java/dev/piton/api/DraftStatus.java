@@ -1,0 +1,28 @@
+package dev.piton.api;
+
+import dev.piton.model.ChangesetId;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A listed draft, and the state of its change.
+ *
+ * @param owner the subject that started the change
+ * @param openDraft the change's open draft, if it has one
+ * @param landings each land of a draft of the change, by ascending sequence
+ */
+public record DraftStatus(
+    ChangesetId draft,
+    ChangesetId change,
+    DraftState state,
+    String owner,
+    @Nullable ChangesetId openDraft,
+    List<Landing> landings) {
+  /** {@code draft} landed as {@code changeset}. */
+  public record Landing(ChangesetId draft, ChangesetId changeset, long sequence) {}
+
+  public DraftStatus {
+    landings = landings.stream().sorted(Comparator.comparingLong(Landing::sequence)).toList();
+  }
+}
