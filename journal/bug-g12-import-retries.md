@@ -10,10 +10,14 @@ The reads of main and of its history were outside `Retries`. So were four reads 
 
 Each request is retried by itself. The copy of a large file continues after the bytes that it has written.
 
+## Failed and rejected attempts
+
+Retrying an export's very first request made it wait two minutes for a dead host, so that the script of G7 timed out, and periodic exports would overlap.
+
 ## Cost
 
 None.
 
 ## Test
 
-`TransferFaultsTest.importRetriesEachRequest` and `exportRetriesEachRequest` fail every request of a run in turn.
+`TransferFaultsTest.importRetriesEachRequest` and `exportRetriesEachRequestAfterTheFirst` fail every request of a run in turn.

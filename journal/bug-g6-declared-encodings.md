@@ -19,5 +19,5 @@ The runtime has one more module. Changesets that were already imported keep thei
 
 ## Test
 
-`CommitHeadersTest.decodesTheDeclaredEncoding` and `stopsAtTextThatItCannotDecode`. `GitCommandsTest` imports ISO-2022-JP with the distribution, since
+`CommitHeadersTest.decodesTheDeclaredEncoding` and `stopsAtTextThatItCannotDecode`. `ImportFailoverTest` imports ISO-2022-JP with the distribution, since
 unit tests run on a full JDK.

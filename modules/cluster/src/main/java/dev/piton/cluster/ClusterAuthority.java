@@ -1,16 +1,23 @@
 package dev.piton.cluster;
 
 import dev.piton.config.ConfigException;
+import dev.piton.config.NodeConfig.KeyFiles;
+import dev.piton.config.Role;
 import dev.piton.config.TomlTable;
 import dev.piton.config.Values;
 import dev.piton.io.AtomicFiles;
+import dev.piton.io.FileOperations;
 import dev.piton.security.CertificateAuthority;
+import dev.piton.security.NodeIdentity;
 import dev.piton.security.TokenIssuer;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
@@ -59,6 +66,7 @@ public final class ClusterAuthority {
     CertificateAuthority.create(staging.resolve(RAFT_AUTHORITY_NAME), "Piton Raft " + epoch);
     TokenIssuer.create().write(staging.resolve(SIGNING_KEYS_NAME));
     Files.move(staging, getDirectory(clusterDirectory), StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.createDirectory(clusterDirectory);
     return new ClusterAuthority(clusterDirectory);
   }
 
@@ -68,7 +76,7 @@ public final class ClusterAuthority {
   }
 
   public TokenIssuer readTokenIssuer() {
-    return TokenIssuer.read(directory.resolve(SIGNING_KEYS_NAME));
+    return TokenIssuer.read(directory.resolve(SIGNING_KEYS_NAME)).withEpoch(readEpoch());
   }
 
   /** Changes the signing keys, and rewrites the public key set of every node directory. */
@@ -88,6 +96,24 @@ public final class ClusterAuthority {
       issuer.write(directory.resolve(SIGNING_KEYS_NAME));
       return issuer;
     }
+  }
+
+  /** Writes the PEM certificate again if it is absent or damaged. */
+  void repairCaCertificate() throws IOException {
+    NodeProvisioner.writeIfChanged(getCaCertificate(), readNodeAuthority().formatCertificatePem());
+  }
+
+  /** Writes a short-lived node certificate, which permits reads whatever token keys a node has. */
+  KeyFiles issueProbeKeys(Path outputDirectory) throws IOException {
+    KeyFiles keys = new NodeDirectory(outputDirectory).getKeyFiles();
+    CertificateAuthority authority = readNodeAuthority();
+    Files.writeString(keys.caCertificate(), authority.formatCertificatePem());
+    authority.issueKeyStore(
+        keys.keyStore(),
+        new NodeIdentity("cluster-status", Role.HOST),
+        List.of("cluster-status.invalid"),
+        Instant.now().plus(Duration.ofHours(1)));
+    return keys;
   }
 
   String readEpoch() {

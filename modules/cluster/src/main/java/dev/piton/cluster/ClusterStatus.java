@@ -1,10 +1,10 @@
 package dev.piton.cluster;
 
-import dev.piton.api.Scope;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.Role;
+import dev.piton.io.FileOperations;
 import dev.piton.security.KeyStores;
 import dev.piton.security.TlsContexts;
 import java.io.IOException;
@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -35,8 +36,8 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
   /**
    * One node's state.
    *
-   * @param state {@code ready}, {@code not-ready}, {@code unresponsive}, {@code paused} or {@code
-   *     stopped}
+   * @param state {@code ready}, {@code not-ready}, {@code unresponsive}, {@code unknown}, {@code
+   *     paused} or {@code stopped}
    * @param sequence the newest that the node knows; null if it did not respond
    */
   public record NodeStatus(
@@ -56,14 +57,16 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       return LocalCluster.open(directory).readStatus();
     }
     ClusterAuthority authority = ClusterAuthority.open(directory);
-    String token =
-        authority
-            .readTokenIssuer()
-            .issueToken("cluster-status", Scope.READ, Instant.now().plus(Duration.ofHours(1)));
-    SSLSocketFactory sockets =
-        TlsContexts.createClientContext(authority.getCaCertificate()).getSocketFactory();
-    return probeNodes(
-        Inventory.read(directory).nodes(), node -> probeDeployedNode(node, token, sockets));
+    String epoch = authority.readEpoch();
+    Path keyDirectory = Files.createTempDirectory("piton-status");
+    try {
+      SSLSocketFactory sockets =
+          TlsContexts.createNodeContext(authority.issueProbeKeys(keyDirectory)).getSocketFactory();
+      return probeNodes(
+          Inventory.read(directory).nodes(), node -> probeDeployedNode(node, epoch, sockets));
+    } finally {
+      FileOperations.deleteRecursively(keyDirectory);
+    }
   }
 
   static ClusterStatus read(ClusterFile cluster) {
@@ -71,41 +74,54 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
   }
 
   /** Probes all nodes concurrently, so unresponsive nodes cost one timeout in all. */
-  private static <T> ClusterStatus probeNodes(List<T> targets, Function<T, NodeStatus> probe) {
-    List<NodeStatus> nodes;
+  private static <T> ClusterStatus probeNodes(List<T> targets, Function<T, Observation> probe) {
+    List<Observation> observations;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<CompletableFuture<NodeStatus>> probes =
+      List<CompletableFuture<Observation>> probes =
           targets.stream()
               .map(target -> CompletableFuture.supplyAsync(() -> probe.apply(target), executor))
               .toList();
-      nodes = probes.stream().map(CompletableFuture::join).toList();
+      observations = probes.stream().map(CompletableFuture::join).toList();
     }
+    List<NodeStatus> nodes = observations.stream().map(Observation::toStatus).toList();
     if (nodes.stream().allMatch(node -> node.state().equals("stopped"))) {
       return new ClusterStatus(nodes, List.of("every node is stopped; run `piton cluster up`"));
     }
-    List<String> problems = new ArrayList<>();
-    if (nodes.stream().noneMatch(NodeStatus::leader)) {
-      problems.add(describeMissingLeader(nodes));
-    }
+    List<String> problems =
+        listStoreProblems(
+            observations.stream()
+                .filter(node -> node.entry.role().equals(Role.STORE.getWireName()))
+                .toList());
     for (NodeStatus node : nodes) {
       node.problems().forEach(problem -> problems.add(node.name() + ": " + problem));
     }
     return new ClusterStatus(nodes, problems);
   }
 
-  private static String describeMissingLeader(List<NodeStatus> nodes) {
-    List<NodeStatus> stores =
-        nodes.stream().filter(node -> node.role().equals(Role.STORE.getWireName())).toList();
-    return "no leader, so lands and reads of main fail: %d of %d stores respond, and a quorum is %d"
-        .formatted(
-            stores.stream().filter(store -> store.sequence() != null).count(),
-            stores.size(),
-            stores.size() / 2 + 1);
+  private static List<String> listStoreProblems(List<Observation> stores) {
+    List<String> names = stores.stream().map(store -> store.entry.name()).toList();
+    List<JsonNode> statuses =
+        stores.stream().flatMap(store -> Stream.ofNullable(store.status)).toList();
+    List<String> problems = new ArrayList<>();
+    // A store that rejected the probe may be the leader.
+    if (stores.stream().noneMatch(store -> store.isLeader || store.state.equals("unknown"))) {
+      problems.add(
+          "no leader, so lands and reads of main fail: %d of %d stores respond, and a quorum is %d"
+              .formatted(
+                  statuses.size(),
+                  stores.size(),
+                  MembershipProblems.findVoters(names, statuses).size() / 2 + 1));
+    }
+    problems.addAll(MembershipProblems.listProblems(names, statuses));
+    return problems;
   }
 
-  private static NodeStatus probeLocalNode(LocalNode node, String token) {
+  private static Observation probeLocalNode(LocalNode node, String token) {
     ProcessState processState = node.readProcessState();
-    Observation observation = new Observation();
+    Observation observation =
+        new Observation(
+            new Inventory.Entry(node.name(), node.role().getWireName(), node.region(), node.url()),
+            processState == ProcessState.STOPPED ? null : node.pid());
     observation.state = processState.name().toLowerCase(Locale.ROOT);
     switch (processState) {
       case STOPPED -> observation.problems.add("stopped; see " + node.logFile());
@@ -114,16 +130,21 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       case RUNNING -> observation.probeNode(node.url(), token, null, node.logFile().toString());
     }
     observation.problems.addAll(findFileProblems(node));
-    return observation.toStatus(
-        new Inventory.Entry(node.name(), node.role().getWireName(), node.region(), node.url()),
-        processState == ProcessState.STOPPED ? null : node.pid());
+    return observation;
   }
 
-  private static NodeStatus probeDeployedNode(
-      Inventory.Entry node, String token, SSLSocketFactory sockets) {
-    Observation observation = new Observation();
-    observation.probeNode(node.url(), token, sockets, "its log");
-    return observation.toStatus(node, null);
+  private static Observation probeDeployedNode(
+      Inventory.Entry node, String epoch, SSLSocketFactory sockets) {
+    Observation observation = new Observation(node, null);
+    observation.probeNode(node.url(), null, sockets, "its log");
+    String actualEpoch =
+        observation.status == null ? epoch : observation.status.path("epoch").asString();
+    if (!actualEpoch.equals(epoch)) {
+      observation.problems.add(
+          "runs with epoch=%s, but the deployment has epoch=%s; copy its directory"
+              .formatted(actualEpoch, epoch));
+    }
+    return observation;
   }
 
   private static List<String> findFileProblems(LocalNode node) {
@@ -147,21 +168,30 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
 
   /** What is known of one node so far. */
   private static final class Observation {
+    private final Inventory.Entry entry;
+    private final @Nullable Long pid;
     private final List<String> problems = new ArrayList<>();
     private String state = "unresponsive";
     private boolean isLeader;
     private @Nullable Long sequence;
+    private @Nullable JsonNode status;
 
-    void probeNode(URI url, String token, @Nullable SSLSocketFactory sockets, String logName) {
+    Observation(Inventory.Entry entry, @Nullable Long pid) {
+      this.entry = entry;
+      this.pid = pid;
+    }
+
+    void probeNode(
+        URI url, @Nullable String token, @Nullable SSLSocketFactory sockets, String logName) {
       NodeProbe.StatusResponse response;
       try {
         response = NodeProbe.readStatus(url, token, sockets);
       } catch (IOException e) {
-        state = "unresponsive";
+        state = e instanceof NodeProbe.RejectedException ? "unknown" : "unresponsive";
         problems.add("GET /v1/status failed: " + e.getMessage());
         return;
       }
-      JsonNode status = response.status();
+      status = response.status();
       isLeader = status.path("leader").asBoolean(false);
       sequence = status.path("sequence").asLong(0);
       state = status.path("ready").asBoolean(false) ? "ready" : "not-ready";
@@ -188,14 +218,14 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       }
     }
 
-    NodeStatus toStatus(Inventory.Entry node, @Nullable Long pid) {
+    NodeStatus toStatus() {
       return new NodeStatus(
-          node.name(),
-          node.role(),
-          node.region(),
+          entry.name(),
+          entry.role(),
+          entry.region(),
           state,
           pid,
-          node.url().toString(),
+          entry.url().toString(),
           isLeader,
           sequence,
           problems);

@@ -13,8 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The result of turning a topology file into one directory per node.
@@ -39,7 +39,7 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
     }
   }
 
-  /** The files of one node that a run wrote, by name. */
+  /** The files of one node that have changed since the last complete report, by name. */
   public record NodeUpdate(
       String name, String role, int region, String address, Action action, List<String> files) {}
 
@@ -47,8 +47,14 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
    * Writes {@code outputDirectory}, or updates it under the same epoch and authorities.
    *
    * @param renewCertificates whether to reissue certificates that are not yet near their expiry
+   * @param reporter shows the result to the operator. Unless it returns, the next run reports the
+   *     same changes
    */
-  public static Deployment write(Path topologyFile, Path outputDirectory, boolean renewCertificates)
+  public static Deployment write(
+      Path topologyFile,
+      Path outputDirectory,
+      boolean renewCertificates,
+      Consumer<Deployment> reporter)
       throws IOException {
     TopologyFile file = TopologyFile.read(topologyFile);
     if (LocalCluster.exists(outputDirectory)) {
@@ -60,13 +66,25 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
           renewCertificates
               ? NodeProvisioner.CERTIFICATE_VALIDITY.multipliedBy(2)
               : NodeProvisioner.DEFAULT_RENEWAL_WINDOW;
-      NodeProvisioner provisioner = new NodeProvisioner(loadAuthority(directory), renewalWindow);
+      ClusterAuthority authority = loadAuthority(directory);
+      authority.repairCaCertificate();
+      NodeProvisioner provisioner = new NodeProvisioner(authority, renewalWindow);
+      DeploymentBaseline baseline = DeploymentBaseline.loadOrCreate(directory);
       List<NodeUpdate> updates = new ArrayList<>();
       for (NodeSpec node : file.topology().nodes()) {
-        updates.add(writeNode(file, node, NodeDirectory.of(directory, node.name()), provisioner));
+        updates.add(
+            writeNode(
+                file,
+                node,
+                NodeDirectory.of(directory, node.name()),
+                provisioner,
+                baseline.getFiles(node.name())));
       }
       Inventory.of(file.topology()).write(directory);
-      return new Deployment(updates, findRemovedNodes(directory, file.topology()));
+      Deployment deployment = new Deployment(updates, findRemovedNodes(directory, file.topology()));
+      reporter.accept(deployment);
+      DeploymentBaseline.deleteFile(directory);
+      return deployment;
     }
   }
 
@@ -83,14 +101,22 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
   }
 
   private static NodeUpdate writeNode(
-      TopologyFile file, NodeSpec node, NodeDirectory directory, NodeProvisioner provisioner)
+      TopologyFile file,
+      NodeSpec node,
+      NodeDirectory directory,
+      NodeProvisioner provisioner,
+      DeploymentBaseline.NodeFiles oldFiles)
       throws IOException {
-    Path unitFile = directory.path().resolve(SystemdUnit.getFileName(node));
-    boolean isNew = !Files.exists(unitFile);
-    NodeConfig oldConfig = findConfig(directory);
+    String unitName = SystemdUnit.getFileName(node);
+    boolean isNew = !oldFiles.digests().containsKey(unitName);
+    provisioner.writeNode(file.topology(), node, directory);
+    NodeProvisioner.writeIfChanged(
+        directory.path().resolve(unitName), SystemdUnit.format(file, node));
+    NodeConfig oldConfig = oldFiles.parseConfig(directory);
     List<Path> writtenFiles =
-        new ArrayList<>(provisioner.writeNode(file.topology(), node, directory));
-    writtenFiles.addAll(NodeProvisioner.writeIfChanged(unitFile, SystemdUnit.format(file, node)));
+        DeploymentBaseline.NodeFiles.read(directory).listChangedFiles(oldFiles).stream()
+            .map(directory.path()::resolve)
+            .toList();
     Set<Path> reloadedFiles =
         new HashSet<>(
             List.of(
@@ -116,14 +142,6 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
         node.address(),
         action,
         writtenFiles.stream().map(path -> path.getFileName().toString()).toList());
-  }
-
-  private static @Nullable NodeConfig findConfig(NodeDirectory directory) {
-    try {
-      return NodeConfigFile.read(directory.getConfigFile());
-    } catch (ConfigException absentOrDamaged) {
-      return null;
-    }
   }
 
   private static List<String> findRemovedNodes(Path directory, Topology topology)

@@ -9,9 +9,12 @@ import dev.piton.config.NodeConfig.KeyFiles;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.config.NodeConfigWriter;
 import dev.piton.config.Role;
+import dev.piton.io.AtomicFiles;
+import dev.piton.io.FileOperations;
 import dev.piton.security.NodeIdentity;
 import dev.piton.security.TokenIssuer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster whose nodes are detached processes on this machine's loopback interface.
@@ -29,6 +33,9 @@ import java.util.function.UnaryOperator;
 public final class LocalCluster {
   /** The subject of the token in {@code cluster.json}. */
   private static final String ADMIN_SUBJECT = "admin";
+
+  /** Exists while an empty cluster is being created. */
+  private static final String CREATION_MARKER_NAME = ".creating";
 
   private static final Duration TOKEN_VALIDITY = Duration.ofDays(365);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
@@ -51,14 +58,21 @@ public final class LocalCluster {
 
   /** Writes keys, configuration and {@code cluster.json} under a new epoch, and starts nothing. */
   public static LocalCluster create(Path directory, ClusterShape shape) throws IOException {
-    return create(directory, shape, _ -> {});
+    return createFiles(directory, shape, null);
   }
 
   /** Writes {@code cluster.json} last, so a cluster with an uninitialized store cannot start. */
   public static LocalCluster create(
       Path directory, ClusterShape shape, StoreInitializer initializer) throws IOException {
+    return createFiles(directory, shape, initializer);
+  }
+
+  private static LocalCluster createFiles(
+      Path directory, ClusterShape shape, @Nullable StoreInitializer initializer)
+      throws IOException {
     Path realDirectory = Files.createDirectories(directory).toRealPath();
     try (DirectoryLock _ = DirectoryLock.acquire(realDirectory)) {
+      deleteInterruptedCreation(realDirectory);
       for (Path path :
           List.of(
               ClusterFile.getPath(realDirectory),
@@ -69,6 +83,10 @@ public final class LocalCluster {
           throw new ConfigException(path, "already exists; a new cluster needs a new directory");
         }
       }
+      if (initializer == null) {
+        // After an interrupted restore, an empty cluster would be mistaken for the restored one.
+        AtomicFiles.writeText(realDirectory.resolve(CREATION_MARKER_NAME), "", AtomicFiles.PUBLIC);
+      }
       ClusterAuthority authority = ClusterAuthority.create(realDirectory);
       Topology topology = LocalTopology.create(realDirectory, shape, authority.readEpoch());
       NodeProvisioner provisioner =
@@ -78,15 +96,31 @@ public final class LocalCluster {
         NodeDirectory nodeDirectory = NodeDirectory.of(realDirectory, node.name());
         provisioner.writeNode(topology, node, nodeDirectory);
         Files.createDirectories(node.dataDirectory());
-        if (node.role() == Role.STORE) {
+        if (node.role() == Role.STORE && initializer != null) {
           initializer.initializeStore(NodeConfigFile.read(nodeDirectory.getConfigFile()));
         }
         nodes.add(describeNode(node, nodeDirectory, realDirectory));
       }
       new ClusterFile(issueAdminToken(authority.readTokenIssuer()), shape, nodes)
           .write(realDirectory);
+      Files.deleteIfExists(realDirectory.resolve(CREATION_MARKER_NAME));
     }
     return new LocalCluster(realDirectory);
+  }
+
+  private static void deleteInterruptedCreation(Path directory) throws IOException {
+    if (exists(directory) || !Files.exists(directory.resolve(CREATION_MARKER_NAME))) {
+      return;
+    }
+    Path dataDirectory = LocalTopology.getDataDirectory(directory, "");
+    if (Files.exists(dataDirectory)) {
+      for (Path nodeData : FileOperations.listDirectory(dataDirectory)) {
+        Files.delete(nodeData); // Fails if a node has run after all.
+      }
+      Files.delete(dataDirectory);
+    }
+    FileOperations.deleteRecursively(NodeDirectory.getParentDirectory(directory));
+    FileOperations.deleteRecursively(ClusterAuthority.getDirectory(directory));
   }
 
   public static LocalCluster open(Path directory) throws IOException {
@@ -256,9 +290,13 @@ public final class LocalCluster {
     if (node.socket() != null && !node.socket().startsWith(directory)) {
       RuntimeDirectory.createIfAbsent();
     }
-    LocalNode started = node.withProcess(launcher.launchNode(node, directory));
-    onLaunch.accept(started);
-    ClusterFile.read(directory).withNode(started).write(directory);
+    Process process = launcher.launchNode(node, directory);
+    try (OutputStream permission = process.getOutputStream()) {
+      LocalNode started = node.withProcess(process.pid());
+      onLaunch.accept(started);
+      ClusterFile.read(directory).withNode(started).write(directory);
+      permission.write('\n');
+    }
   }
 
   private NodeProvisioner createProvisioner() {

@@ -1,6 +1,5 @@
 package dev.piton.cluster;
 
-import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -25,20 +24,25 @@ public record NodeLauncher(Path executable, Map<String, String> environment) {
     return new NodeLauncher(executable, System.getenv());
   }
 
-  /** Returns the pid, which is the JVM's: setsid and the launcher both exec without a fork. */
-  long launchNode(LocalNode node, Path workingDirectory) throws IOException {
+  /**
+   * Returns a process that becomes the node once it has read a line, and exits if its input ends
+   * first. So no node runs whose pid was not recorded. Each step execs, so the pid is the JVM's.
+   */
+  Process launchNode(LocalNode node, Path workingDirectory) throws IOException {
     Files.createDirectories(node.dataDirectory());
     Files.createDirectories(node.logFile().resolveSibling("."));
     // A session of its own shields the node from signals sent to the caller's process group.
     ProcessBuilder builder =
         new ProcessBuilder(
                 "setsid",
+                "/bin/sh",
+                "-c",
+                "read -r line && exec \"$0\" \"$@\" </dev/null",
                 executable.toAbsolutePath().toString(),
                 "serve",
                 "--config",
                 node.configFile().toString())
             .directory(workingDirectory.toFile())
-            .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(node.logFile().toFile()))
             .redirectErrorStream(true);
     Map<String, String> nodeEnvironment = builder.environment();
@@ -49,7 +53,7 @@ public record NodeLauncher(Path executable, Map<String, String> environment) {
         JAVA_OPTIONS,
         (formatHeapOption(node.heapBytes()) + " " + environment.getOrDefault(JAVA_OPTIONS, ""))
             .strip());
-    return builder.start().pid();
+    return builder.start();
   }
 
   static String formatHeapOption(long heapBytes) {

@@ -1,5 +1,8 @@
 package dev.piton.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -9,6 +12,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -18,6 +22,17 @@ import tools.jackson.databind.json.JsonMapper;
 /** Single requests to one node, without retries or failover. */
 final class NodeProbe {
   private static final int TIMEOUT_MILLIS = (int) Duration.ofSeconds(3).toMillis();
+
+  private static final int MAX_ERROR_BYTES = 500;
+
+  /** The node runs, but its state is unknown. */
+  static final class RejectedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RejectedException(String message) {
+      super(message);
+    }
+  }
 
   private NodeProbe() {}
 
@@ -40,12 +55,15 @@ final class NodeProbe {
   record StatusResponse(JsonNode status, @Nullable Instant certificateExpiry) {}
 
   /**
+   * @param token null if {@code sockets} has a node certificate
    * @param sockets null for plain HTTP
    */
-  static StatusResponse readStatus(URI url, String token, @Nullable SSLSocketFactory sockets)
-      throws IOException {
+  static StatusResponse readStatus(
+      URI url, @Nullable String token, @Nullable SSLSocketFactory sockets) throws IOException {
     HttpURLConnection connection = openConnection(url.resolve("/v1/status"));
-    connection.setRequestProperty("Authorization", "Bearer " + token);
+    if (token != null) {
+      connection.setRequestProperty("Authorization", "Bearer " + token);
+    }
     try {
       Instant expiry = null;
       if (connection instanceof HttpsURLConnection https) {
@@ -53,9 +71,26 @@ final class NodeProbe {
         https.connect();
         expiry = ((X509Certificate) https.getServerCertificates()[0]).getNotAfter().toInstant();
       }
+      if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+        try (InputStream body =
+            requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream())) {
+          throw new RejectedException(
+              "status="
+                  + connection.getResponseCode()
+                  + " "
+                  + new String(body.readNBytes(MAX_ERROR_BYTES), UTF_8).strip());
+        }
+      }
       try (InputStream body = connection.getInputStream()) {
         return new StatusResponse(JsonMapper.shared().readTree(body), expiry);
       }
+    } catch (SSLHandshakeException e) {
+      if (e.getCause() instanceof IOException) {
+        throw e;
+      }
+      throw new RejectedException(
+          "the TLS handshake failed, as with an expired certificate or one of another deployment: "
+              + e.getMessage());
     } catch (JacksonException e) {
       throw new IOException("the response is not JSON", e);
     } finally {

@@ -13,16 +13,16 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Brings node directories up to date, for local clusters and deployments alike. A file that is
- * already right is not touched. Each method returns the files that it wrote. Immutable.
+ * already right is not touched. Immutable.
  */
 final class NodeProvisioner {
   static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(365);
@@ -43,56 +43,49 @@ final class NodeProvisioner {
     this.renewalWindow = renewalWindow;
   }
 
-  List<Path> writeNode(Topology topology, NodeSpec node, NodeDirectory directory)
-      throws IOException {
+  void writeNode(Topology topology, NodeSpec node, NodeDirectory directory) throws IOException {
     NodeIdentity identity = new NodeIdentity(node.name(), node.role());
-    List<Path> writtenFiles = new ArrayList<>(writeKeys(identity, node.address(), directory));
+    writeKeys(identity, node.address(), directory);
     NodeConfig config = topology.createConfig(node, epoch, directory);
     Path configFile = directory.getConfigFile();
-    writtenFiles.addAll(writeIfChanged(configFile, NodeConfigWriter.format(config, configFile)));
-    return writtenFiles;
+    writeIfChanged(configFile, NodeConfigWriter.format(config, configFile));
   }
 
-  List<Path> writeKeys(NodeIdentity identity, String address, NodeDirectory directory)
+  void writeKeys(NodeIdentity identity, String address, NodeDirectory directory)
       throws IOException {
     Files.createDirectories(directory.path());
     KeyFiles keys = directory.getKeyFiles();
-    List<Path> writtenFiles = new ArrayList<>();
-    writtenFiles.addAll(writeIfChanged(keys.caCertificate(), nodeAuthority.formatCertificatePem()));
-    writtenFiles.addAll(writeIfChanged(keys.tokenKeys(), tokenKeys));
-    writtenFiles.addAll(issueIfNeeded(nodeAuthority, keys.keyStore(), identity, address));
+
+    writeIfChanged(keys.caCertificate(), nodeAuthority.formatCertificatePem());
+    writeIfChanged(keys.tokenKeys(), tokenKeys);
+    issueIfNeeded(nodeAuthority, keys.keyStore(), identity, address);
     if (identity.role() == Role.STORE) {
-      writtenFiles.addAll(
-          issueIfNeeded(raftAuthority, directory.getRaftKeyStore(), identity, address));
-      if (!Files.exists(directory.getRaftTrustStore())) {
+      issueIfNeeded(raftAuthority, directory.getRaftKeyStore(), identity, address);
+      if (!raftAuthority.isOnlyTrustedIn(directory.getRaftTrustStore())) {
         raftAuthority.writeTrustStore(directory.getRaftTrustStore());
-        writtenFiles.add(directory.getRaftTrustStore());
       }
     } else {
       // The name may have belonged to a store, whose Raft key must not reach a cache's machine.
       Files.deleteIfExists(directory.getRaftKeyStore());
     }
-    return writtenFiles;
   }
 
-  static List<Path> writeIfChanged(Path file, String text) throws IOException {
+  static void writeIfChanged(Path file, String text) throws IOException {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     if (Files.exists(file) && Arrays.equals(Files.readAllBytes(file), bytes)) {
-      return List.of();
+      return;
     }
     AtomicFiles.writeBytes(file, bytes, AtomicFiles.PUBLIC);
-    return List.of(file);
   }
 
-  private List<Path> issueIfNeeded(
+  private void issueIfNeeded(
       CertificateAuthority authority, Path keyStore, NodeIdentity identity, String address)
       throws IOException {
     if (isCurrent(authority, keyStore, identity, address)) {
-      return List.of();
+      return;
     }
     authority.issueKeyStore(
         keyStore, identity, List.of(address), Instant.now().plus(CERTIFICATE_VALIDITY));
-    return List.of(keyStore);
   }
 
   private boolean isCurrent(
@@ -101,6 +94,7 @@ final class NodeProvisioner {
     try {
       X509Certificate certificate = KeyStores.readCertificate(keyStore);
       return authority.isIssuedFor(certificate, identity, List.of(address))
+          && !Files.getPosixFilePermissions(keyStore).contains(PosixFilePermission.OTHERS_READ)
           && certificate.getNotAfter().toInstant().isAfter(Instant.now().plus(renewalWindow));
     } catch (ConfigException absentOrDamaged) {
       return false;

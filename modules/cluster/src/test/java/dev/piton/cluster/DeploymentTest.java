@@ -8,6 +8,7 @@ import dev.piton.cluster.Deployment.NodeUpdate;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.NodeConfigFile;
 import dev.piton.io.AtomicFiles;
+import dev.piton.security.CertificateAuthority;
 import dev.piton.security.KeyStores;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,7 +39,8 @@ class DeploymentTest {
 
   @Test
   void deploysTheExampleTopology() throws IOException {
-    Deployment.write(Path.of("../../examples/topology.toml"), directory.resolve("output"), false);
+    Deployment.write(
+        Path.of("../../examples/topology.toml"), directory.resolve("output"), false, _ -> {});
     assertThat(readConfig("store-4").getRaft().stores()).hasSize(5);
     assertThat(readConfig("host-3").getCacheDiskBytes()).isEqualTo(20L << 30);
   }
@@ -124,6 +126,48 @@ class DeploymentTest {
   }
 
   @Test
+  void repeatsTheActionsOfARunThatDidNotReportThem() throws IOException {
+    deployNodes(NODES, false);
+    String nodes =
+        NODES.replace("heap = ", "http_port = 7000, heap = ")
+            + "{name = 'central-1', role = 'central', address = '10.0.0.2'},";
+    Path file = Files.writeString(directory.resolve("topology.toml"), "nodes = [" + nodes + "]");
+    assertThatThrownBy(() ->
+            Deployment.write(
+                file,
+                directory.resolve("output"),
+                false,
+                _ -> {
+                  throw new IllegalStateException("closed output");
+                }))
+        .hasMessage("closed output");
+
+    assertThat(deployNodes(nodes, false).nodes())
+        .extracting(NodeUpdate::action)
+        .containsExactly(
+            Action.RESTART, Action.NONE, Action.COPY, Action.COPY, Action.NONE, Action.INSTALL);
+    assertThat(deployNodes(nodes, false).nodes())
+        .extracting(NodeUpdate::action)
+        .containsOnly(Action.NONE);
+  }
+
+  @Test
+  void repairsTrustStoresAndReplacesAnExposedKey() throws IOException {
+    deployNodes(NODES, false);
+    Path trustStore = getNodePath("store-0").resolve("raft-trust.p12");
+    Path certificate = Files.writeString(directory.resolve("output/authority/ca.pem"), "");
+    Files.writeString(trustStore, "");
+    assertThat(deployNodes(NODES, false).nodes().getFirst().action()).isEqualTo(Action.RESTART);
+    assertThat(certificate).hasSameBinaryContentAs(getNodePath("store-0").resolve("ca.pem"));
+
+    CertificateAuthority.create(directory.resolve("other.p12"), "other")
+        .writeTrustStore(trustStore);
+    Files.setPosixFilePermissions(getNodePath("store-0").resolve("node.p12"), AtomicFiles.PUBLIC);
+    assertThat(deployNodes(NODES, false).nodes().getFirst().files())
+        .containsExactly("node.p12", "raft-trust.p12");
+  }
+
+  @Test
   void rejectsToReplaceMissingAuthority() throws IOException {
     deployNodes(NODES, false);
     Files.move(directory.resolve("output/authority"), directory.resolve("moved"));
@@ -189,7 +233,7 @@ class DeploymentTest {
   private Deployment deployNodes(String nodes, boolean renewCertificates) throws IOException {
     Path file =
         Files.writeString(directory.resolve("topology.toml"), "nodes = [\n" + nodes + "]\n");
-    return Deployment.write(file, directory.resolve("output"), renewCertificates);
+    return Deployment.write(file, directory.resolve("output"), renewCertificates, _ -> {});
   }
 
   private Path getNodePath(String name) {

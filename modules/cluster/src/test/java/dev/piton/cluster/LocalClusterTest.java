@@ -61,6 +61,36 @@ class LocalClusterTest {
   }
 
   @Test
+  void repeatsAnInterruptedCreationUnlessItWasARestore() throws IOException {
+    LocalCluster.create(directory, SMALL);
+    Files.move(directory.resolve("cluster.json"), directory.resolve(".creating"));
+    assertThat(LocalCluster.create(directory, SMALL).getNodes()).hasSize(4);
+
+    Path restored = directory.resolve("restored");
+    assertThatThrownBy(() ->
+            LocalCluster.create(
+                restored,
+                SMALL,
+                _ -> {
+                  throw new IOException("interrupted");
+                }))
+        .hasMessage("interrupted");
+    assertThatThrownBy(() -> LocalCluster.create(restored, SMALL))
+        .hasMessageContaining("already exists");
+  }
+
+  @Test
+  void nodeDoesNotStartUnlessItsPidWasRecorded() throws Exception {
+    LocalNode node = LocalCluster.create(directory.resolve("cluster"), SMALL).getNode("store-0");
+    Process process = createLauncher("echo started").launchNode(node, directory);
+
+    process.getOutputStream().close();
+
+    assertThat(process.waitFor()).isNotZero();
+    assertThat(node.logFile()).isEmptyFile();
+  }
+
+  @Test
   void keepsRewrittenConfiguration() throws IOException {
     List<URI> proxy = List.of(URI.create("https://127.0.0.1:1"));
     LocalCluster.create(directory, SMALL)

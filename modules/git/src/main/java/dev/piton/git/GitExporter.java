@@ -48,6 +48,7 @@ public final class GitExporter {
   private final Listener listener;
   private final CommitWriter writer;
   private final boolean hasTrailers;
+  private final long tipSequence;
 
   /** An export of one page reads it once for both of its passes. */
   private List<Changesets.Header> lastPage = List.of();
@@ -70,6 +71,8 @@ public final class GitExporter {
       Repository repository, OutputStream output, Listener listener, boolean hasTrailers)
       throws IOException {
     requireDone(output);
+    // Not retried: no work is lost yet, and periodic exports would pile up during an outage.
+    this.tipSequence = repository.readMain().sequence();
     this.hasTrailers = hasTrailers;
     this.listener = listener;
     this.repository = repository;
@@ -203,8 +206,8 @@ public final class GitExporter {
   }
 
   private void writeHistory(Start start) throws IOException {
-    long tipSequence = Retries.sendRequest(repository::readMain).sequence();
-    SubmoduleTrees.declareCommits(stream, listSubmoduleCommits(start, tipSequence));
+
+    SubmoduleTrees.declareCommits(stream, listSubmoduleCommits(start));
     String parent = start.parent() == null ? null : start.parent().hex();
     if (parent != null && !start.parentCandidates().isEmpty() && start.sequence() < tipSequence) {
       writeParentCheck(start, parent);
@@ -215,7 +218,7 @@ public final class GitExporter {
     }
     long sequence = start.sequence();
     while (sequence < tipSequence) {
-      List<Changesets.Header> page = readHeaders(sequence, tipSequence);
+      List<Changesets.Header> page = readHeaders(sequence);
       Function<Text, String> messages =
           Retries.sendRequest(() -> Changesets.prefetchMessages(repository, page));
       for (Changesets.Header header : page) {
@@ -263,8 +266,7 @@ public final class GitExporter {
         () -> Blobs.readText(repository, header.changeset().description().message()));
   }
 
-  private List<Changesets.Header> readHeaders(long afterSequence, long tipSequence)
-      throws IOException {
+  private List<Changesets.Header> readHeaders(long afterSequence) throws IOException {
     if (!lastPage.isEmpty()
         && lastPage.getFirst().changeset().getLandedSequence() == afterSequence + 1) {
       return lastPage;
@@ -276,7 +278,7 @@ public final class GitExporter {
     return lastPage;
   }
 
-  private Set<GitCommitId> listSubmoduleCommits(Start start, long tipSequence) throws IOException {
+  private Set<GitCommitId> listSubmoduleCommits(Start start) throws IOException {
     Set<GitCommitId> commits = new LinkedHashSet<>();
     Consumer<FileChange> collector =
         file -> {
@@ -287,7 +289,7 @@ public final class GitExporter {
         };
     long sequence = start.sequence();
     while (sequence < tipSequence) {
-      for (Changesets.Header header : readHeaders(sequence, tipSequence)) {
+      for (Changesets.Header header : readHeaders(sequence)) {
         writer.visitFiles(
             new Commit(header, "", List.of(), header.changeset().files()), collector::accept);
         sequence = header.changeset().getLandedSequence();

@@ -56,16 +56,16 @@ class TransferFaultsTest extends GitFixture {
   }
 
   @Test
-  void exportRetriesEachRequest() throws Exception {
+  void exportRetriesEachRequestAfterTheFirst() throws Exception {
     repository.landFiles(writeText("landed", "1"));
     git.addCommits(formatFile("a", "1"));
     importMain();
     repository.landFiles(writeText("large", LARGE_CONTENT));
     String parent = git.runGit("rev-parse", "main");
     String expected = exportAfter(repository, "2", parent);
-    AtomicInteger callCount = new AtomicInteger(1);
+    AtomicInteger callCount = new AtomicInteger(2);
 
-    for (int index = 0; index < callCount.getAndSet(0); index++) {
+    for (int index = 1; index < callCount.getAndSet(0); index++) {
       assertThat(exportAfter(FaultyRepository.failCall(repository, index, callCount), "2", parent))
           .isEqualTo(expected);
     }

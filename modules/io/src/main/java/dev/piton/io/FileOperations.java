@@ -59,13 +59,19 @@ public final class FileOperations {
    * another holds a conflicting lock. An exclusive lock creates the file if it is absent.
    */
   public static @Nullable FileChannel tryLockFile(Path file, boolean isShared) throws IOException {
+    return tryLockRange(file, 0, Long.MAX_VALUE, isShared);
+  }
+
+  /** As {@link #tryLockFile}, for a range of bytes, which may lie past the end of the file. */
+  public static @Nullable FileChannel tryLockRange(
+      Path file, long offset, long lengthBytes, boolean isShared) throws IOException {
     FileChannel channel =
         isShared
             ? FileChannel.open(file)
             : FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     boolean isLocked = false;
     try {
-      isLocked = channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
+      isLocked = channel.tryLock(offset, lengthBytes, isShared) != null;
       return isLocked ? channel : null;
     } catch (OverlappingFileLockException _) {
       return null;

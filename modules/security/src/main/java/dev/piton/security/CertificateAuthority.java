@@ -131,6 +131,11 @@ public final class CertificateAuthority {
     return text.toString();
   }
 
+  /** Returns whether {@code file} has what {@link #writeTrustStore} writes. */
+  public boolean isOnlyTrustedIn(Path file) {
+    return KeyStores.trustsOnly(file, certificate);
+  }
+
   /** Writes the authority's certificate, without its key, as a PKCS12 trust store. */
   public void writeTrustStore(Path file) throws IOException {
     try {

@@ -30,9 +30,8 @@ public final class KeyStores {
   }
 
   static PrivateKeyEntry readPrivateKey(Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
-      KeyStore store = KeyStore.getInstance("PKCS12");
-      store.load(input, PASSWORD.toCharArray());
+    try {
+      KeyStore store = readStore(file);
       for (String alias : Collections.list(store.aliases())) {
         if (store.entryInstanceOf(alias, PrivateKeyEntry.class)) {
           return (PrivateKeyEntry) store.getEntry(alias, createProtection());
@@ -41,6 +40,24 @@ public final class KeyStores {
       throw new ConfigException(file, "the key store holds no private key");
     } catch (IOException | GeneralSecurityException e) {
       throw new ConfigException(file, "cannot read the PKCS12 key store: " + e, e);
+    }
+  }
+
+  /** Returns whether {@code file} is a trust store with exactly {@code certificate}. */
+  static boolean trustsOnly(Path file, Certificate certificate) {
+    try {
+      KeyStore store = readStore(file);
+      return store.size() == 1 && store.getCertificateAlias(certificate) != null;
+    } catch (IOException | GeneralSecurityException absentOrDamaged) {
+      return false;
+    }
+  }
+
+  private static KeyStore readStore(Path file) throws IOException, GeneralSecurityException {
+    try (InputStream input = Files.newInputStream(file)) {
+      KeyStore store = KeyStore.getInstance("PKCS12");
+      store.load(input, PASSWORD.toCharArray());
+      return store;
     }
   }
 

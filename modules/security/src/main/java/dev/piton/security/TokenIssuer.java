@@ -22,20 +22,23 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Signs tokens with the newest of a cluster's keys. Older keys still verify. Immutable. */
 public final class TokenIssuer {
   private static final int MAX_SUBJECT_LENGTH = 256;
 
   private final TokenKeys keys;
+  private final @Nullable String epoch;
 
-  private TokenIssuer(TokenKeys keys) {
+  private TokenIssuer(TokenKeys keys, @Nullable String epoch) {
     this.keys = keys;
+    this.epoch = epoch;
   }
 
   /** Returns an issuer with one new key. */
   public static TokenIssuer create() {
-    return new TokenIssuer(new TokenKeys(List.of(generateKey())));
+    return new TokenIssuer(new TokenKeys(List.of(generateKey())), null);
   }
 
   public static TokenIssuer read(Path signingKeysFile) {
@@ -43,7 +46,12 @@ public final class TokenIssuer {
     if (!keys.keys().getLast().isPrivate()) {
       throw new ConfigException(signingKeysFile, "the newest key has no private part");
     }
-    return new TokenIssuer(keys);
+    return new TokenIssuer(keys, null);
+  }
+
+  /** Returns an issuer whose tokens name {@code newEpoch}. */
+  public TokenIssuer withEpoch(String newEpoch) {
+    return new TokenIssuer(keys, newEpoch);
   }
 
   public void write(Path signingKeysFile) throws IOException {
@@ -54,12 +62,12 @@ public final class TokenIssuer {
   public TokenIssuer addKey() {
     List<ECKey> newKeys = new ArrayList<>(getPublicKeys());
     newKeys.add(generateKey());
-    return new TokenIssuer(new TokenKeys(newKeys));
+    return new TokenIssuer(new TokenKeys(newKeys), epoch);
   }
 
   /** Returns an issuer for which only the tokens of the newest key are valid. */
   public TokenIssuer removeOldKeys() {
-    return new TokenIssuer(new TokenKeys(List.of(keys.keys().getLast())));
+    return new TokenIssuer(new TokenKeys(List.of(keys.keys().getLast())), epoch);
   }
 
   /** Returns the key ids, oldest first. The last one signs. */
@@ -80,7 +88,10 @@ public final class TokenIssuer {
           "subject=" + PitonException.quoteValue(subject) + " is blank or has a control character");
     }
     JWTClaimsSet.Builder claims =
-        new JWTClaimsSet.Builder().subject(subject).expirationTime(Date.from(expiry));
+        new JWTClaimsSet.Builder()
+            .subject(subject)
+            .expirationTime(Date.from(expiry))
+            .claim(TokenKeys.EPOCH_CLAIM, epoch);
     if (scope.isAdmin()) {
       claims.claim(TokenKeys.ADMIN_CLAIM, true);
     } else {

@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A set of P-256 keys, oldest first, and the verification of a token's signature and claims. */
 record TokenKeys(List<ECKey> keys) {
@@ -33,12 +34,13 @@ record TokenKeys(List<ECKey> keys) {
   static final String LAND_CLAIM = "land";
   static final String DRAFT_CLAIM = "draft";
   static final String ADMIN_CLAIM = "admin";
+  static final String EPOCH_CLAIM = "epoch";
 
   /** Leaves space for other headers within the 8 KiB that servers and proxies accept. */
   static final int MAX_TOKEN_LENGTH = 6000;
 
   /** A token with a valid signature, which may have expired. */
-  record VerifiedToken(Caller caller, Instant expiry) {}
+  record VerifiedToken(Caller caller, Instant expiry, ECKey key, @Nullable String epoch) {}
 
   TokenKeys {
     keys = List.copyOf(keys);
@@ -112,7 +114,9 @@ record TokenKeys(List<ECKey> keys) {
       }
       return new VerifiedToken(
           new Caller(claims.getSubject(), readScope(claims), token),
-          claims.getExpirationTime().toInstant());
+          claims.getExpirationTime().toInstant(),
+          key,
+          claims.getStringClaim(EPOCH_CLAIM));
     } catch (JOSEException | ParseException e) {
       throw createRejection("the token's claims are malformed");
     }

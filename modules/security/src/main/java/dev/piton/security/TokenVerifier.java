@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies tokens offline against a key set file, which it reloads when the file changes. A token's
@@ -20,6 +21,7 @@ public final class TokenVerifier {
   private static final long MAX_CACHED_CHARACTERS = 8 << 20;
 
   private final ReloadingFile<CachingKeys> keys;
+  private final TokenKeys initialKeys;
   private final Supplier<Optional<Instant>> clock;
 
   public TokenVerifier(Path tokenKeysFile) {
@@ -32,6 +34,7 @@ public final class TokenVerifier {
    */
   public TokenVerifier(Path tokenKeysFile, Supplier<Optional<Instant>> clock) {
     this.keys = new ReloadingFile<>(tokenKeysFile, file -> new CachingKeys(TokenKeys.read(file)));
+    this.initialKeys = keys.getValue().keys;
     this.clock = clock;
   }
 
@@ -40,6 +43,15 @@ public final class TokenVerifier {
    * its expiry is in doubt.
    */
   public Caller verify(String token) {
+    return verify(token, null);
+  }
+
+  /**
+   * Also rejects a token of another epoch than {@code epoch}, if its key was added to the file
+   * since the start. A restored cluster's keys can reach a running node before its configuration
+   * does.
+   */
+  public Caller verify(String token, @Nullable String epoch) {
     VerifiedToken verified =
         keys.getValue()
             .verifyToken(token)
@@ -48,6 +60,14 @@ public final class TokenVerifier {
             .orElseThrow(() ->
                 TokenKeys.createRejection(
                     "the token's signing key is revoked or belongs to another cluster"));
+    if (epoch != null
+        && verified.epoch() != null
+        && !verified.epoch().equals(epoch)
+        && !initialKeys.keys().contains(verified.key())) {
+      throw PitonException.unavailable(
+          "the token has epoch=%s, but this node still runs with epoch=%s"
+              .formatted(verified.epoch(), epoch));
+    }
     Optional<Instant> time = clock.get();
     if (!time.orElseGet(Instant::now).isBefore(verified.expiry())) {
       throw time.isPresent()

@@ -41,6 +41,17 @@ class TokenVerifierTest {
   }
 
   @Test
+  void rejectsATokenOfAnotherEpochWhoseKeyArrivedAfterTheStart() throws IOException {
+    TokenVerifier running = new TokenVerifier(publishKeys(issuer.formatPublicKeys()));
+    TokenIssuer restored = TokenIssuer.create().withEpoch("new");
+    publishKeys(restored.formatPublicKeys());
+    String token = restored.issueToken("ci", Scope.READ, Instant.now().plusSeconds(3600));
+
+    assertThatThrownBy(() -> running.verify(token, "old")).hasMessageContaining("epoch=new");
+    assertThat(running.verify(token, "new").subject()).isEqualTo("ci");
+  }
+
+  @Test
   void returnsSubjectAndScope() {
     Scope landScope = new Scope(List.of(RepositoryPath.of("libs/caf\u00e9 \"x\"")), false);
     Scope rootScope = new Scope(List.of(RepositoryPath.ROOT), false);

@@ -1,6 +1,7 @@
 package dev.piton.server;
 
 import dev.piton.client.HttpTransport;
+import dev.piton.config.ConfigException;
 import dev.piton.config.DataDirectory;
 import dev.piton.config.NodeConfig;
 import dev.piton.config.ReloadingFile;
@@ -198,10 +199,15 @@ public final class Node {
       return;
     }
     lastReadConfig = newConfig;
-    // The peers in another node's or another cluster's file must not replace the right ones.
-    if (newConfig.name().equals(config.name())
-        && newConfig.role() == config.role()
-        && newConfig.epoch().equals(config.epoch())) {
+    if (newConfig.name().equals(config.name()) && !newConfig.epoch().equals(config.epoch())) {
+      // Its state, connections and trusted authority all belong to the history that was replaced.
+      throw new ConfigException(
+          config.dataDirectory(),
+          "has the state of epoch=%s, but the configuration now has epoch=%s; start the node again"
+              .formatted(config.epoch(), newConfig.epoch()));
+    }
+    // The peers in another node's file must not replace the right ones.
+    if (newConfig.name().equals(config.name()) && newConfig.role() == config.role()) {
       NodeConfig reloadedConfig = config.withReloadedKeysOf(newConfig);
       try {
         backend.updatePeers(reloadedConfig);

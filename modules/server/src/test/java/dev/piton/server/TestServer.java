@@ -207,7 +207,7 @@ final class TestServer implements AutoCloseable {
     @Override
     public NodeStatus getStatus() {
       return new NodeStatus(
-          config.name(), "host", 0, config.epoch(), isReady, isLeader, false, 0, 0, 0, null);
+          config.name(), "host", 0, config.epoch(), isReady, isLeader, false, 0, 0, 0, null, null);
     }
 
     @Override

@@ -36,7 +36,17 @@ public final class DeployCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) throws Exception {
-    Deployment deployment = Deployment.write(topologyFile, outputDirectory, renewCertificates);
+    Deployment.write(
+        topologyFile,
+        outputDirectory,
+        renewCertificates,
+        deployment -> {
+          printDeployment(deployment, invocation);
+          invocation.getStdout().flush();
+        });
+  }
+
+  private void printDeployment(Deployment deployment, Invocation invocation) {
     if (json.isEnabled()) {
       invocation.getStdout().printJson(deployment);
       return;

@@ -58,11 +58,11 @@ public final class RestoreCommand implements Subcommand {
     try (BackupDirectory backup = BackupDirectory.openForReading(directory);
         ProgressReporter progress = invocation.startProgress()) {
       progress.updateStatus(() -> "Checking files");
-      manifest = backup.verifyBackup();
+      manifest = backup.verifyDatabase();
       LocalCluster.StoreInitializer initializer =
           config -> {
             progress.updateStatus(() -> "Restoring " + config.name());
-            StoreRestorer.restoreStore(backup, manifest, config);
+            StoreRestorer.restoreStore(backup, manifest, config, clusterDirectory != null);
           };
       if (clusterDirectory != null) {
         LocalCluster.create(clusterDirectory, ClusterShape.DEFAULT, initializer);

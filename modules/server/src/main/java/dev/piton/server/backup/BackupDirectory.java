@@ -9,16 +9,19 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,41 +36,71 @@ public final class BackupDirectory implements AutoCloseable {
   private static final String PARTIAL_NAME = "partial";
 
   private static final String WORK_PREFIX = "piton-verification";
+  private static final String GENERATION_PREFIX = "database-version-";
 
   private final Path directory;
-  private final FileChannel lockChannel;
+  private final @Nullable FileChannel lockChannel;
   private final AtomicLong transferredBytes = new AtomicLong();
 
-  private BackupDirectory(Path directory, FileChannel lockChannel) {
+  private BackupDirectory(Path directory, @Nullable FileChannel lockChannel) {
     this.directory = directory;
     this.lockChannel = lockChannel;
   }
 
   /** Opens a backup, or creates one in a directory that is absent or empty. */
   public static BackupDirectory openForWriting(Path directory) throws IOException {
-    Files.createDirectories(directory);
-    if (!Files.exists(directory.resolve(LOCK_NAME))
-        && FileOperations.listDirectory(directory).stream()
-            .anyMatch(entry -> !entry.endsWith("lost+found"))) {
-      throw new ConfigException(directory, "is neither empty nor a backup");
+    FileOperations.createDirectory(directory);
+    if (!Files.exists(directory.resolve(LOCK_NAME))) {
+      for (Path entry : FileOperations.listDirectory(directory)) {
+        if (!isBackupEntry(entry)) {
+          throw new ConfigException(directory, "is neither empty nor a backup");
+        }
+      }
+      createLockFile(directory);
     }
     return lockDirectory(directory, false);
   }
 
   /** Opens a backup, which may be on a read-only file system. */
   public static BackupDirectory openForReading(Path directory) throws IOException {
-    for (String name : List.of(MANIFEST_NAME, LOCK_NAME)) {
-      if (!Files.exists(directory.resolve(name))) {
-        throw new IOException(
-            "directory=" + directory + " is not a complete backup: it has no " + name);
+    if (!Files.exists(directory.resolve(MANIFEST_NAME))) {
+      throw new IOException(
+          "directory=" + directory + " is not a complete backup: it has no " + MANIFEST_NAME);
+    }
+    if (!Files.exists(directory.resolve(LOCK_NAME))) {
+      if (!Files.isWritable(directory)) {
+        return new BackupDirectory(directory, null);
       }
+      createLockFile(directory);
     }
     return lockDirectory(directory, true);
   }
 
+  /** A copy of a backup, or a power failure, may have dropped the empty lock file. */
+  private static boolean isBackupEntry(Path entry) throws IOException {
+    String name = entry.getFileName().toString();
+    if (name.equals(FILES_NAME)) {
+      return Files.isDirectory(entry)
+          && FileOperations.listDirectory(entry).stream()
+              .map(file -> file.getFileName().toString())
+              .allMatch(BackupFile.SHA256.asMatchPredicate().or(PARTIAL_NAME::equals));
+    }
+    return name.equals(MANIFEST_NAME)
+        || Stream.of("lost+found", "." + MANIFEST_NAME, WORK_PREFIX, GENERATION_PREFIX)
+            .anyMatch(name::startsWith);
+  }
+
+  private static void createLockFile(Path directory) throws IOException {
+    FileOperations.syncPath(Files.write(directory.resolve(LOCK_NAME), new byte[0]));
+    FileOperations.syncPath(directory);
+  }
+
+  /** Generations that {@code cp -al} made share the lock file, so each locks a byte of its own. */
   private static BackupDirectory lockDirectory(Path directory, boolean isShared)
       throws IOException {
-    FileChannel channel = FileOperations.tryLockFile(directory.resolve(LOCK_NAME), isShared);
+    long offset = Math.floorMod((Long) Files.getAttribute(directory, "unix:ino"), Long.MAX_VALUE);
+    FileChannel channel =
+        FileOperations.tryLockRange(directory.resolve(LOCK_NAME), offset, 1, isShared);
     if (channel == null) {
       throw new IOException("another backup or restore uses directory=" + directory);
     }
@@ -135,6 +168,10 @@ public final class BackupDirectory implements AutoCloseable {
               .formatted(directory, problem));
     }
     FileOperations.syncPath(filesDirectory);
+    if (previous != null
+        && previous.files().stream().allMatch(file -> intactFiles.contains(file.sha256()))) {
+      keepOlderVersion(previous, manifest);
+    }
     manifest.write(manifestFile);
     for (String sha256 : listStoredFiles()) {
       if (!referencedFiles.contains(sha256)) {
@@ -143,6 +180,41 @@ public final class BackupDirectory implements AutoCloseable {
     }
     requireNoProblem(problem); // A first backup is kept, since it may be the only other copy.
     return manifest;
+  }
+
+  /** An earlier release cannot read a newer database, so a rollback needs {@code previous}. */
+  private void keepOlderVersion(BackupManifest previous, BackupManifest manifest)
+      throws IOException {
+    OptionalInt version = readDatabaseVersion(previous);
+    if (version.isEmpty()
+        || version.getAsInt() >= readDatabaseVersion(manifest).orElse(Integer.MAX_VALUE)) {
+      return;
+    }
+    Path target =
+        directory.resolve(
+            GENERATION_PREFIX + version.getAsInt() + "-sequence-" + previous.sequence());
+    if (Files.exists(target)) {
+      return;
+    }
+    Path staging = Files.createTempDirectory(directory, WORK_PREFIX);
+    Path filesDirectory = Files.createDirectory(staging.resolve(FILES_NAME));
+    for (String sha256 : previous.files().stream().map(BackupFile::sha256).distinct().toList()) {
+      try {
+        Files.createLink(filesDirectory.resolve(sha256), getPath(sha256));
+      } catch (FileSystemException noHardLinks) {
+        FileOperations.syncPath(Files.copy(getPath(sha256), filesDirectory.resolve(sha256)));
+      }
+    }
+    FileOperations.syncPath(filesDirectory);
+    previous.write(staging.resolve(MANIFEST_NAME));
+    createLockFile(staging);
+    Files.move(staging, target, StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.syncPath(directory);
+  }
+
+  private OptionalInt readDatabaseVersion(BackupManifest manifest) throws IOException {
+    return BackupVerifier.readDatabaseVersion(
+        manifest, directory.resolve(FILES_NAME), createWorkDirectory());
   }
 
   /** As {@link #verifyBackup}, and also checks every record of the database. */
@@ -155,19 +227,21 @@ public final class BackupDirectory implements AutoCloseable {
   private void requireNoProblem(@Nullable String problem) throws IOException {
     if (problem != null) {
       throw new IOException(
-          "the backup in directory=%s is damaged, as its store was; run piton verify: %s"
+          "the backup in directory=%s is damaged, as its store was; use another generation, and run piton verify if the cluster still runs: %s"
               .formatted(directory, problem));
     }
   }
 
   private @Nullable String findProblem(BackupManifest manifest, @Nullable BackupManifest previous)
       throws IOException {
-    Path workDirectory =
-        supportsNewSymlinks()
-            ? Files.createTempDirectory(directory, WORK_PREFIX)
-            : Files.createTempDirectory(WORK_PREFIX);
     return BackupVerifier.findProblem(
-        manifest, previous, directory.resolve(FILES_NAME), workDirectory);
+        manifest, previous, directory.resolve(FILES_NAME), createWorkDirectory());
+  }
+
+  private Path createWorkDirectory() throws IOException {
+    return supportsNewSymlinks()
+        ? Files.createTempDirectory(directory, WORK_PREFIX)
+        : Files.createTempDirectory(WORK_PREFIX);
   }
 
   /** A backup may be read-only, or on a network file system without symlinks. */
@@ -182,7 +256,7 @@ public final class BackupDirectory implements AutoCloseable {
   }
 
   /** Returns the manifest, after checking every file against it. */
-  public BackupManifest verifyBackup() throws IOException {
+  private BackupManifest verifyBackup() throws IOException {
     BackupManifest manifest = BackupManifest.read(directory.resolve(MANIFEST_NAME));
     for (BackupFile file : manifest.files()) {
       Path path = getPath(file.sha256());
@@ -227,6 +301,8 @@ public final class BackupDirectory implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lockChannel.close();
+    if (lockChannel != null) {
+      lockChannel.close();
+    }
   }
 }

@@ -1,12 +1,14 @@
 package dev.piton.server.backup;
 
 import dev.piton.io.FileOperations;
+import dev.piton.store.storage.CheckpointVersion;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,17 @@ final class BackupVerifier implements StorageVerifier.Listener {
         }
       }
       return null;
+    } finally {
+      FileOperations.deleteRecursively(workDirectory);
+    }
+  }
+
+  /** Returns empty if the database is damaged. Deletes {@code workDirectory}. */
+  static OptionalInt readDatabaseVersion(
+      BackupManifest manifest, Path filesDirectory, Path workDirectory) throws IOException {
+    try {
+      linkCheckpoint(manifest, filesDirectory, workDirectory);
+      return CheckpointVersion.readVersion(StorageVerifier.getCheckpointDirectory(workDirectory));
     } finally {
       FileOperations.deleteRecursively(workDirectory);
     }

@@ -2,6 +2,7 @@ package dev.piton.server.endpoint;
 
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param belowDiskReserve whether a store would reject writes as the leader
  * @param sequence the newest changeset that the node knows
  * @param raft the replica's view of the log, on a store only
+ * @param configuredStores the names in {@code raft.stores}, on a store only
  */
 public record NodeStatus(
     String name,
@@ -22,7 +24,8 @@ public record NodeStatus(
     long sequence,
     long upstreamRequests,
     long upstreamObjects,
-    @Nullable LogStatus raft) {
+    @Nullable LogStatus raft,
+    @Nullable List<String> configuredStores) {
   /** Takes the node's identity from {@code config}. */
   public static NodeStatus of(
       NodeConfig config,
@@ -44,6 +47,9 @@ public record NodeStatus(
         sequence,
         upstreamRequests,
         upstreamObjects,
-        raft);
+        raft,
+        config.raft() == null
+            ? null
+            : config.raft().stores().stream().map(NodeConfig.StorePeer::name).toList());
   }
 }

@@ -48,7 +48,7 @@ public final class Authenticator {
         throw new PitonException(
             ErrorCode.UNAUTHENTICATED, "the Authorization header is not a Bearer token");
       }
-      return verifier.verify(authorization.substring(BEARER_PREFIX.length()).strip());
+      return verifier.verify(authorization.substring(BEARER_PREFIX.length()).strip(), epoch);
     }
     X509Certificate certificate = findCertificate(request);
     if (certificate == null) {

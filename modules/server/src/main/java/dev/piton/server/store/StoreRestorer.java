@@ -20,9 +20,12 @@ public final class StoreRestorer {
 
   /**
    * Assembles the state beside its destination and renames it, so a crash leaves all or nothing.
+   *
+   * @param isNewEpoch whether the caller has just created the epoch, so that no peer can run
    */
   public static void restoreStore(
-      BackupDirectory backup, BackupManifest manifest, NodeConfig config) throws IOException {
+      BackupDirectory backup, BackupManifest manifest, NodeConfig config, boolean isNewEpoch)
+      throws IOException {
     if (config.role() != Role.STORE) {
       throw new ConfigException(
           config.dataDirectory(),
@@ -40,10 +43,15 @@ public final class StoreRestorer {
       if (!FileOperations.listDirectory(stateDirectory).isEmpty()) {
         throw new ConfigException(stateDirectory, "is not empty; a restore never replaces data");
       }
+      UsedEpochs.checkRecord(config);
+      if (!isNewEpoch) {
+        UsedEpochs.checkPeers(config);
+      }
       Path stagingDirectory = stateDirectory.resolveSibling("restoring");
       FileOperations.deleteRecursively(stagingDirectory);
       try {
         assembleState(backup, manifest, config, stagingDirectory);
+        UsedEpochs.recordEpoch(config);
         Files.move(stagingDirectory, stateDirectory, StandardCopyOption.ATOMIC_MOVE);
         FileOperations.syncPath(config.dataDirectory());
       } finally {

@@ -69,6 +69,6 @@ class HandoverReasonTest {
             skewMillis,
             lagMillis,
             peakLagMillis);
-    return new NodeStatus(name, "store", 0, "epoch", true, false, false, 0, 0, 0, log);
+    return new NodeStatus(name, "store", 0, "epoch", true, false, false, 0, 0, 0, log, null);
   }
 }

@@ -118,7 +118,7 @@ final class FormatFixture {
           LocalCluster.create(
               clusterDirectory,
               ClusterShape.of(1, 0, 0, 1, 0),
-              config -> StoreRestorer.restoreStore(backup, backup.verifyBackup(), config));
+              config -> StoreRestorer.restoreStore(backup, backup.verifyDatabase(), config, true));
     }
     LocalNode store = restored.getNode("store-0");
     try {

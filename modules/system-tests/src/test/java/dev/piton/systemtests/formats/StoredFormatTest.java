@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.LocalNode;
 import dev.piton.cluster.NodeLauncher;
 import dev.piton.config.Role;
 import dev.piton.io.FileOperations;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** This build reads the {@link FormatFixture} of every release. */
 class StoredFormatTest {
@@ -73,6 +75,43 @@ class StoredFormatTest {
     assertThat(database).isNotEmptyDirectory();
     FileOperations.deleteRecursively(database);
     assertServesFixture(createClusterWithData("data"), _ -> {});
+  }
+
+  @Test
+  void firstBackupAfterAMigrationKeepsTheOlderOne() throws Exception {
+    FormatFixture.extractArchive(Path.of("src/test/resources/formats/0.1.0.zip"), directory);
+    Path backup = directory.resolve("backup");
+    String manifest = Files.readString(backup.resolve("manifest"));
+    String epoch =
+        JsonMapper.shared()
+            .readTree(manifest.lines().findFirst().orElseThrow())
+            .get("epoch")
+            .asString();
+    LocalCluster cluster = createClusterWithData("data");
+    LocalNode store = cluster.getNode("store-0");
+    String newEpoch = cluster.readConfig("store-0").epoch();
+    for (Path file : List.of(store.configFile(), store.dataDirectory().resolve("format.toml"))) {
+      Files.writeString(file, Files.readString(file).replace(newEpoch, epoch));
+    }
+    try {
+      cluster.start(NodeLauncher.of(Distribution.getExecutable()));
+      for (int index = 0; index < 2; index++) {
+        createCommand("backup", backup)
+            .withVariable("PITON_URL", store.url())
+            .withVariable("PITON_TOKEN", cluster.getToken())
+            .runSuccessfully();
+      }
+    } finally {
+      cluster.kill();
+    }
+
+    assertThat(FileOperations.listDirectory(backup))
+        .filteredOn(entry -> entry.getFileName().toString().startsWith("database-version-"))
+        .singleElement()
+        .satisfies(generation -> {
+          assertThat(generation.resolve("manifest")).hasContent(manifest);
+          createCommand("backup", "--verify", generation).runSuccessfully();
+        });
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.cluster.NodeLauncher;
 import dev.piton.io.FileOperations;
+import dev.piton.server.backup.BackupDirectory;
 import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
@@ -114,13 +115,42 @@ class BackupTest {
               .withVariable("PITON_URL", restoredApi.url())
               .withVariable("PITON_TOKEN", restoredApi.token()),
           "holds a backup of epoch=");
+      // A replaced machine has no record of the restore.
+      restored.killNode("store-1");
+      Path replacedConfig = restored.getNode("store-1").configFile();
+      FileOperations.deleteRecursively(restored.getNode("store-1").dataDirectory());
+      Files.delete(replacedConfig.resolveSibling("restored-epochs"));
+      assertRejected(
+          CLUSTER.createCommand("restore", backup, "--config", replacedConfig),
+          "has already run on store=");
       restored.kill();
       Path configFile = restored.getNode("store-0").configFile();
       assertRejected(
           CLUSTER.createCommand("restore", backup, "--config", configFile), "never replaces data");
+      FileOperations.deleteRecursively(restored.getNode("store-0").dataDirectory());
+      assertRejected(
+          CLUSTER.createCommand("restore", backup, "--config", configFile),
+          "restored on this machine before");
     } finally {
       restored.kill();
     }
+  }
+
+  @Test
+  void locksEachGenerationSeparatelyAndReplacesALostLockFile() throws IOException {
+    Path backup = CLUSTER.allocatePath();
+    Files.writeString(Files.createDirectories(backup.resolve("files")).resolve("partial"), "");
+    runBackup(backup, CLUSTER.getFirstHost());
+    Path generation = CLUSTER.allocatePath();
+    TestCommand.of("cp", "-al", backup, generation).runSuccessfully();
+
+    try (BackupDirectory _ = BackupDirectory.openForWriting(backup)) {
+      CLUSTER.createCommand("backup", "--verify", generation).runSuccessfully();
+      assertRejected(CLUSTER.createCommand("backup", "--verify", backup), "another backup");
+    }
+
+    Files.delete(backup.resolve("backup.lock"));
+    CLUSTER.createCommand("backup", "--verify", backup).runSuccessfully();
   }
 
   @Test

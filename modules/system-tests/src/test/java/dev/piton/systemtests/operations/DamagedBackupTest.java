@@ -34,6 +34,17 @@ class DamagedBackupTest {
 
       damageLargestBlobFile(store);
       assertRejected(cluster, store, backup, "is damaged");
+      Path firstBackup = cluster.allocatePath();
+      cluster
+          .createCommand("backup", firstBackup)
+          .withVariable("PITON_URL", store.url())
+          .run()
+          .assertExitCode(1);
+      Path restored = cluster.allocatePath();
+      assertThat(
+              cluster.createCommand("restore", firstBackup, "--cluster", restored).run().stderr())
+          .contains("is damaged, as its store was");
+      assertThat(restored).doesNotExist();
 
       cluster.stopNode(store, Signal.KILL);
       FileOperations.deleteRecursively(store.dataDirectory());

@@ -96,10 +96,20 @@ class DeployedClusterTest {
 
     Polling.waitUntil(
         "no problems", () -> runPiton("cluster", "status", deployment).contains("No problems."));
+    runPiton("token", "rotate", deployment);
+    assertThat(runPiton("cluster", "status", deployment)).contains("No problems.");
+    Path restored = scratch.getPath().resolve("restored");
+    runPiton("deploy", topology, restored);
+    assertThat(runPiton("cluster", "status", restored))
+        .contains("another deployment")
+        .doesNotContain("no leader");
     nodes.removeFirst().close();
     assertThat(runPiton("cluster", "status", deployment))
         .contains("no leader", "store: GET /v1/status failed")
         .doesNotContain("host: ");
+
+    TestCommand.of("cp", "-r", restored.resolve("nodes/host"), scratch.getPath()).runSuccessfully();
+    assertThat(nodes.getLast().waitForExit().stderr()).contains("the configuration now has epoch=");
   }
 
   private String formatNode(String role, NodeConfig ports) {

@@ -38,6 +38,20 @@ class ImportFailoverTest {
               cluster.allocatePath(),
               cluster.createCommand("export").runSuccessfully().getStdout());
       assertThat(readTipId(exported)).isEqualTo(readTipId(source));
+
+      // Unlike the JDK of the unit tests, the distribution has only the charsets that it links.
+      loadRepository(
+          source,
+          """
+          commit refs/heads/main
+          committer Test <test@example.com> 1700000000 +0000
+          encoding ISO-2022-JP
+          data 8
+          \033$B$"\033(B
+          from refs/heads/main^0
+          """);
+      cluster.createCommand("import", source).runSuccessfully();
+      assertThat(cluster.getApi().getJson("/v1/show").get("message").asString()).isEqualTo("あ");
     }
   }
 

@@ -1,0 +1,62 @@
+package dev.piton.server.store;
+
+import dev.piton.client.HttpTransport;
+import dev.piton.config.ConfigException;
+import dev.piton.config.NodeConfig;
+import dev.piton.io.AtomicFiles;
+import dev.piton.security.TlsContexts;
+import dev.piton.server.endpoint.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Keeps a restore out of an epoch that may already have a history. The record is beside the node's
+ * keys, because an operator removes the data directory before each restore.
+ */
+final class UsedEpochs {
+  private static final String FILE_NAME = "restored-epochs";
+
+  private UsedEpochs() {}
+
+  static void checkRecord(NodeConfig config) throws IOException {
+    if (readRecord(config).contains(config.epoch())) {
+      throw createRejection(config, "has been restored on this machine before");
+    }
+  }
+
+  /** A replaced machine has no record. */
+  static void checkPeers(NodeConfig config) throws IOException {
+    try (HttpTransport transport = new HttpTransport(TlsContexts.createNodeContext(config.keys()));
+        StorePeers peers = new StorePeers(config, transport)) {
+      for (NodeStatus status : peers.readStatuses(peers.getNames())) {
+        if (status.raft() != null
+            && (status.raft().leaderId() != null || status.raft().term() > 1)) {
+          throw createRejection(config, "has already run on store=" + status.name());
+        }
+      }
+    }
+  }
+
+  static void recordEpoch(NodeConfig config) throws IOException {
+    AtomicFiles.writeText(
+        getRecordFile(config), readRecord(config) + config.epoch() + "\n", AtomicFiles.PUBLIC);
+  }
+
+  private static String readRecord(NodeConfig config) throws IOException {
+    Path file = getRecordFile(config);
+    return Files.exists(file) ? Files.readString(file) : "";
+  }
+
+  private static ConfigException createRejection(NodeConfig config, String reason) {
+    return new ConfigException(
+        config.dataDirectory(),
+        ("epoch=%s %s. To join that cluster, start this store without data. To restore the backup,"
+                + " run `piton deploy` with a new directory, and copy every node's directory")
+            .formatted(config.epoch(), reason));
+  }
+
+  private static Path getRecordFile(NodeConfig config) {
+    return config.keys().keyStore().resolveSibling(FILE_NAME);
+  }
+}
