@@ -8,17 +8,21 @@ import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.LocalRenames;
+import dev.piton.workspace.scan.MovedMarks;
 import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.BootId;
-import dev.piton.workspace.state.ForcedPaths;
+import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.PendingRebase;
 import dev.piton.workspace.state.RootExchange;
 import dev.piton.workspace.state.WorkspaceException;
@@ -29,12 +33,16 @@ import dev.piton.workspace.update.UpdateResult;
 import dev.piton.workspace.update.Updater;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A complete workspace, locked until it is closed. Not thread-safe. */
@@ -43,6 +51,7 @@ public final class Workspace implements AutoCloseable {
   private final Supplier<Repository> repository;
   private WorkspaceState state;
   private @Nullable WorkspaceStatus lastStatus;
+  private List<RepositoryPath> newlyExposedPaths = List.of();
 
   private Workspace(LockedWorkspace locked, Supplier<Repository> repository) {
     this.locked = locked;
@@ -99,22 +108,90 @@ public final class Workspace implements AutoCloseable {
   }
 
   /**
-   * Checked-out files are not synced, so a power failure can truncate them. A file that differs and
-   * was not touched since the state was written must not be landed as if it were an edit.
+   * Files are not synced, so a power failure can truncate one, lose its name or undo its removal.
+   * No timestamp shows what reached the disk, so every change that predates the first scan needs
+   * review.
    */
   private void verifyAfterReboot() {
     if (state.bootId().equals(BootId.getCurrent())) {
       return;
     }
-    long writtenNanos =
-        requireNonNull(locked.getMetadata().findStatus(Layout.STATE)).changedNanos();
+    Set<RepositoryPath> conflictPaths = new HashSet<>(PathMarks.readConflictPaths(locked, state));
+    PathMarks.UNTRACKED_CONFLICTS.removePaths(locked, path -> !conflictPaths.contains(path));
     Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
     for (LocalChange change : WorkspaceScanner.scanChanges(locked, state, repository).changes()) {
-      if (change.base() != null && change.mode() != null && change.changedNanos() <= writtenNanos) {
-        unresolvedPaths.add(change.path());
-      }
+      unresolvedPaths.add(change.path());
     }
     writeState(state.withUnresolvedPaths(unresolvedPaths));
+  }
+
+  /**
+   * Scans everything, and brings the marks up to date with what the user has moved or removed. No
+   * mark passes to a path that {@code isCommitted}.
+   */
+  private ScanResult refreshMarks(Predicate<RepositoryPath> isCommitted) {
+    ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository);
+    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
+    List<RepositoryPath> movedPaths =
+        MovedMarks.findTargets(locked, state, repository, scan.changes());
+    try (LocalFiles files = openLocalFiles()) {
+      if (unresolvedPaths.addAll(movedPaths.stream().filter(isCommitted.negate()).toList())) {
+        state = state.withUnresolvedPaths(unresolvedPaths);
+        locked.writeState(state);
+      }
+      PathMarks.UNTRACKED_CONFLICTS.removePaths(locked, path -> !files.hasFile(path));
+      narrowExposedPaths(scan);
+    } catch (SystemCallException _) {
+      // On a read-only or full file system, the next scan derives the same marks again.
+    }
+    return scan;
+  }
+
+  /**
+   * A file that is a local change despite its mark keeps it, for a discard to leave it out again.
+   */
+  private void narrowExposedPaths(ScanResult scan) {
+    List<RepositoryPath> recordedPaths = PathMarks.EXPOSED.readPaths(locked);
+    PathSelection recorded = PathSelection.of(recordedPaths);
+    List<RepositoryPath> paths =
+        Stream.concat(
+                scan.exposedPaths().stream(),
+                scan.changes().stream()
+                    .filter(change -> change.base() == null)
+                    .map(LocalChange::path)
+                    .filter(recorded::contains))
+            .sorted()
+            .toList();
+    if (!paths.equals(recordedPaths)) {
+      PathMarks.EXPOSED.writePaths(locked, paths);
+    }
+  }
+
+  /** Precedes a command that can remove the evidence that an unresolved file has moved. */
+  private void followMovedMarks(Predicate<RepositoryPath> isCommitted) {
+    try (LocalFiles files = openLocalFiles()) {
+      if (!state.unresolvedPaths().stream().allMatch(files::hasFile)) {
+        refreshMarks(isCommitted);
+      }
+    }
+  }
+
+  /** Follows a command that may have marked every ignored file. Its outcome stands in any case. */
+  private void reviewExposedPaths(List<RepositoryPath> earlierPaths) {
+    try {
+      if (!PathMarks.EXPOSED.readPaths(locked).equals(earlierPaths)) {
+        newlyExposedPaths = refreshMarks(_ -> false).exposedPaths();
+      }
+    } catch (PitonException | SystemCallException | WorkspaceException _) {
+      // The next full scan narrows the marks.
+    }
+  }
+
+  /**
+   * Returns {@link ScanResult#exposedPaths} if a command of this instance changed the ignore rules.
+   */
+  public List<RepositoryPath> getNewlyExposedPaths() {
+    return newlyExposedPaths;
   }
 
   public WorkspaceState getState() {
@@ -140,9 +217,9 @@ public final class Workspace implements AutoCloseable {
 
   /** Returns the status at or below {@code paths}. A rename needs both of its paths there. */
   public WorkspaceStatus getStatusOf(List<RepositoryPath> paths) {
-    ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository).selectPaths(paths);
+    ScanResult scan = refreshMarks(_ -> false).selectPaths(paths);
     Set<RepositoryPath> recordedPaths = Set.copyOf(state.unresolvedPaths());
-    Set<RepositoryPath> unresolvedPaths = new TreeSet<>();
+    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(scan.uncertainMoves().keySet());
     scan.changes().stream()
         .map(LocalChange::path)
         .filter(recordedPaths::contains)
@@ -171,13 +248,26 @@ public final class Workspace implements AutoCloseable {
   public void addPaths(List<RepositoryPath> paths, boolean isForced) {
     WorkspaceScanner.checkAddable(locked, state, repository, paths, isForced);
     if (isForced) {
-      ForcedPaths.addPaths(
-          locked,
-          WorkspaceScanner.scanChanges(locked, state, repository, paths, paths).changes().stream()
-              .filter(change -> change.base() == null)
-              .map(LocalChange::path)
-              .toList());
+      PathMarks.FORCED.addPaths(
+          locked, WorkspaceScanner.listNewFiles(locked, state, repository, paths));
     }
+  }
+
+  /** Returns those of {@code paths} at or below which the base has a checked-out file. */
+  public Set<RepositoryPath> selectTrackedPaths(Collection<RepositoryPath> paths) {
+    Set<RepositoryPath> trackedPaths = new HashSet<>();
+    try (IndexReader index = locked.openIndex(state, repository)) {
+      IndexEntry entry = index.readEntry();
+      for (RepositoryPath path : new TreeSet<>(paths)) {
+        while (entry != null && entry.path().compareTo(path) < 0) {
+          entry = index.readEntry();
+        }
+        if (entry != null && entry.path().isWithin(path)) {
+          trackedPaths.add(path);
+        }
+      }
+    }
+    return trackedPaths;
   }
 
   /** Throws for a path that is neither on disk nor has a change in {@code scan}. */
@@ -204,18 +294,28 @@ public final class Workspace implements AutoCloseable {
   public ScanResult discardChanges(List<RepositoryPath> paths, boolean isDryRun) {
     checkNoPendingLand();
     PathSelection selection = PathSelection.of(paths);
+    followMovedMarks(_ -> false);
     List<RepositoryPath> forcedPaths =
-        ForcedPaths.readPaths(locked).stream().filter(path -> !selection.contains(path)).toList();
+        PathMarks.readIncludedPaths(locked, state).stream()
+            .filter(path -> !selection.contains(path))
+            .toList();
     ScanResult scan = WorkspaceScanner.scanChanges(locked, state, repository, paths, forcedPaths);
     checkPathsExist(paths, scan);
+    scan =
+        scan.withChanges(Discarder.excludeIgnoredFiles(locked, state, repository, scan.changes()));
     if (isDryRun) {
       return scan;
     }
+    List<RepositoryPath> exposedPaths = PathMarks.EXPOSED.readPaths(locked);
     if (!scan.changes().isEmpty()) {
       Discarder.discardChanges(locked, state, repository, selection, scan.changes());
       state = recoverState(locked);
     }
-    ForcedPaths.removePaths(locked, selection::contains);
+    PathMarks.FORCED.removePaths(locked, selection::contains);
+    if (state.unresolvedPaths().stream().anyMatch(selection::contains)) {
+      writeState(state.withoutUnresolvedPaths(selection::contains));
+    }
+    reviewExposedPaths(exposedPaths);
     return scan;
   }
 
@@ -227,10 +327,15 @@ public final class Workspace implements AutoCloseable {
 
   /** As {@link #update}, for a commit or a land, which also clears the pending land. */
   public UpdateResult moveBase(UpdateRequest request, UnaryOperator<WorkspaceState> finishState) {
+    followMovedMarks(request.isCommitted());
+    List<RepositoryPath> exposedPaths = PathMarks.EXPOSED.readPaths(locked);
     UpdateResult result =
         Updater.updateWorkspace(locked, state, getRepository(), request, finishState);
     state = recoverState(locked);
-    ForcedPaths.removePaths(locked, request.isCommitted());
+    try (LocalFiles files = openLocalFiles()) {
+      PathMarks.FORCED.removePaths(locked, request.isCommitted().or(path -> !files.hasFile(path)));
+    }
+    reviewExposedPaths(exposedPaths);
     return result;
   }
 

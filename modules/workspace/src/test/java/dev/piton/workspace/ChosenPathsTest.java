@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.LandResult;
-import dev.piton.model.RepositoryPath;
-import dev.piton.testing.InMemoryRepository;
-import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Committing, landing and discarding a part of the local changes. */
@@ -123,30 +119,5 @@ class ChosenPathsTest extends WorkspaceFixture {
       assertThat(listChanges()).isIn(List.of("M other"), List.of("M d/a", "A d/new", "M other"));
     }
     assertThat(listChanges()).containsExactly("M other");
-  }
-
-  private void discardPaths(String... paths) {
-    runCommand(workspace -> workspace.discardChanges(toPaths(paths), false));
-  }
-
-  private void forcePath(String path) {
-    runCommand(workspace -> {
-      workspace.addPaths(toPaths(path), true);
-      return path;
-    });
-  }
-
-  private static CommitRequest createCommitOf(String message, String... paths) {
-    return new CommitRequest(
-        InMemoryRepository.ADMIN,
-        InMemoryRepository.AUTHOR,
-        message,
-        List.of(),
-        false,
-        toPaths(paths));
-  }
-
-  private static List<RepositoryPath> toPaths(String... paths) {
-    return Stream.of(paths).map(RepositoryPath::of).toList();
   }
 }

@@ -307,12 +307,6 @@ class ReusedWorkspaceTest extends WorkspaceFixture {
     assertThat(readFiles()).isEqualTo(expected);
   }
 
-  private void checkOutKeepingIgnored(boolean isClean) {
-    Checkout.checkOut(
-        repository,
-        new CheckoutRequest(getRoot(), List.of(), Revision.main(), isClean, true, parent));
-  }
-
   @Test
   void cleanCheckoutAfterRandomDamageEqualsAFreshOne() throws IOException {
     Random random = new Random(7);

@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -116,5 +117,13 @@ final class TestFiles {
       }
     }
     return files;
+  }
+
+  static Path readDescriptorPath(long descriptor) {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/self/fd/" + descriptor));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -138,8 +138,4 @@ class UntrackedFilesTest extends WorkspaceFixture {
       return path;
     });
   }
-
-  private void moveFile(String from, String to) throws IOException {
-    Files.move(getRoot().resolve(from), getRoot().resolve(to));
-  }
 }

@@ -1,5 +1,7 @@
 package dev.piton.workspace;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Revision;
 import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
@@ -12,6 +14,7 @@ import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -83,5 +86,61 @@ abstract class WorkspaceFixture {
 
   LandOutcome land(CommitRequest request) {
     return runCommand(workspace -> WorkspaceLander.landChanges(workspace, request));
+  }
+
+  void discardPaths(String... paths) {
+    runCommand(workspace -> workspace.discardChanges(toPaths(paths), false));
+  }
+
+  void forcePath(String path) {
+    runCommand(workspace -> {
+      workspace.addPaths(toPaths(path), true);
+      return path;
+    });
+  }
+
+  static CommitRequest createCommitOf(String message, String... paths) {
+    return new CommitRequest(
+        InMemoryRepository.ADMIN,
+        InMemoryRepository.AUTHOR,
+        message,
+        List.of(),
+        false,
+        toPaths(paths));
+  }
+
+  static List<RepositoryPath> toPaths(String... paths) {
+    return Stream.of(paths).map(RepositoryPath::of).toList();
+  }
+
+  void moveFile(String from, String to) throws IOException {
+    Files.createDirectories(requireNonNull(getRoot().resolve(to).getParent()));
+    Files.move(getRoot().resolve(from), getRoot().resolve(to));
+  }
+
+  void deleteFile(String path) throws IOException {
+    TestFiles.deleteTree(getRoot().resolve(path));
+  }
+
+  List<String> listUnresolved() {
+    return runCommand(Workspace::getStatus).unresolvedPaths().stream()
+        .map(RepositoryPath::toString)
+        .toList();
+  }
+
+  static CommitRequest createResolution(String... paths) {
+    return new CommitRequest(
+        InMemoryRepository.ADMIN,
+        InMemoryRepository.AUTHOR,
+        "resolved",
+        List.of(),
+        true,
+        toPaths(paths));
+  }
+
+  void checkOutKeepingIgnored(boolean isClean, String... paths) {
+    Checkout.checkOut(
+        repository,
+        new CheckoutRequest(getRoot(), toPaths(paths), Revision.main(), isClean, true, parent));
   }
 }

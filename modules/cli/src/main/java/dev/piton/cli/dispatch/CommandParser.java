@@ -1,6 +1,7 @@
 package dev.piton.cli.dispatch;
 
 import dev.piton.api.Revision;
+import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -58,7 +59,7 @@ final class CommandParser {
         .registerConverter(Revision.class, text -> convertValue(text, Revision::parse))
         .registerConverter(ChangesetId.class, text -> convertValue(text, ChangesetId::parse))
         .registerConverter(
-            RepositoryPath.class, text -> convertValue(text, RepositoryPath::parseSelector))
+            RepositoryPath.class, text -> convertValue(text, PathArguments::parsePath))
         .setCaseInsensitiveEnumValuesAllowed(true)
         // "@name" is a valid path or pattern, not a file of arguments.
         .setExpandAtFiles(false);

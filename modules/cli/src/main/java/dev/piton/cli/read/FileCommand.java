@@ -3,6 +3,7 @@ package dev.piton.cli.read;
 import dev.piton.cli.framework.JobArguments;
 import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.RevisionOption;
 import dev.piton.model.RepositoryPath;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ abstract class FileCommand implements JobCommand {
     if (arguments.parameters().size() != 1) {
       return false;
     }
-    path = RepositoryPath.parseSelector(arguments.parameters().getFirst());
+    path = PathArguments.parsePath(arguments.parameters().getFirst());
     revision = arguments.revision();
     json = arguments.json();
     return true;

@@ -11,6 +11,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.PagedListing;
+import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
@@ -108,7 +109,7 @@ public final class GrepCommand implements Subcommand {
 
   private static RepositoryPath parsePath(String text) {
     try {
-      return RepositoryPath.parseSelector(text);
+      return PathArguments.parsePath(text);
     } catch (PitonException e) {
       throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()), e);
     }

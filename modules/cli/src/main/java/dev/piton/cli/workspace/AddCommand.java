@@ -31,6 +31,7 @@ public final class AddCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) {
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
+      Workspaces.checkUnambiguousPaths(invocation, workspace, paths);
       workspace.addPaths(paths, isForced);
     }
   }

@@ -5,6 +5,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JobArguments;
 import dev.piton.cli.framework.JobCommand;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.RevisionOption;
 import dev.piton.model.ErrorCode;
@@ -61,7 +62,7 @@ public final class CheckoutCommand implements JobCommand {
     }
     directory = workingDirectory.resolve(parameters.getFirst());
     for (String path : parameters.subList(1, parameters.size())) {
-      paths.add(RepositoryPath.parseSelector(path));
+      paths.add(PathArguments.parsePath(path));
     }
     revision = arguments.revision();
     json = arguments.json();

@@ -24,7 +24,7 @@ public final class CommitCommand implements Subcommand {
       throw new CommandException(ExitCode.USAGE, "commit needs a message (-m)");
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      CommitRequest request = options.createRequest(invocation);
+      CommitRequest request = options.createRequest(invocation, workspace);
       if (!Workspaces.createRebases(invocation, workspace).finishRebase(request)
           || !workspace.getStatusOf(request.paths()).scan().changes().isEmpty()) {
         Drafts.commitChanges(workspace, request);

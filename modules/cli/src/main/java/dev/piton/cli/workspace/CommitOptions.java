@@ -2,9 +2,11 @@ package dev.piton.cli.workspace;
 
 import dev.piton.cli.framework.Invocation;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.CommitRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -58,8 +60,9 @@ final class CommitOptions {
     return isResolved;
   }
 
-  CommitRequest createRequest(Invocation invocation) {
-    Workspaces.checkUnambiguousPaths(invocation, paths);
+  CommitRequest createRequest(Invocation invocation, Workspace workspace) {
+    Workspaces.checkUnambiguousPaths(
+        invocation, workspace, Stream.concat(paths.stream(), requireUnchanged.stream()).toList());
     return new CommitRequest(
         invocation.getCaller(),
         Workspaces.findAuthor(invocation, author).orElseGet(() -> System.getProperty("user.name")),

@@ -38,7 +38,7 @@ public final class DiscardCommand implements Subcommand {
   public void run(Invocation invocation) {
     record Report(List<StatusCommand.File> files) {}
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      Workspaces.checkUnambiguousPaths(invocation, paths);
+      Workspaces.checkUnambiguousPaths(invocation, workspace, paths);
       List<StatusCommand.File> files =
           StatusCommand.listFiles(
               new WorkspaceStatus(workspace.discardChanges(paths, isDryRun), Map.of(), List.of()));
@@ -47,6 +47,7 @@ public final class DiscardCommand implements Subcommand {
       } else {
         files.forEach(file -> invocation.getStdout().printLine(StatusCommand.formatFile(file)));
       }
+      Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
       Workspaces.warnOfSavedFiles(invocation, workspace);
     }
   }

@@ -59,7 +59,7 @@ public final class LandCommand implements Subcommand {
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      CommitRequest request = options.createRequest(invocation);
+      CommitRequest request = options.createRequest(invocation, workspace);
       Workspaces.createRebases(invocation, workspace).finishRebase(request);
       Base base = workspace.getState().base();
       LandOutcome outcome = WorkspaceLander.landChanges(workspace, request);

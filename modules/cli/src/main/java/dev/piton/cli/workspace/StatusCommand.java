@@ -42,6 +42,7 @@ public final class StatusCommand implements Subcommand {
       List<RepositoryPath> unresolved,
       List<RepositoryPath> outside,
       List<RepositoryPath> nested,
+      List<RepositoryPath> exposed,
       List<String> unsupported,
       boolean pendingLand) {}
 
@@ -61,6 +62,7 @@ public final class StatusCommand implements Subcommand {
               status.unresolvedPaths(),
               status.scan().outsidePaths(),
               status.scan().nestedPaths(),
+              status.scan().exposedPaths(),
               // Such a name has unpaired surrogates, which JSON cannot hold.
               status.scan().unsupportedPaths().stream()
                   .map(path -> new String(path.getBytes(UTF_8), UTF_8))
@@ -119,6 +121,7 @@ public final class StatusCommand implements Subcommand {
     report.unresolved().forEach(path -> output.printLine(formatLine("unresolved", path)));
     report.outside().forEach(path -> output.printLine(formatLine("outside", path)));
     report.nested().forEach(path -> output.printLine(formatLine("nested", path)));
+    report.exposed().forEach(path -> output.printLine(formatLine("exposed", path)));
     report.unsupported().forEach(path -> output.printLine(formatLine("unsupported", path)));
   }
 }

@@ -20,8 +20,12 @@ import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the workspace commands share. */
@@ -50,19 +54,32 @@ final class Workspaces {
   }
 
   /**
-   * Git reads a path from the working directory. Below the root, a command that discards or commits
-   * rejects a path that exists under both readings, such as ".".
+   * Git reads a path from the working directory. Below the root, a command that adds, discards or
+   * commits rejects a path that is on disk or tracked under both readings, such as ".".
    */
-  static void checkUnambiguousPaths(Invocation invocation, List<RepositoryPath> paths) {
+  static void checkUnambiguousPaths(
+      Invocation invocation, Workspace workspace, List<RepositoryPath> paths) {
     Path directory = invocation.getWorkingDirectory();
     Path root = Workspace.findRoot(directory);
-    if (root == null || root.equals(directory)) {
+    if (root == null || root.equals(directory) || paths.isEmpty()) {
       return;
     }
+    Map<Path, RepositoryPath> readings = new HashMap<>();
+    for (RepositoryPath path : paths) {
+      readings.put(root.resolve(path.toString()), path);
+      Path local = directory.resolve(path.toString());
+      try {
+        readings.put(local, RepositoryPath.of(root.relativize(local).toString()));
+      } catch (PitonException _) {
+        // No tree can hold this path, so it is not tracked.
+      }
+    }
+    Set<RepositoryPath> trackedPaths = workspace.selectTrackedPaths(readings.values());
     for (RepositoryPath path : paths) {
       Path local = directory.resolve(path.toString());
-      if (Files.exists(local, NOFOLLOW_LINKS)
-          && Files.exists(root.resolve(path.toString()), NOFOLLOW_LINKS)) {
+      if (Stream.of(local, root.resolve(path.toString()))
+          .allMatch(file ->
+              Files.exists(file, NOFOLLOW_LINKS) || trackedPaths.contains(readings.get(file)))) {
         throw new CommandException(
             ExitCode.USAGE,
             "path=%s is ambiguous here, since a path starts at the repository root; write %s, or run the command in %s"
@@ -112,10 +129,20 @@ final class Workspaces {
           .forEach(
               path -> invocation.getStdout().printLine("conflict " + TerminalText.quotePath(path)));
     }
+    warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
     warnOfSavedFiles(invocation, workspace);
     if (!result.conflictPaths().isEmpty()) {
       throw new CommandException(
           ExitCode.CONFLICT, "review the conflicting files, then commit or land with --resolved");
+    }
+  }
+
+  static void warnOfExposedFiles(Invocation invocation, List<RepositoryPath> paths) {
+    if (!paths.isEmpty()) {
+      invocation.printWarning(
+          "files that only earlier rules ignored are left out of commits: "
+              + WorkspaceException.describePaths(paths)
+              + "; piton add --force PATH includes them");
     }
   }
 
@@ -137,6 +164,7 @@ final class Workspaces {
     listFiles(invocation.getStderr(), "new", status.listNewFiles());
     // A file that moved to an ignored path is among these.
     listFiles(invocation.getStderr(), "deleted", status.listDeletedFiles());
+    warnOfExposedFiles(invocation, status.scan().exposedPaths());
     if (!status.scan().outsidePaths().isEmpty()) {
       invocation.printWarning(
           "files outside the checked-out paths were left out: "

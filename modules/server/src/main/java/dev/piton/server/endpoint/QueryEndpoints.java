@@ -115,7 +115,7 @@ public final class QueryEndpoints {
             queries.grepFiles(
                 query.getRevision("rev"),
                 query.getPaths(),
-                query.getPaths("exclude"),
+                query.getExcludedPaths(),
                 query.getText("pattern"),
                 page));
   }

@@ -99,6 +99,14 @@ public final class QueryParameters {
     return getPaths("path");
   }
 
+  /** An empty value, as from an unset shell variable, would exclude everything. */
+  public List<RepositoryPath> getExcludedPaths() {
+    if (values.getOrDefault("exclude", List.of()).contains("")) {
+      throw createError("exclude", "", "a path");
+    }
+    return getPaths("exclude");
+  }
+
   public List<RepositoryPath> getPaths(String name) {
     return values.getOrDefault(name, List.of()).stream()
         .map(RepositoryPath::parseSelector)

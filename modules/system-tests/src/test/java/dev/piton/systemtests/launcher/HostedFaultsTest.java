@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.piton.model.ChangesetId;
+import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Distribution;
@@ -14,7 +14,6 @@ import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
-import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -86,17 +85,24 @@ class HostedFaultsTest {
         IntStream.range(0, 40)
             .mapToObj(index -> RepositoryPath.of(index + "/a".repeat(2000)))
             .toList();
-    for (List<RepositoryPath> paths :
-        List.of(Collections.nCopies(1_400_000, RepositoryPath.of("a")), deepPaths)) {
-      Path stateFile = directory.resolve("out/.piton/state");
-      WorkspaceState state = WorkspaceState.decode(Files.readAllBytes(stateFile));
-      Base base = new Base(ChangesetId.parse(newRevision), 2L);
-      Files.write(stateFile, WorkspaceState.of(base, paths, state.generation()).encode());
+    Path stateFile = directory.resolve("out/.piton/state");
+    WorkspaceState state = WorkspaceState.decode(Files.readAllBytes(stateFile));
+    List<RepositoryPath> manyPaths = Collections.nCopies(1_400_000, RepositoryPath.of("a"));
+    String checkout = "\"$0\" checkout out small --keep-ignored";
 
-      CommandResult result = createScript("\"$0\" checkout out small --keep-ignored").run();
+    Files.write(stateFile, WorkspaceState.of(state.base(), manyPaths, state.generation()).encode());
+    assertThat(createScript(checkout).run().assertExitCode(1).stderr())
+        .contains("too large for the host cache");
 
-      assertThat(result.assertExitCode(1).stderr()).contains("too large for the host cache");
-    }
+    // The rules come from the target, so the old paths are not expanded.
+    Files.write(stateFile, WorkspaceState.of(state.base(), deepPaths, state.generation()).encode());
+    createScript("mkdir out/.git; " + checkout + " --clean").runSuccessfully();
+
+    Files.write(
+        directory.resolve("out/.piton/forced"),
+        new Encoder().writeList(manyPaths, (path, output) -> output.writePath(path)).toByteArray());
+    assertThat(createScript(checkout).run().assertExitCode(1).stderr())
+        .contains("too large for the host cache");
     createScript("\"$0\" cat small/a/file").runSuccessfully();
   }
 

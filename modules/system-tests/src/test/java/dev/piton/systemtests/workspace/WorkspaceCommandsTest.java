@@ -149,4 +149,80 @@ class WorkspaceCommandsTest {
     runIn(workspace, 0, "land", "-m", "m", "--resolved");
     assertThat(readMain("conflict/x")).isEqualTo("both\n");
   }
+
+  @Test
+  void emptyPathIsAUsageError() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("empty/a", "1"));
+    Path workspace = checkOut("empty");
+    Files.writeString(workspace.resolve("empty/a"), "2");
+
+    for (String command :
+        List.of(
+            "discard",
+            "add --force",
+            "commit -m m",
+            "land -m m",
+            "land -m m --require-unchanged",
+            "update --add",
+            "checkout out",
+            "ls",
+            "log",
+            "cat",
+            "grep 1",
+            "grep 1 --exclude")) {
+      assertThat(runIn(workspace, 2, (Object[]) (command + " ").split(" ", -1)).stderr())
+          .contains("the path is empty");
+    }
+    runIn(workspace, 2, "grep", "1", ":!");
+    runIn(workspace, 2, "discard", "empty/a", "");
+    assertThat(
+            CLUSTER
+                .getApi()
+                .sendRequest("GET", "/v1/grep?pattern=1&exclude=", new byte[0])
+                .statusCode())
+        .isEqualTo(400);
+    assertThat(workspace.resolve("empty/a")).hasContent("2");
+  }
+
+  @Test
+  void pathThatIsOnDiskOrTrackedUnderBothReadingsIsAmbiguous() throws IOException {
+    CLUSTER
+        .getApi()
+        .landFiles(
+            "m",
+            Map.of("twice/a", "1", "twice/twice/a", "2", "twice/b", "3", "twice/twice/b", "4"));
+    Path workspace = checkOut("twice");
+    Files.delete(workspace.resolve("twice/twice/a"));
+    Files.delete(workspace.resolve("twice/b"));
+
+    for (String command :
+        List.of(
+            "discard",
+            "add --force",
+            "commit -m m",
+            "land -m m",
+            "land -m m --require-unchanged")) {
+      for (String path : List.of(" twice/a", " twice/b")) {
+        assertThat(
+                runIn(workspace.resolve("twice"), 2, (Object[]) (command + path).split(" "))
+                    .stderr())
+            .contains("ambiguous");
+      }
+    }
+  }
+
+  @Test
+  void commandsNameAFileThatAnUpdateStoppedIgnoring() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("exposed/.gitignore", ".env\n"));
+    Path workspace = checkOut("exposed");
+    Files.writeString(workspace.resolve("exposed/.env"), "private");
+    Files.writeString(workspace.resolve("exposed/new"), "1");
+    CLUSTER.getApi().landFiles("m", Map.of("exposed/.gitignore", "other\n"));
+
+    assertThat(runIn(workspace, 0, "update").stderr()).contains("exposed/.env");
+    assertThat(runIn(workspace, 0, "status").getStdout()).contains("exposed     exposed/.env");
+    assertThat(runIn(workspace, 0, "land", "-m", "m").stderr())
+        .contains("left out", "exposed/.env");
+    runIn(workspace, 1, "cat", "exposed/.env");
+  }
 }

@@ -139,21 +139,22 @@ public final class Checkout {
     if (isWorkspace) {
       RootExchange.finishInterrupted(workspace, parent);
     }
-    boolean discardsAll = canDiscardAll() && isWorkspace;
+    boolean isCleaned = request.discardsLocalData() && isWorkspace;
     WorkspaceState state;
     List<IndexEntry> entries;
     try {
       state = workspace.recoverState();
       entries = state == null ? List.of() : workspace.readIndex(state, () -> repository);
     } catch (WorkspaceException | PitonException e) {
-      if (!discardsAll
+      if (!isCleaned
           || (e instanceof PitonException error && error.getCode() != ErrorCode.NOT_FOUND)) {
         throw e;
       }
       // The state is damaged, or its base is unknown to the server.
-      return replaceWhole(parent, name, workspace, true);
+      state = null;
+      entries = List.of();
     }
-    if (state != null) {
+    if (state != null || (isCleaned && request.keepsIgnored())) {
       return new WorkspaceReuse(repository, request, download, progress, workspace, state, entries)
           .replaceFiles(parent, name);
     }
@@ -167,15 +168,10 @@ public final class Checkout {
     }
   }
 
-  /** Without a state, nothing tells ignored files from others. */
-  private boolean canDiscardAll() {
-    return request.discardsLocalData() && !request.keepsIgnored();
-  }
-
   /** Fills a directory that has no usable state. It must be empty, or a workspace to clean. */
   private Base replaceWhole(
       Directory parent, String name, LockedWorkspace workspace, boolean isWorkspace) {
-    boolean discardsAll = canDiscardAll() && isWorkspace;
+    boolean discardsAll = request.discardsLocalData() && isWorkspace;
     Consumer<Directory> stageChecked =
         staging -> {
           stagedBase = stageFiles(staging);
@@ -214,7 +210,7 @@ public final class Checkout {
       throw new WorkspaceException(
           root.describeChild("")
               + (isWorkspace
-                  ? " has files but no complete checkout; --clean without --keep-ignored discards them"
+                  ? " has files but no complete checkout; --clean discards them"
                   : " is neither empty nor a workspace"));
     }
   }

@@ -1,18 +1,28 @@
 package dev.piton.workspace.checkout;
 
 import dev.piton.api.RequestContext;
+import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.scan.IgnoreRules;
+import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.TreeListing;
+import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a workspace's untracked files into those that a checkout removes and those it keeps. */
@@ -22,19 +32,29 @@ final class UntrackedFiles {
 
   private final LockedWorkspace workspace;
   private final @Nullable IgnoreRules keptFileRules;
+  private final NavigableMap<RepositoryPath, TreeDiff.Difference> incoming = new TreeMap<>();
   private final List<TreeListing.Untracked> removedFiles = new ArrayList<>();
   private final List<TreeListing.Untracked> keptFiles = new ArrayList<>();
 
-  /** Files that {@code keptFileRules} ignores are kept. */
+  /**
+   * With {@code keptFileRules}, nested repositories and the files that it ignores are kept, unless
+   * one of {@code incomingFiles} needs the path.
+   */
   UntrackedFiles(
-      LockedWorkspace workspace, TreeListing listing, @Nullable IgnoreRules keptFileRules) {
+      LockedWorkspace workspace,
+      TreeListing listing,
+      @Nullable IgnoreRules keptFileRules,
+      List<TreeDiff.Difference> incomingFiles) {
+    if (keptFileRules != null) {
+      incomingFiles.forEach(file -> incoming.put(file.path(), file));
+    }
     this.workspace = workspace;
     this.keptFileRules = keptFileRules;
     try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
       for (TreeListing.Untracked file : listing.getUntrackedFiles()) {
         boolean isReserved =
             file.parent().isRoot() && Layout.isReserved(workspace.getRoot(), file.name());
-        if (!isReserved && !divideFiles(cursor, file)) {
+        if (!isReserved && !divideFiles(cursor, file, false)) {
           removedFiles.add(file);
         }
       }
@@ -42,22 +62,46 @@ final class UntrackedFiles {
   }
 
   /** Returns false if all of {@code file} is removed, and otherwise records each of its parts. */
-  private boolean divideFiles(DirectoryCursor cursor, TreeListing.Untracked file) {
+  private boolean divideFiles(
+      DirectoryCursor cursor, TreeListing.Untracked file, boolean isInRepository) {
     if (keptFileRules == null) {
       return false;
     }
     RequestContext.getCurrent().checkDeadline();
-    if (keptFileRules.isIgnored(file.parent(), file.name(), file.status().isDirectory())) {
+    boolean isDirectory = file.status().isDirectory();
+    RepositoryPath path = Layout.resolveIfLegal(file.parent(), file.name());
+    boolean isKept =
+        isInRepository
+            || Layout.isRepositoryMetadata(file.name())
+            || (!isReplacedByFile(file.parent())
+                && keptFileRules.isIgnored(file.parent(), file.name(), isDirectory));
+    if (isKept && !hasIncomingWithin(path)) {
       return keptFiles.add(file);
     }
     List<TreeListing.Untracked> children = listChildren(cursor, file);
+    boolean isRepository =
+        isInRepository
+            || children.stream().anyMatch(child -> Layout.isRepositoryMetadata(child.name()));
     List<TreeListing.Untracked> removedChildren =
-        children.stream().filter(child -> !divideFiles(cursor, child)).toList();
+        children.stream().filter(child -> !divideFiles(cursor, child, isRepository)).toList();
     if (removedChildren.size() == children.size()) {
       return false;
     }
     removedFiles.addAll(removedChildren);
     return true;
+  }
+
+  private boolean hasIncomingWithin(@Nullable RepositoryPath path) {
+    RepositoryPath next = path == null ? null : incoming.ceilingKey(path);
+    return path != null && next != null && next.isWithin(path);
+  }
+
+  /** Returns whether a file replaces {@code directory} or one above it. */
+  private boolean isReplacedByFile(RepositoryPath directory) {
+    Map.Entry<RepositoryPath, TreeDiff.Difference> previous = incoming.floorEntry(directory);
+    return previous != null
+        && directory.isWithin(previous.getKey())
+        && previous.getValue().newValue() instanceof TreeValue.File;
   }
 
   private static List<TreeListing.Untracked> listChildren(
@@ -93,6 +137,26 @@ final class UntrackedFiles {
       }
     }
     return paths;
+  }
+
+  /** Returns the kept files that are local changes in {@code state}, although they are ignored. */
+  List<String> findIncludedFiles(WorkspaceState state) {
+    if (keptFiles.isEmpty()) {
+      return List.of();
+    }
+    PathSelection kept =
+        PathSelection.of(
+            keptFiles.stream()
+                .map(file -> Layout.resolveIfLegal(file.parent(), file.name()))
+                .filter(Objects::nonNull)
+                .toList());
+    try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
+      return PathMarks.readIncludedPaths(workspace, state).stream()
+          .filter(path -> kept.contains(path) && files.hasFile(path))
+          .limit(MAX_REPORTED_COUNT)
+          .map(RepositoryPath::toString)
+          .toList();
+    }
   }
 
   boolean hasKeptFileWithin(RepositoryPath path) {

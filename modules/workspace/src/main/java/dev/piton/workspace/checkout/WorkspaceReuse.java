@@ -9,6 +9,7 @@ import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
+import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.workspace.files.DirectoryCursor;
@@ -23,6 +24,7 @@ import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.TreeListing;
 import dev.piton.workspace.state.WorkspaceException;
@@ -34,8 +36,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checkout into an existing workspace, which writes only the files that differ. The smallest
@@ -57,42 +62,69 @@ final class WorkspaceReuse {
   private final UntrackedFiles untracked;
   private final Base base;
   private final boolean keepsOwnDraft;
+  private final boolean isDamaged;
   private final ReusePlan plan;
 
-  /** Scans the workspace while main is being read, and changes nothing. */
+  /**
+   * Scans the workspace while main is being read, and changes nothing. {@code state} is null if it
+   * is unusable, which only a request that discards local data allows.
+   */
   WorkspaceReuse(
       Repository repository,
       CheckoutRequest request,
       Download download,
       Download.Progress progress,
       LockedWorkspace workspace,
-      WorkspaceState state,
+      @Nullable WorkspaceState state,
       List<IndexEntry> entries) {
     this.repository = repository;
     this.request = request;
     this.download = download;
     this.progress = progress;
     this.workspace = workspace;
-    keepsOwnDraft = !request.discardsLocalData() && checkUnlandedWork(state);
+    isDamaged = state == null;
+    keepsOwnDraft = !request.discardsLocalData() && checkUnlandedWork(requireNonNull(state));
     startNanos = workspace.readClockNanos();
     TreeListing listing =
         TreeListing.scanFiles(workspace.getRoot(), workspace.getExecutableBit(), entries, Map.of());
-    try (IgnoreRules rules =
-        request.keepsIgnored()
-            ? new IgnoreRules(workspace.getRoot(), state, () -> repository)
-            : null) {
-      untracked = new UntrackedFiles(workspace, listing, rules);
+    ListingSink newFiles = new ListingSink();
+    base = download.fetchFiles(newFiles, (_, _, _) -> {});
+    plan = new ReusePlan(listing, newFiles.getFiles(), startNanos);
+    try (IgnoreRules rules = request.keepsIgnored() ? openTargetRules(base, plan) : null) {
+      untracked = new UntrackedFiles(workspace, listing, rules, plan.incoming);
     }
     if (!request.discardsLocalData()) {
       List<String> paths = new ArrayList<>(untracked.findData());
+      paths.addAll(untracked.findIncludedFiles(requireNonNull(state)));
       if (workspace.hasSavedFiles()) {
         paths.add(Layout.METADATA + "/" + Layout.SAVED);
       }
       checkNoLocalData(listing, paths);
     }
-    ListingSink newFiles = new ListingSink();
-    base = download.fetchFiles(newFiles, (_, _, _) -> {});
-    plan = new ReusePlan(listing, newFiles.getFiles(), startNanos);
+  }
+
+  /** Returns the rules after the checkout, so that no file that it keeps is then a local change. */
+  private IgnoreRules openTargetRules(Base target, ReusePlan targetPlan) {
+    Map<RepositoryPath, @Nullable TreeValue> replacedFiles = new HashMap<>();
+    targetPlan.outgoing.stream()
+        .map(IndexEntry::path)
+        .filter(IgnoreRules::isIgnoreFile)
+        .forEach(path -> replacedFiles.put(path, null));
+    targetPlan.incoming.stream()
+        .filter(file -> IgnoreRules.isIgnoreFile(file.path()))
+        .forEach(file -> replacedFiles.put(file.path(), file.newValue()));
+    Set<RepositoryPath> keptPaths =
+        targetPlan.kept.stream()
+            .map(IndexEntry::path)
+            .filter(IgnoreRules::isIgnoreFile)
+            .collect(Collectors.toSet());
+    return new IgnoreRules(
+        workspace.getRoot(),
+        target.changeset(),
+        download.getPaths(),
+        () -> repository,
+        replacedFiles,
+        path -> !keptPaths.contains(path));
   }
 
   /** Returns whether the base is the workspace's own draft, which only its checkout may keep. */
@@ -240,7 +272,10 @@ final class WorkspaceReuse {
     untracked.removeFiles(request.discardsLocalData());
     if (request.discardsLocalData()) {
       workspace.getMetadata().removeTree(Layout.SAVED);
-      workspace.getMetadata().removeFile(Layout.FORCED);
+    }
+    PathMarks.removeAll(workspace);
+    if (isDamaged) {
+      Transaction.discardInterrupted(workspace);
     }
   }
 

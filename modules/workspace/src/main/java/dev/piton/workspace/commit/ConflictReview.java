@@ -32,7 +32,8 @@ final class ConflictReview {
           ErrorCode.CONFLICT,
           "review "
               + WorkspaceException.describePaths(status.unresolvedPaths())
-              + ", then pass --resolved");
+              + ", then pass --resolved"
+              + describeUncertainMoves(status.scan().uncertainMoves()));
     }
     if (status.unresolvedPaths().isEmpty() && workspace.getState().unresolvedPaths().isEmpty()) {
       return;
@@ -45,6 +46,16 @@ final class ConflictReview {
               + WorkspaceException.describePaths(markedPaths)
               + "; nothing was committed");
     }
+  }
+
+  private static String describeUncertainMoves(Map<RepositoryPath, RepositoryPath> moves) {
+    return moves.isEmpty()
+        ? ""
+        : "; "
+            + WorkspaceException.describePaths(moves.keySet())
+            + " may have moved to the ignored "
+            + WorkspaceException.describePaths(moves.values())
+            + ", which only piton add --force includes";
   }
 
   /** Reads every changed file, because one with markers may have been moved or copied. */

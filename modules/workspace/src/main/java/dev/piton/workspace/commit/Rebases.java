@@ -8,6 +8,7 @@ import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Queries;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.PathSelection;
@@ -20,6 +21,7 @@ import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.PendingRebase;
+import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
 import java.util.HashSet;
@@ -131,6 +133,7 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
             paths.add(target);
           }
         });
+    checkSelected(request, paths);
     List<LocalChange> changes =
         status.scan().changes().stream().filter(change -> paths.contains(change.path())).toList();
     ChangeBuilder.buildEdits(workspace, status, caller, changes)
@@ -140,6 +143,20 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
     workspace.update(new UpdateRequest(new Revision.Id(result), List.of(), true, paths::contains));
     workspace.writePendingRebase(null);
     return true;
+  }
+
+  /** The server resolves a rebase whole, so a review of some of its files cannot complete it. */
+  private static void checkSelected(CommitRequest request, Set<RepositoryPath> conflictPaths) {
+    PathSelection selection = PathSelection.of(request.paths());
+    List<RepositoryPath> omittedPaths =
+        conflictPaths.stream().filter(path -> !selection.contains(path)).sorted().toList();
+    if (!omittedPaths.isEmpty()) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "the rebase also has conflicts at "
+              + WorkspaceException.describePaths(omittedPaths)
+              + "; review them, then name them too or name no path");
+    }
   }
 
   /** Returns {@code onto} if the drafts change nothing there. */

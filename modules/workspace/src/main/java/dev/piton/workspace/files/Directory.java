@@ -154,6 +154,10 @@ public abstract sealed class Directory implements AutoCloseable
 
   public abstract FilePipeline openPipeline();
 
+  public final boolean canSync() {
+    return this instanceof NativeDirectory;
+  }
+
   /** Local directories only: a hosted command stores nothing that the server lacks. */
   public void sync() {
     throw new UnsupportedOperationException("a job's directory cannot be synced");

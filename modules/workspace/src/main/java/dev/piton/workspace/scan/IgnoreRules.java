@@ -6,7 +6,7 @@ import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
-import dev.piton.model.BlobRef;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.PathSelection;
@@ -18,13 +18,17 @@ import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileNames;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,21 +41,72 @@ public final class IgnoreRules implements AutoCloseable {
   private static final String FILE_NAME = ".gitignore";
   private static final int MAX_FILE_BYTES = 16 << 20;
   private static final long RULE_SIZE_FACTOR = 100;
+  private static final IgnoreFile NO_RULES = new IgnoreFile(new byte[0]);
 
-  private record Level(RepositoryPath path, IgnoreFile rules, boolean isIgnored) {}
+  /**
+   * @param extraRules those of a local file above the checked-out paths, which can only ignore more
+   */
+  private record Level(
+      RepositoryPath path, IgnoreFile rules, IgnoreFile extraRules, boolean isIgnored) {
+    @Nullable Boolean findVerdict(String relativePath, boolean isDirectory) {
+      if (Objects.equals(extraRules.findVerdict(relativePath, isDirectory), true)) {
+        return true;
+      }
+      return rules.findVerdict(relativePath, isDirectory);
+    }
+  }
 
   private final DirectoryCursor cursor;
-  private final WorkspaceState state;
+  private final ChangesetId changeset;
+  private final Map<RepositoryPath, @Nullable TreeValue> replacedFiles;
+  private final Predicate<RepositoryPath> isRemovedUnlessIgnored;
   private final PathSelection selection;
   private final Supplier<Repository> repository;
   private final Deque<Level> levels = new ArrayDeque<>();
-  private @Nullable Map<RepositoryPath, byte[]> inheritedFiles;
+  private @Nullable Map<RepositoryPath, IgnoreFile> inheritedFiles;
 
   public IgnoreRules(Directory root, WorkspaceState state, Supplier<Repository> repository) {
+    this(root, state.base().changeset(), state.paths(), repository, Map.of(), _ -> false);
+  }
+
+  /**
+   * The rules after a command that leaves the workspace at {@code paths} of {@code changeset}.
+   *
+   * @param replacedFiles the {@code .gitignore} files that the command writes, or with null removes
+   * @param isRemovedUnlessIgnored selects the other ones on disk that stay only if they are ignored
+   */
+  public IgnoreRules(
+      Directory root,
+      ChangesetId changeset,
+      List<RepositoryPath> paths,
+      Supplier<Repository> repository,
+      Map<RepositoryPath, @Nullable TreeValue> replacedFiles,
+      Predicate<RepositoryPath> isRemovedUnlessIgnored) {
     this.cursor = new DirectoryCursor(root);
-    this.state = state;
-    this.selection = PathSelection.of(state.paths());
+    this.changeset = changeset;
+    this.selection = PathSelection.of(paths);
     this.repository = repository;
+    this.replacedFiles = replacedFiles;
+    this.isRemovedUnlessIgnored = isRemovedUnlessIgnored;
+  }
+
+  public static boolean isIgnoreFile(RepositoryPath path) {
+    return path.getName().equals(FILE_NAME);
+  }
+
+  /** Returns the paths of the {@code .gitignore} files above {@code selection} that it lacks. */
+  public static Set<RepositoryPath> listInheritedPaths(PathSelection selection) {
+    Set<RepositoryPath> paths = new HashSet<>();
+    for (RepositoryPath selected : selection.toPaths()) {
+      for (RepositoryPath path = selected; !path.isRoot(); path = path.getParent()) {
+        RepositoryPath file = Layout.resolveIfLegal(path.getParent(), FILE_NAME);
+        if (file != null && paths.add(file)) {
+          MemoryCharge.addFile(path);
+        }
+      }
+    }
+    paths.removeIf(selection::contains);
+    return paths;
   }
 
   public boolean isIgnored(RepositoryPath parent, String name, boolean isDirectory) {
@@ -59,13 +114,12 @@ public final class IgnoreRules implements AutoCloseable {
       levels.removeLast();
     }
     if (levels.isEmpty()) {
-      levels.add(new Level(RepositoryPath.ROOT, readRules(RepositoryPath.ROOT), false));
+      enterDirectory(RepositoryPath.ROOT, false);
     }
     while (!levels.getLast().path().equals(parent)) {
       RepositoryPath ancestor = levels.getLast().path();
       String component = parent.getComponentBelow(ancestor);
-      RepositoryPath path = ancestor.resolve(component);
-      levels.add(new Level(path, readRules(path), matchChild(component, true)));
+      enterDirectory(ancestor.resolve(component), matchChild(component, true));
     }
     return matchChild(name, isDirectory);
   }
@@ -76,7 +130,7 @@ public final class IgnoreRules implements AutoCloseable {
     }
     String relativePath = toBytes(name);
     for (Level level : levels.reversed()) {
-      Boolean isIgnored = level.rules().findVerdict(relativePath, isDirectory);
+      Boolean isIgnored = level.findVerdict(relativePath, isDirectory);
       if (isIgnored != null) {
         return isIgnored;
       }
@@ -89,48 +143,82 @@ public final class IgnoreRules implements AutoCloseable {
     return new String(FileNames.encodeName(name), ISO_8859_1);
   }
 
-  private IgnoreFile readRules(RepositoryPath directoryPath) {
-    RepositoryPath path = directoryPath.resolve(FILE_NAME);
-    Directory directory = cursor.findParent(path);
-    FileStatus status = directory == null ? null : directory.findStatus(FILE_NAME);
-    byte[] content = null;
-    if (directory != null && status != null && !status.isDirectory()) {
-      Limits.checkLimit(path + " size_bytes", status.sizeBytes(), MAX_FILE_BYTES);
-      content = Directories.findContent(directory, FILE_NAME);
-    } else if (!selection.contains(path)) {
-      content = getInheritedFiles().get(path);
+  private void enterDirectory(RepositoryPath directoryPath, boolean isIgnored) {
+    RepositoryPath path = Layout.resolveIfLegal(directoryPath, FILE_NAME);
+    if (path == null || isIgnored || replacedFiles.containsKey(path)) {
+      IgnoreFile rules =
+          path == null || isIgnored ? NO_RULES : fetchRules(path, replacedFiles.get(path));
+      levels.add(createLevel(directoryPath, rules, isIgnored));
+      return;
     }
-    // A rule of two bytes becomes several objects.
-    MemoryCharge.addBytes(content == null ? 0 : RULE_SIZE_FACTOR * content.length);
-    return new IgnoreFile(content == null ? new byte[0] : content);
+    levels.add(createLevel(directoryPath, readRules(path), false));
+    if (isRemovedUnlessIgnored.test(path) && !matchChild(FILE_NAME, false)) {
+      levels.removeLast();
+      levels.add(createLevel(directoryPath, NO_RULES, false));
+    }
   }
 
-  private Map<RepositoryPath, byte[]> getInheritedFiles() {
+  private Level createLevel(
+      RepositoryPath directoryPath, IgnoreFile localRules, boolean isIgnored) {
+    RepositoryPath path = Layout.resolveIfLegal(directoryPath, FILE_NAME);
+    IgnoreFile inherited =
+        path == null || selection.contains(path) ? null : getInheritedFiles().get(path);
+    return inherited == null
+        ? new Level(directoryPath, localRules, NO_RULES, isIgnored)
+        : new Level(directoryPath, inherited, localRules, isIgnored);
+  }
+
+  private IgnoreFile readRules(RepositoryPath path) {
+    Directory directory = cursor.findParent(path);
+    FileStatus status = directory == null ? null : directory.findStatus(FILE_NAME);
+    if (directory == null
+        || status == null
+        || status.isDirectory()
+        || status.getFileMode() == null) {
+      return NO_RULES;
+    }
+    chargeFile(path, status.sizeBytes());
+    byte[] content = Directories.findContent(directory, FILE_NAME);
+    return content == null ? NO_RULES : parseRules(content);
+  }
+
+  private IgnoreFile fetchRules(RepositoryPath path, @Nullable TreeValue value) {
+    if (!(value instanceof TreeValue.File file) || file.mode() == FileMode.SYMLINK) {
+      return NO_RULES;
+    }
+    chargeFile(path, file.sizeBytes());
+    return parseRules(Blobs.readBytes(repository.get(), file.blob()));
+  }
+
+  private static void chargeFile(RepositoryPath path, long sizeBytes) {
+    Limits.checkLimit(path + " size_bytes", sizeBytes, MAX_FILE_BYTES);
+    MemoryCharge.addBytes(sizeBytes);
+  }
+
+  private static IgnoreFile parseRules(byte[] content) {
+    // A rule of two bytes becomes several objects.
+    MemoryCharge.addBytes(RULE_SIZE_FACTOR * content.length);
+    return new IgnoreFile(content);
+  }
+
+  /** Has a value for each of {@link #listInheritedPaths}, even if the changeset lacks the file. */
+  private Map<RepositoryPath, IgnoreFile> getInheritedFiles() {
     if (inheritedFiles == null) {
-      Set<RepositoryPath> paths = new HashSet<>();
-      for (RepositoryPath selected : state.paths()) {
-        for (RepositoryPath path = selected; !path.isRoot(); path = path.getParent()) {
-          if (paths.add(path.getParent().resolve(FILE_NAME))) {
-            MemoryCharge.addFile(path);
-          }
-        }
-      }
-      Map<RepositoryPath, byte[]> files = new HashMap<>();
-      Map<RepositoryPath, BlobRef> blobs = new HashMap<>();
+      Set<RepositoryPath> paths = listInheritedPaths(selection);
+      Map<RepositoryPath, TreeValue> values = new HashMap<>();
       Walker.visitWalk(
           repository.get(),
-          new Want.Walk(state.base().changeset(), PathSelection.of(paths), Want.Depth.PATH),
+          new Want.Walk(changeset, PathSelection.of(paths), Want.Depth.PATH),
           new Walker.Visitor() {
             @Override
             public void visitEntry(RepositoryPath path, TreeValue value) {
-              if (value instanceof TreeValue.File file && file.mode() != FileMode.SYMLINK) {
-                Limits.checkLimit(path + " size_bytes", file.sizeBytes(), MAX_FILE_BYTES);
-                MemoryCharge.addBytes(file.sizeBytes());
-                blobs.put(path, file.blob());
+              if (value instanceof TreeValue.File) {
+                values.put(path, value);
               }
             }
           });
-      blobs.forEach((path, blob) -> files.put(path, Blobs.readBytes(repository.get(), blob)));
+      Map<RepositoryPath, IgnoreFile> files = new HashMap<>();
+      paths.forEach(path -> files.put(path, fetchRules(path, values.get(path))));
       inheritedFiles = files;
     }
     return inheritedFiles;

@@ -13,6 +13,7 @@ import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
 import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the content of local changes. Not thread-safe. */
 public final class LocalFiles implements AutoCloseable {
@@ -24,8 +25,18 @@ public final class LocalFiles implements AutoCloseable {
 
   /** Returns whether anything is on disk at {@code path}. */
   public boolean hasPath(RepositoryPath path) {
+    return path.isRoot() || findStatus(path) != null;
+  }
+
+  /** Returns whether anything but a directory is on disk at {@code path}. */
+  public boolean hasFile(RepositoryPath path) {
+    FileStatus status = findStatus(path);
+    return status != null && !status.isDirectory();
+  }
+
+  @Nullable FileStatus findStatus(RepositoryPath path) {
     Directory parent = path.isRoot() ? null : cursor.findParent(path);
-    return path.isRoot() || (parent != null && parent.findStatus(path.getName()) != null);
+    return parent == null ? null : parent.findStatus(path.getName());
   }
 
   /** {@code change} is not a deletion. */

@@ -3,6 +3,8 @@ package dev.piton.workspace.scan;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The differences between the disk and the base, in path order.
@@ -10,15 +12,27 @@ import java.util.List;
  * @param outsidePaths files and directories that lie outside the checked-out paths
  * @param nestedPaths repositories and workspaces within this one, whose new files are left out
  * @param unsupportedPaths files whose name or type a tree cannot hold
+ * @param exposedPaths new files that were ignored until a command changed the rules, and are left
+ *     out
+ * @param uncertainMoves the ignored file to which a deleted one may have moved, by the deleted path
  */
 public record ScanResult(
     List<LocalChange> changes,
     List<RepositoryPath> outsidePaths,
     List<RepositoryPath> nestedPaths,
-    List<String> unsupportedPaths) {
+    List<String> unsupportedPaths,
+    List<RepositoryPath> exposedPaths,
+    Map<RepositoryPath, RepositoryPath> uncertainMoves) {
+  public ScanResult withChanges(List<LocalChange> newChanges) {
+    return new ScanResult(
+        newChanges, outsidePaths, nestedPaths, unsupportedPaths, exposedPaths, uncertainMoves);
+  }
+
   /** Returns the part of this result at or below {@code paths}. */
   public ScanResult selectPaths(List<RepositoryPath> paths) {
     PathSelection selection = PathSelection.of(paths);
+    Map<RepositoryPath, RepositoryPath> selectedMoves = new TreeMap<>(uncertainMoves);
+    selectedMoves.keySet().removeIf(path -> !selection.contains(path));
     return new ScanResult(
         changes.stream().filter(change -> selection.contains(change.path())).toList(),
         outsidePaths.stream().filter(selection::contains).toList(),
@@ -29,6 +43,8 @@ public record ScanResult(
         unsupportedPaths.stream()
             .filter(name ->
                 paths.stream().anyMatch(path -> path.isRoot() || name.startsWith(path + "/")))
-            .toList());
+            .toList(),
+        exposedPaths.stream().filter(selection::contains).toList(),
+        selectedMoves);
   }
 }

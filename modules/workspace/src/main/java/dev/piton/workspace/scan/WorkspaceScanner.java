@@ -13,17 +13,18 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.state.ExecutableBit;
-import dev.piton.workspace.state.ForcedPaths;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,6 @@ import org.jspecify.annotations.Nullable;
 /** Compares the disk with the index in one ordered pass over both. */
 public final class WorkspaceScanner {
   private static final int MAX_RESULT_COUNT = Limits.MAX_CHANGE_FILE_COUNT + 1;
-
-  /** A directory with one of these is the root of a repository or a workspace. */
-  private static final List<String> METADATA_NAMES =
-      List.of(".git", ".hg", ".jj", ".svn", Layout.METADATA);
 
   /**
    * A directory that the scan has entered.
@@ -72,10 +69,18 @@ public final class WorkspaceScanner {
   private final ExecutableBit executableBit;
   private final ContentVerifier verifier;
   private final IgnoreRules ignoreRules;
-  private final IgnoredMoves ignoredMoves;
+  private final IgnoredEntries ignoredEntries;
   private final PathSelection scanned;
+  private final PathSelection exposed;
+  private final boolean forcesDirectories;
   private final ScanResult result =
-      new ScanResult(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      new ScanResult(
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new ArrayList<>(),
+          new TreeMap<>());
   private final Set<RepositoryPath> nestedRoots = new TreeSet<>();
   private int position;
 
@@ -83,13 +88,17 @@ public final class WorkspaceScanner {
       LockedWorkspace workspace,
       IndexReader index,
       IgnoreRules ignoreRules,
-      PathSelection scanned) {
+      IgnoredEntries ignoredEntries,
+      PathSelection scanned,
+      boolean forcesDirectories) {
+    this.exposed = PathSelection.of(PathMarks.EXPOSED.readPaths(workspace));
+    this.forcesDirectories = forcesDirectories;
     this.scanned = scanned;
     this.index = index;
     this.verifier = new ContentVerifier(workspace);
     this.executableBit = workspace.getExecutableBit();
     this.ignoreRules = ignoreRules;
-    this.ignoredMoves = new IgnoredMoves(ignoreRules);
+    this.ignoredEntries = ignoredEntries;
   }
 
   /** Returns what a commit would record. Throws TOO_LARGE past the limit of one change. */
@@ -100,12 +109,12 @@ public final class WorkspaceScanner {
         state,
         repository,
         List.of(RepositoryPath.ROOT),
-        ForcedPaths.readPaths(workspace));
+        PathMarks.readIncludedPaths(workspace, state));
   }
 
   /**
    * As above, but looks only at {@code paths}, and so sees no move from elsewhere. The ignored
-   * files at or below {@code forcedPaths} count as new files.
+   * files at exactly {@code forcedPaths} count as new files.
    */
   public static ScanResult scanChanges(
       LockedWorkspace workspace,
@@ -113,11 +122,53 @@ public final class WorkspaceScanner {
       Supplier<Repository> repository,
       List<RepositoryPath> paths,
       List<RepositoryPath> forcedPaths) {
+    return runScan(workspace, state, repository, paths, forcedPaths, false, new IgnoredEntries());
+  }
+
+  /** Returns the new files at or below {@code paths}, whether or not they are ignored. */
+  public static List<RepositoryPath> listNewFiles(
+      LockedWorkspace workspace,
+      WorkspaceState state,
+      Supplier<Repository> repository,
+      List<RepositoryPath> paths) {
+    return runScan(workspace, state, repository, paths, paths, true, new IgnoredEntries())
+        .changes()
+        .stream()
+        .filter(change -> change.base() == null)
+        .map(LocalChange::path)
+        .toList();
+  }
+
+  /**
+   * Precedes a change of the ignore rules, so that it turns no ignored file into a local change.
+   */
+  public static void markIgnoredFiles(
+      LockedWorkspace workspace, WorkspaceState state, Supplier<Repository> repository) {
+    IgnoredEntries entries = new IgnoredEntries();
+    runScan(workspace, state, repository, List.of(RepositoryPath.ROOT), List.of(), false, entries);
+    PathMarks.EXPOSED.addPaths(workspace, entries.getPaths());
+  }
+
+  private static ScanResult runScan(
+      LockedWorkspace workspace,
+      WorkspaceState state,
+      Supplier<Repository> repository,
+      List<RepositoryPath> paths,
+      List<RepositoryPath> forcedPaths,
+      boolean forcesDirectories,
+      IgnoredEntries ignoredEntries) {
     try (IndexReader index = workspace.openIndex(state, repository);
         IgnoreRules ignoreRules = new IgnoreRules(workspace.getRoot(), state, repository)) {
       WorkspaceScanner scanner =
-          new WorkspaceScanner(workspace, index, ignoreRules, PathSelection.of(paths));
-      ScanResult result = scanner.scanRoot(workspace, state, PathSelection.of(forcedPaths));
+          new WorkspaceScanner(
+              workspace,
+              index,
+              ignoreRules,
+              ignoredEntries,
+              PathSelection.of(paths),
+              forcesDirectories);
+      ScanResult result =
+          scanner.scanRoot(workspace, state, repository, PathSelection.of(forcedPaths));
       Limits.checkLimit(
           "changed files count", scanner.getResultCount(), Limits.MAX_CHANGE_FILE_COUNT);
       return result.selectPaths(paths);
@@ -135,6 +186,7 @@ public final class WorkspaceScanner {
       List<RepositoryPath> paths,
       boolean isForced) {
     PathSelection selection = PathSelection.of(state.paths());
+    PathSelection exposed = PathSelection.of(PathMarks.EXPOSED.readPaths(workspace));
     try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot());
         IgnoreRules rules = new IgnoreRules(workspace.getRoot(), state, repository)) {
       for (RepositoryPath path : paths.stream().filter(path -> !path.isRoot()).toList()) {
@@ -150,13 +202,18 @@ public final class WorkspaceScanner {
         } else if (!isForced
             && rules.isIgnored(path.getParent(), path.getName(), status.isDirectory())) {
           throw new WorkspaceException(field + " is ignored; --force adds it");
+        } else if (!isForced && exposed.contains(path)) {
+          throw new WorkspaceException(field + " was ignored by earlier rules; --force adds it");
         }
       }
     }
   }
 
   private ScanResult scanRoot(
-      LockedWorkspace workspace, WorkspaceState state, @Nullable PathSelection forced) {
+      LockedWorkspace workspace,
+      WorkspaceState state,
+      Supplier<Repository> repository,
+      @Nullable PathSelection forced) {
     Directory root = workspace.getRoot();
     PathSelection selection = PathSelection.of(state.paths());
     try (verifier) {
@@ -167,9 +224,17 @@ public final class WorkspaceScanner {
     }
     result.changes().sort(Comparator.comparing(LocalChange::path));
     result.nestedPaths().addAll(nestedRoots);
-    ignoredMoves
-        .findMovedFiles(root, result.changes())
-        .forEach((path, status) -> reportAddition(path, status, selection.contains(path)));
+    try (IgnoredMoves moves =
+        new IgnoredMoves(workspace, state, repository, ignoreRules, ignoredEntries)) {
+      if (getResultCount() < MAX_RESULT_COUNT) {
+        moves.findMoves(result.changes());
+      }
+      moves
+          .getMovedFiles()
+          .forEach((path, status) -> reportAddition(path, status, selection.contains(path)));
+      result.exposedPaths().removeIf(moves.getMovedFiles()::containsKey);
+      result.uncertainMoves().putAll(moves.getUncertainMoves());
+    }
     result.changes().sort(Comparator.comparing(LocalChange::path));
     return result;
   }
@@ -242,11 +307,10 @@ public final class WorkspaceScanner {
     }
     RepositoryPath path = Layout.resolveIfLegal(scope.path, name);
     FileMode mode = status.getFileMode();
-    if (isLeftOut(scope, name, status)) {
-      if (path != null) {
-        ignoredMoves.addEntry(path, status, scope.isNew);
-      }
-    } else if (path == null || mode == null) {
+    if (!isForced(scope, name, status) && tryExclude(scope, name, path, status)) {
+      return;
+    }
+    if (path == null || mode == null) {
       // As in Git, sockets and pipes are invisible to a commit.
       if (mode != null) {
         result.unsupportedPaths().add(scope.path.isRoot() ? name : scope.path + "/" + name);
@@ -268,23 +332,47 @@ public final class WorkspaceScanner {
         || name.startsWith(Layout.STAGING_PREFIX);
   }
 
-  private boolean isLeftOut(Scope scope, String name, FileStatus status) {
-    if (scope.forced != null && scope.forced.getRecursiveChild(name) != null) {
+  /** A stored mark names one file, and says nothing of a directory that has taken its path. */
+  private boolean isForced(Scope scope, String name, FileStatus status) {
+    if (scope.forced == null) {
       return false;
     }
-    if (ignoreRules.isIgnored(scope.path, name, status.isDirectory())) {
+    if (forcesDirectories) {
+      return scope.forced.getRecursiveChild(name) != null;
+    }
+    PathSelection child = scope.forced.getChild(name);
+    return child != null && (status.isDirectory() ? child.hasChildren() : child.isSelected());
+  }
+
+  /** Records an untracked entry that is no local change. Returns false for any other. */
+  private boolean tryExclude(
+      Scope scope, String name, @Nullable RepositoryPath path, FileStatus status) {
+    boolean isIgnored = ignoreRules.isIgnored(scope.path, name, status.isDirectory());
+    if (scope.nestedRoot != null) {
+      if (!isIgnored) {
+        nestedRoots.add(scope.nestedRoot);
+      }
       return true;
     }
-    if (scope.nestedRoot != null) {
-      nestedRoots.add(scope.nestedRoot);
+    if (path == null) {
+      return isIgnored;
     }
-    return scope.nestedRoot != null;
+    if (!isIgnored) {
+      if (status.isDirectory() || status.getFileMode() == null || !exposed.contains(path)) {
+        return false;
+      }
+      result.exposedPaths().add(path);
+    }
+    ignoredEntries.addEntry(path, status, scope.isNew);
+    return true;
   }
 
   private void scanChild(Scope parent, Directory child, RepositoryPath path, boolean isNew) {
     List<String> names = child.listNames();
     boolean isRoot =
-        isNew ? names.stream().anyMatch(METADATA_NAMES::contains) : isCheckoutRoot(child, names);
+        isNew
+            ? names.stream().anyMatch(Layout::isRepositoryMetadata)
+            : isCheckoutRoot(child, names);
     scanDirectory(parent.enterChild(child, path, isNew, isRoot), names);
   }
 

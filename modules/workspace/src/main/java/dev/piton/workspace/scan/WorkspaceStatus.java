@@ -32,10 +32,7 @@ public record WorkspaceStatus(
               change.sizeBytes(),
               change.changedNanos());
     });
-    return new WorkspaceStatus(
-        new ScanResult(changes, scan.outsidePaths(), scan.nestedPaths(), scan.unsupportedPaths()),
-        renameSources,
-        unresolvedPaths);
+    return new WorkspaceStatus(scan.withChanges(changes), renameSources, unresolvedPaths);
   }
 
   /** Returns the deleted files that were not renamed. */

@@ -3,6 +3,7 @@ package dev.piton.workspace.state;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The names in a workspace's metadata directory. */
@@ -10,9 +11,6 @@ public final class Layout {
   public static final String METADATA = ".piton";
   public static final String STATE = "state";
   public static final String INDEX = "index";
-
-  /** See {@link ForcedPaths}. */
-  public static final String FORCED = "forced";
 
   /** Starts the name of a directory in which checkouts of its siblings are staged. */
   public static final String STAGING_PREFIX = ".piton-staging-";
@@ -26,7 +24,15 @@ public final class Layout {
   /** Belongs to the file system when a workspace is a mount point. */
   private static final String LOST_AND_FOUND = "lost+found";
 
+  /** A directory with one of these is the root of a repository or a workspace. */
+  private static final List<String> REPOSITORY_METADATA_NAMES =
+      List.of(".git", ".hg", ".jj", ".svn", METADATA);
+
   private Layout() {}
+
+  public static boolean isRepositoryMetadata(String name) {
+    return REPOSITORY_METADATA_NAMES.contains(name);
+  }
 
   /** Returns null for a name on disk that no tree can hold. */
   public static @Nullable RepositoryPath resolveIfLegal(RepositoryPath parent, String name) {

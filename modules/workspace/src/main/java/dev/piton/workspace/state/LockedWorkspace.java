@@ -33,7 +33,7 @@ public final class LockedWorkspace implements AutoCloseable {
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(5);
 
   /** A path of one or two bytes becomes several objects. */
-  private static final long STATE_SIZE_FACTOR = 64;
+  static final long STATE_SIZE_FACTOR = 64;
 
   private final Directory root;
   private final ExecutableBit executableBit = new ExecutableBit(this::getMetadata);

@@ -1,15 +1,21 @@
 package dev.piton.workspace.state;
 
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Directory.RenameMode;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.files.SystemCallException;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -37,6 +43,7 @@ public final class Transaction implements AutoCloseable {
   static final String OUTGOING = "outgoing";
   private static final String SUPERSEDED = "superseded";
   private static final String DISCARD_ALL = "discard-all";
+  private static final String MERGED = "merged";
   private static final long OUTGOING_GENERATION = 1;
 
   private final LockedWorkspace workspace;
@@ -64,6 +71,20 @@ public final class Transaction implements AutoCloseable {
   /** Precedes the staging of {@code paths}, so that they get {@link InheritedAccess}. */
   public void prepareParents(Stream<RepositoryPath> paths) {
     InheritedAccess.createParents(workspace.getRoot(), staging, paths);
+  }
+
+  /** Names the staged files that are the only copy of a local edit, whose renames are synced. */
+  public void recordMergedPaths(Collection<RepositoryPath> paths) {
+    if (!paths.isEmpty()) {
+      try (Directory intent = staging.openDirectory(Layout.METADATA)) {
+        Directories.replaceFile(
+            intent,
+            MERGED,
+            new Encoder()
+                .writeList(List.copyOf(paths), (path, output) -> output.writePath(path))
+                .toByteArray());
+      }
+    }
   }
 
   /**
@@ -132,13 +153,17 @@ public final class Transaction implements AutoCloseable {
     try (Directory intent = staging.openDirectory(Layout.METADATA)) {
       intent.createFile(DISCARD_ALL, false).close();
     }
-    // An interrupted transaction is superseded, even if it is too damaged to finish.
+    discardInterrupted(workspace);
+    commit(false, _ -> {});
+  }
+
+  /** Supersedes an interrupted transaction, even if it is too damaged to finish. */
+  public static void discardInterrupted(LockedWorkspace workspace) {
     for (String phase : List.of(REMOVING, INSTALLING, EXCHANGING, DisplacedTree.NAME)) {
       if (workspace.getMetadata().findStatus(phase) != null) {
         discardPhase(workspace.getMetadata(), phase);
       }
     }
-    commit(false, _ -> {});
   }
 
   /** Renames first, so that no phase is ever found half removed. */
@@ -200,8 +225,32 @@ public final class Transaction implements AutoCloseable {
     try (Directory incoming = metadata.findDirectory(INSTALLING)) {
       if (incoming != null) {
         installChildren(workspace, incoming, workspace.getRoot(), RepositoryPath.ROOT);
+        syncMergedPaths(workspace.getRoot(), incoming);
         installState(metadata, incoming);
         metadata.removeTree(INSTALLING);
+      }
+    }
+  }
+
+  /** Precedes the removal of {@code incoming}, in which the merged files were durable. */
+  private static void syncMergedPaths(Directory root, Directory incoming) {
+    try (Directory intent = root.canSync() ? incoming.findDirectory(Layout.METADATA) : null;
+        DirectoryCursor cursor = new DirectoryCursor(root)) {
+      byte[] bytes = intent == null ? null : Directories.findContent(intent, MERGED);
+      if (bytes == null) {
+        return;
+      }
+      Set<RepositoryPath> syncedPaths = new HashSet<>();
+      for (RepositoryPath path :
+          Decoder.decodeAll(bytes, decoder -> decoder.readList(Decoder::readPath))) {
+        for (RepositoryPath child = path;
+            !child.isRoot() && syncedPaths.add(child.getParent());
+            child = child.getParent()) {
+          Directory parent = cursor.findParent(child);
+          if (parent != null) {
+            parent.sync();
+          }
+        }
       }
     }
   }
@@ -241,7 +290,7 @@ public final class Transaction implements AutoCloseable {
    */
   private static void removeAll(LockedWorkspace workspace, boolean isRecovery) {
     Directory root = workspace.getRoot();
-    workspace.getMetadata().removeFile(Layout.FORCED);
+    PathMarks.removeAll(workspace);
     if (!isRecovery) {
       workspace.getMetadata().removeTree(Layout.SAVED);
     }

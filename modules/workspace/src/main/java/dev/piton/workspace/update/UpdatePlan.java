@@ -14,6 +14,7 @@ import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,8 @@ final class UpdatePlan {
       do {
         obstructedPaths = new ArrayList<>(incoming.keySet());
         obstructedPaths.addAll(merged.keySet());
-        obstructedPaths.removeIf(path -> !isObstructed(cursor, path));
+        obstructedPaths.removeIf(
+            path -> !markMergedCollisions(path) && !isObstructed(cursor, path));
         obstructedPaths.forEach(this::keepLocalFiles);
       } while (!obstructedPaths.isEmpty());
     }
@@ -152,6 +154,44 @@ final class UpdatePlan {
         mergedPaths.add(path);
       }
     }
+  }
+
+  /** Returns the new path of each local file that the plan moves, by its old path. */
+  Map<RepositoryPath, RepositoryPath> collectMoves() {
+    Map<RepositoryPath, RepositoryPath> moves = new HashMap<>();
+    merge
+        .files()
+        .forEach((path, file) -> {
+          if (!file.inputs().theirPath().equals(path)) {
+            moves.put(file.inputs().theirPath(), path);
+          }
+        });
+    return moves;
+  }
+
+  /**
+   * Returns whether {@code path} must give way to a merged file above it, or if it is incoming to
+   * one below it. Those files become conflicts.
+   */
+  private boolean markMergedCollisions(RepositoryPath path) {
+    List<RepositoryPath> collisions = new ArrayList<>();
+    for (RepositoryPath above = path.getParent();
+        !merged.isEmpty() && !above.isRoot();
+        above = above.getParent()) {
+      if (merged.containsKey(above)) {
+        collisions.add(above);
+      }
+    }
+    if (incoming.containsKey(path)) {
+      for (RepositoryPath below = merged.higherKey(path);
+          below != null && below.isBelow(path);
+          below = merged.higherKey(below)) {
+        collisions.add(below);
+      }
+    }
+    collisions.forEach(mergedPaths::remove);
+    conflictPaths.addAll(collisions);
+    return !collisions.isEmpty();
   }
 
   /** Gives up writing {@code path}, and so keeps the local file that would have moved there. */

@@ -13,20 +13,25 @@ import dev.piton.query.merge.PathValues;
 import dev.piton.workspace.checkout.ContentFetcher;
 import dev.piton.workspace.checkout.Differences;
 import dev.piton.workspace.checkout.StagingSink;
+import dev.piton.workspace.scan.IgnoreRules;
+import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.state.Base;
-import dev.piton.workspace.state.ForcedPaths;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +40,11 @@ import java.util.stream.Stream;
 public final class Updater {
   /** The differences are held in memory. A checkout has no such limit. */
   private static final int MAX_CHANGED_FILE_COUNT = 1_000_000;
+
+  /**
+   * @param changesInheritedRules whether a {@code .gitignore} above the checked-out paths differs
+   */
+  private record Comparison(List<TreeDiff.Difference> differences, boolean changesInheritedRules) {}
 
   private Updater() {}
 
@@ -56,8 +66,11 @@ public final class Updater {
     Base base =
         new Base(target, differences == null ? repository.readChangeset(target).sequence() : null);
     List<RepositoryPath> addedPaths = new ArrayList<>(request.addedPaths());
+    boolean changesInheritedRules = false;
     if (differences == null) {
-      differences = listDifferences(repository, state, target, addedPaths);
+      Comparison comparison = compareBases(repository, state, target, addedPaths);
+      differences = comparison.differences();
+      changesInheritedRules = comparison.changesInheritedRules();
     }
     try (Transaction transaction = new Transaction(workspace);
         LocalMerge merge = new LocalMerge(workspace, state, repository, transaction.getStaging())) {
@@ -71,7 +84,7 @@ public final class Updater {
         PathSelection selection = PathSelection.of(joinPaths(state, addedPaths));
         if (addedPaths.addAll(
             result.files().keySet().stream().filter(path -> !selection.contains(path)).toList())) {
-          differences = listDifferences(repository, state, target, addedPaths);
+          differences = compareBases(repository, state, target, addedPaths).differences();
         }
         plan = createPlan(workspace, request, differences, result);
       }
@@ -84,7 +97,8 @@ public final class Updater {
                 + WorkspaceException.describePaths(plan.conflictPaths)
                 + "; nothing was changed, and --merge writes conflict markers");
       }
-      Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
+      Map<RepositoryPath, RepositoryPath> moves = plan.collectMoves();
+      Set<RepositoryPath> unresolvedPaths = applyMoves(state.unresolvedPaths(), moves);
       unresolvedPaths.addAll(plan.conflictPaths);
       transaction.prepareParents(
           Stream.concat(plan.incoming.keySet().stream(), plan.merged.keySet().stream()));
@@ -98,7 +112,18 @@ public final class Updater {
                 WorkspaceState.of(base, joinPaths(state, addedPaths), sink.getGeneration())
                     .withUnresolvedPaths(unresolvedPaths)));
       }
-      commitPlan(workspace, transaction, plan);
+      // These marks precede the intent, and have no effect if the update fails.
+      if (changesInheritedRules
+          || Stream.of(plan.outgoing, plan.incoming, plan.merged)
+              .flatMap(files -> files.keySet().stream())
+              .anyMatch(IgnoreRules::isIgnoreFile)) {
+        WorkspaceScanner.markIgnoredFiles(workspace, state, () -> repository);
+      }
+      Set<RepositoryPath> conflictPaths =
+          applyMoves(PathMarks.readConflictPaths(workspace, state), moves);
+      conflictPaths.addAll(plan.conflictPaths);
+      markUntrackedConflicts(workspace, repository, target, plan, conflictPaths);
+      commitPlan(transaction, plan);
       return new UpdateResult(
           base, differences.size(), List.copyOf(plan.mergedPaths), List.copyOf(plan.conflictPaths));
     }
@@ -122,12 +147,38 @@ public final class Updater {
         merge);
   }
 
-  private static void commitPlan(
-      LockedWorkspace workspace, Transaction transaction, UpdatePlan plan) {
-    if (!plan.conflictPaths.isEmpty()) {
-      // The new base may lack a conflicting file, which an ignore rule must not then hide.
-      ForcedPaths.addPaths(workspace, List.copyOf(plan.conflictPaths));
+  private static Set<RepositoryPath> applyMoves(
+      List<RepositoryPath> paths, Map<RepositoryPath, RepositoryPath> moves) {
+    return paths.stream()
+        .map(path -> moves.getOrDefault(path, path))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static void markUntrackedConflicts(
+      LockedWorkspace workspace,
+      Repository repository,
+      ChangesetId target,
+      UpdatePlan plan,
+      Set<RepositoryPath> conflictPaths) {
+    if (conflictPaths.isEmpty()) {
+      return;
     }
+    PathValues newBase = new PathValues(repository, repository.readChangeset(target).root());
+    newBase.loadPaths(conflictPaths);
+    try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
+      PathMarks.UNTRACKED_CONFLICTS.addPaths(
+          workspace,
+          conflictPaths.stream()
+              .filter(path -> newBase.getFile(path) == null)
+              .filter(path ->
+                  plan.merged.containsKey(path)
+                      || (!plan.outgoing.containsKey(path) && files.hasFile(path)))
+              .toList());
+    }
+  }
+
+  private static void commitPlan(Transaction transaction, UpdatePlan plan) {
+    transaction.recordMergedPaths(plan.merged.keySet());
     transaction.commit(
         true,
         writer ->
@@ -140,31 +191,37 @@ public final class Updater {
     return Stream.concat(state.paths().stream(), addedPaths.stream()).sorted().distinct().toList();
   }
 
-  private static List<TreeDiff.Difference> listDifferences(
+  private static Comparison compareBases(
       Repository repository,
       WorkspaceState state,
       ChangesetId target,
       List<RepositoryPath> addedPaths) {
+    PathSelection selection = PathSelection.of(state.paths());
+    // The inherited files are in trees that the comparison reads anyway.
+    List<RepositoryPath> comparedPaths =
+        joinPaths(state, List.copyOf(IgnoreRules.listInheritedPaths(selection)));
     List<TreeDiff.Difference> differences =
         new ArrayList<>(
             Differences.listDifferences(
                 repository,
                 state.base().changeset(),
                 target,
-                state.paths(),
+                comparedPaths,
                 MAX_CHANGED_FILE_COUNT + 1));
+    Limits.checkLimit("updated files count", differences.size(), MAX_CHANGED_FILE_COUNT);
+    boolean changesInheritedRules =
+        differences.removeIf(difference -> !selection.contains(difference.path()));
     if (!addedPaths.isEmpty()) {
       List<TreeDiff.Difference> added =
           Differences.listDifferences(
               repository, Changeset.GENESIS_ID, target, addedPaths, MAX_CHANGED_FILE_COUNT + 1);
       Limits.checkLimit("added files count", added.size(), MAX_CHANGED_FILE_COUNT);
-      PathSelection selection = PathSelection.of(state.paths());
       added.stream()
           .filter(difference -> !selection.contains(difference.path()))
           .forEach(differences::add);
       differences.sort(Comparator.comparing(TreeDiff.Difference::path));
     }
     Limits.checkLimit("updated files count", differences.size(), MAX_CHANGED_FILE_COUNT);
-    return differences;
+    return new Comparison(differences, changesInheritedRules);
   }
 }

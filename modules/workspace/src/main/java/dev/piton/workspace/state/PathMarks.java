@@ -1,0 +1,100 @@
+package dev.piton.workspace.state;
+
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directories;
+import dev.piton.workspace.files.MemoryCharge;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The lists of untracked files for which the ignore rules do not decide. Each is one file. */
+public enum PathMarks {
+  /** The new files that count as local changes although they are ignored, until committed. */
+  FORCED("forced"),
+
+  /**
+   * The conflicting files that the base lacks, which an ignore rule must not hide. An entry counts
+   * only while it is in {@link WorkspaceState#unresolvedPaths}, so it begins and ends with the
+   * conflict.
+   */
+  UNTRACKED_CONFLICTS("untracked-conflicts"),
+
+  /**
+   * What was ignored before a command changed the rules, and stays out of the local changes. The
+   * next full scan narrows the list to the files that no rule ignores.
+   */
+  EXPOSED("exposed");
+
+  private final String fileName;
+
+  PathMarks(String fileName) {
+    this.fileName = fileName;
+  }
+
+  public List<RepositoryPath> readPaths(LockedWorkspace workspace) {
+    byte[] bytes = Directories.findContent(workspace.getMetadata(), fileName);
+    if (bytes == null) {
+      return List.of();
+    }
+    MemoryCharge.addBytes(LockedWorkspace.STATE_SIZE_FACTOR * bytes.length);
+    try {
+      return Decoder.decodeAll(bytes, decoder -> decoder.readList(Decoder::readPath));
+    } catch (CorruptDataException e) {
+      throw workspace.createDamageError(fileName, e);
+    }
+  }
+
+  /** Returns the entries of {@link #UNTRACKED_CONFLICTS} that count in {@code state}. */
+  public static List<RepositoryPath> readConflictPaths(
+      LockedWorkspace workspace, WorkspaceState state) {
+    Set<RepositoryPath> unresolvedPaths = new HashSet<>(state.unresolvedPaths());
+    return unresolvedPaths.isEmpty()
+        ? List.of()
+        : UNTRACKED_CONFLICTS.readPaths(workspace).stream()
+            .filter(unresolvedPaths::contains)
+            .toList();
+  }
+
+  /** Returns the untracked files that are local changes whatever the ignore rules say. */
+  public static List<RepositoryPath> readIncludedPaths(
+      LockedWorkspace workspace, WorkspaceState state) {
+    return Stream.concat(
+            FORCED.readPaths(workspace).stream(), readConflictPaths(workspace, state).stream())
+        .toList();
+  }
+
+  public void addPaths(LockedWorkspace workspace, Collection<RepositoryPath> paths) {
+    if (!paths.isEmpty()) {
+      writePaths(
+          workspace,
+          Stream.concat(readPaths(workspace).stream(), paths.stream()).distinct().toList());
+    }
+  }
+
+  public void removePaths(LockedWorkspace workspace, Predicate<RepositoryPath> isRemoved) {
+    List<RepositoryPath> paths = readPaths(workspace);
+    if (paths.stream().anyMatch(isRemoved)) {
+      writePaths(workspace, paths.stream().filter(isRemoved.negate()).toList());
+    }
+  }
+
+  public void writePaths(LockedWorkspace workspace, List<RepositoryPath> paths) {
+    Directories.replaceFile(
+        workspace.getMetadata(),
+        fileName,
+        new Encoder().writeList(paths, (path, output) -> output.writePath(path)).toByteArray());
+  }
+
+  /** Empties every list. */
+  public static void removeAll(LockedWorkspace workspace) {
+    for (PathMarks marks : values()) {
+      workspace.getMetadata().removeFile(marks.fileName);
+    }
+  }
+}

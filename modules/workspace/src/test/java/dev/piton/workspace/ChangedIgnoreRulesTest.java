@@ -1,0 +1,184 @@
+package dev.piton.workspace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.FileEdit;
+import dev.piton.api.Revision;
+import dev.piton.workspace.checkout.Checkout;
+import dev.piton.workspace.checkout.CheckoutRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A command that changes the ignore rules neither publishes nor wrongly deletes an ignored file.
+ */
+class ChangedIgnoreRulesTest extends WorkspaceFixture {
+  private static final Map<String, String> FILES =
+      Map.of(".gitignore", "file:.env\nbuild/\n", "svc/a", "file:1");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "edited", "negated"})
+  void discardKeepsWhatTheRestoredRulesIgnore(String change) throws IOException {
+    checkOut(FILES);
+    writeFile("svc/.env", "private");
+    writeFile("svc/new", "2");
+    switch (change) {
+      case "deleted" -> deleteFile(".gitignore");
+      case "edited" -> writeFile(".gitignore", "other");
+      default -> writeFile("svc/.gitignore", "!.env");
+    }
+
+    assertThat(runCommand(workspace -> workspace.discardChanges(toPaths(""), true)).changes())
+        .hasSize(2);
+    discardPaths("");
+
+    assertThat(readFiles()).containsOnlyKeys(".gitignore", "svc/a", "svc/.env");
+  }
+
+  @Test
+  void fileThatOnlyDiscardedRulesIgnoredIsLeftOut() throws IOException {
+    checkOut(FILES);
+    writeFile(".gitignore", "key");
+    writeFile("key", "private");
+
+    discardPaths("");
+    discardPaths("");
+
+    assertThat(listChanges()).isEmpty();
+    assertThat(getRoot().resolve("key")).hasContent("private");
+  }
+
+  @Test
+  void localRulesAboveThePathsOnlyIgnoreMore() throws IOException {
+    checkOut(FILES, "svc");
+    writeFile(".gitignore", "key\n!.env\n");
+    writeFile("svc/.env", "private");
+    writeFile("svc/key", "private");
+    assertThat(listChanges()).isEmpty();
+
+    deleteFile(".gitignore");
+    Files.createSymbolicLink(getRoot().resolve(".gitignore"), Path.of("absent"));
+    assertThat(listChanges()).containsExactly("A svc/key");
+    checkOutKeepingIgnored(true, "svc");
+    assertThat(readFiles()).containsOnlyKeys("svc/a", "svc/.env");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "svc"})
+  void fileThatAnUpdateStopsIgnoringIsLeftOutUntilAdded(String path) throws IOException {
+    checkOut(FILES, path);
+    writeFile("svc/.env", "private");
+    writeFile("svc/build/output", "2");
+    repository.replaceFiles(Map.of("svc/a", "file:1"));
+
+    update(false);
+    discardPaths("");
+    writeFile("svc/build/source", "3");
+
+    assertThat(listChanges()).containsExactly("A svc/build/source");
+    forcePath("svc/build/output");
+    land(createResolution());
+    assertThat(readMainFiles()).containsOnlyKeys("svc/a", "svc/build/output", "svc/build/source");
+    assertThat(getRoot().resolve("svc/.env")).hasContent("private");
+  }
+
+  @Test
+  void forcedMarkEndsWithItsFile() throws IOException {
+    checkOut(FILES);
+    writeFile(".env", "example");
+    forcePath(".env");
+    deleteFile(".env");
+    writeFile(".env/key", "private");
+    assertThat(listChanges()).isEmpty();
+
+    deleteFile(".env");
+    writeFile("svc/a", "2");
+    land(createCommit("m"));
+    writeFile(".env", "private");
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void forcedFileIsLocalDataForACheckout() throws IOException {
+    checkOut(FILES);
+    writeFile(".env", "example");
+    forcePath(".env");
+
+    assertThatThrownBy(() -> checkOutKeepingIgnored(false)).hasMessageContaining(".env");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "svc"})
+  void checkoutKeepsFilesByTheRulesOfItsTarget(String path) throws IOException {
+    checkOut(FILES, path);
+    writeFile("svc/build/output", "2");
+    writeFile("svc/.venv/.gitignore", "*");
+    repository.replaceFiles(Map.of(".gitignore", "file:key", "svc/a", "file:1"));
+    assertThatThrownBy(() -> checkOutKeepingIgnored(false, path)).hasMessageContaining("output");
+    writeFile("svc/key", "private");
+    writeFile("svc/.gitignore", "!key\ndist");
+    writeFile("svc/dist/x", "3");
+    writeFile(".gitignore", "dist");
+
+    checkOutKeepingIgnored(true, path);
+
+    assertThat(TestFiles.selectFiles(readFiles(), "svc"))
+        .containsOnlyKeys("svc/a", "svc/key", "svc/.venv/.gitignore");
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"clock", "index", "state"})
+  void checkoutKeepsIgnoredFilesAlthoughTheBaseIsLost(String damagedName) throws IOException {
+    checkOut(FILES, "svc");
+    writeFile("svc/.env", "private");
+    writeFile("svc/untracked", "2");
+    writeFile(".piton/" + damagedName, "damaged");
+    TestRepository restored = new TestRepository();
+    restored.replaceFiles(Map.of(".gitignore", "file:.env", "svc/b", "file:3"));
+
+    Checkout.checkOut(
+        restored,
+        new CheckoutRequest(getRoot(), toPaths("svc"), Revision.main(), true, true, parent));
+
+    assertThat(readFiles()).containsOnlyKeys("svc/b", "svc/.env");
+  }
+
+  @Test
+  void checkoutThatKeepsIgnoredFilesKeepsNestedRepositories() throws IOException {
+    checkOut(FILES);
+    for (String path :
+        List.of("vendor/clone/.git/HEAD", "vendor/clone/src/work", "svc/.git/HEAD")) {
+      writeFile(path, "not pushed");
+    }
+    Map<String, String> expected = readFiles();
+    writeFile("vendor/untracked", "2");
+
+    checkOutKeepingIgnored(true);
+
+    assertThat(readFiles()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".env", ".env/below", "build/deep/output", "build/deep"})
+  void ignoredFileGivesWayToATrackedOneOnlyWhenClean(String trackedPath) throws IOException {
+    checkOut(FILES);
+    for (String path : List.of(".env", "build/deep/output", "build/kept")) {
+      writeFile(path, "built");
+    }
+    repository.landFiles(FileEdit.writeText(trackedPath, "tracked"));
+
+    assertThatThrownBy(() -> checkOutKeepingIgnored(false)).hasMessageContaining("--clean");
+    checkOutKeepingIgnored(true);
+    checkOutKeepingIgnored(false);
+
+    assertThat(readFiles()).containsEntry(trackedPath, "file:tracked").containsKey("build/kept");
+  }
+}

@@ -1,0 +1,202 @@
+package dev.piton.workspace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.FileEdit;
+import dev.piton.api.Revision;
+import dev.piton.query.RepositoryQueries;
+import dev.piton.testing.InMemoryRepository;
+import dev.piton.workspace.commit.CommitRequest;
+import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.commit.Rebases;
+import dev.piton.workspace.files.SystemCalls;
+import dev.piton.workspace.state.BootId;
+import dev.piton.workspace.update.UpdateRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file that needs review stays unresolved until the user resolves that very file. */
+class UnresolvedMarksTest extends WorkspaceFixture {
+  /** Its conflicts have no markers, so only the mark stops a land. */
+  private static final String BINARY = "\0" + LINES.repeat(10);
+
+  private void createBinaryConflict() throws IOException {
+    checkOut(Map.of("a", "file:" + BINARY));
+    writeFile("a", BINARY + "local\n");
+    repository.replaceFiles(Map.of("a", "file:" + BINARY + "main\n"));
+    update(true);
+  }
+
+  private void assertLandNeedsReview(String... paths) {
+    assertThatThrownBy(() -> land(createCommitOf("m", paths))).hasMessageContaining("--resolved");
+  }
+
+  private Rebases createRebases(Workspace workspace) {
+    return new Rebases(
+        workspace, new RepositoryQueries(repository, "epoch"), InMemoryRepository.ADMIN);
+  }
+
+  private void finishRebase(CommitRequest request) {
+    runCommand(workspace -> createRebases(workspace).finishRebase(request));
+  }
+
+  private void createRebaseConflicts() throws IOException {
+    checkOut(Map.of("a", "file:" + BINARY, "b", "file:\0base", "guarded", "file:1"));
+    writeFile("a", BINARY + "local\n");
+    writeFile("b", "\0local");
+    runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
+    repository.landFiles(
+        FileEdit.writeText("a", BINARY + "main\n"), FileEdit.writeText("b", "\0main"));
+    runCommand(workspace -> createRebases(workspace).rebaseStack(Revision.main(), true));
+  }
+
+  @Test
+  void resolvingSomePathsDoesNotFinishARebase() throws IOException {
+    createRebaseConflicts();
+    assertThatThrownBy(() -> finishRebase(createResolution("a"))).hasMessageContaining("\"b\"");
+    moveFile("a", "c");
+    assertThatThrownBy(() -> finishRebase(createResolution("a", "b")))
+        .hasMessageContaining("\"c\"");
+    assertThat(listUnresolved()).containsExactly("a", "b");
+
+    finishRebase(createResolution("a", "b", "c"));
+
+    assertThat(listUnresolved()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void markFollowsARenameOnMain(boolean isRenamedLocally) throws IOException {
+    createBinaryConflict();
+    if (isRenamedLocally) {
+      moveFile("a", "b");
+    }
+    repository.replaceFiles(Map.of("b", "file:" + BINARY + "main\n"));
+
+    update(false);
+
+    assertThat(listUnresolved()).containsExactly("b");
+    assertLandNeedsReview();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void markFollowsALocalRename(boolean isSourceRestored) throws IOException {
+    createBinaryConflict();
+    moveFile("a", "b");
+    if (isSourceRestored) {
+      discardPaths("a");
+    }
+
+    assertLandNeedsReview("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new/a", "b"})
+  void markFollowsAFileThatMainDeleted(String newPath) throws IOException {
+    checkOut(Map.of("old/a", "file:1", "other", "file:2"));
+    writeFile("old/a", "local");
+    repository.replaceFiles(Map.of("other", "file:2"));
+    update(true);
+    moveFile("old/a", newPath);
+
+    assertLandNeedsReview();
+    writeFile("later", "3");
+    assertThat(listUnresolved()).containsExactly(newPath);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void conflictIncludesAnIgnoredFileOnlyWhileItLasts(boolean isKept) throws IOException {
+    checkOut(Map.of("a", "file:1", "out.gen", "file:1"));
+    writeFile("out.gen", "2");
+    repository.replaceFiles(Map.of("a", "file:1", ".gitignore", "file:*.gen"));
+    update(true);
+    assertThat(listUnresolved()).containsExactly("out.gen");
+    if (!isKept) {
+      deleteFile("out.gen");
+    }
+    writeFile("a", "2");
+    land(createResolution());
+    writeFile("out.gen", "3");
+
+    assertThat(listChanges()).isEqualTo(isKept ? List.of("M out.gen") : List.of());
+  }
+
+  @Test
+  void conflictDoesNotIncludeAnIgnoredDirectory() throws IOException {
+    checkOut(Map.of(".gitignore", "file:build/"));
+    writeFile("build/key", "private");
+    repository.landFiles(FileEdit.writeText("build", "script"));
+
+    update(true);
+
+    assertThat(listChanges()).containsExactly("D build");
+  }
+
+  @Test
+  void everyChangeThatPredatesARebootNeedsReview() throws IOException {
+    checkOut(
+        Map.of(
+            ".gitignore", "file:.env", "lost", "file:1", "truncated", "file:2", "later", "file:3"));
+    writeFile(".env", "private");
+    writeFile(".gitignore", "");
+    writeFile("truncated", "");
+    writeFile("revived", "4");
+    deleteFile("lost");
+
+    BootId.bindCurrent("next")
+        .call(() -> {
+          assertLandNeedsReview();
+          writeFile("later", "5");
+          discardPaths(".gitignore");
+          assertThat(listUnresolved()).containsExactly("lost", "revived", "truncated");
+          return assertThat(listChanges()).doesNotContain("A .env");
+        });
+  }
+
+  @Test
+  void directoryOfAMergedFileIsSyncedBeforeTheIntentEnds() throws IOException {
+    checkOut(Map.of("d/merged", "file:" + LINES));
+    writeFile("d/merged", "0\n" + LINES);
+    repository.replaceFiles(Map.of("d/merged", "file:" + LINES + "8\n"));
+    Set<Path> syncedPaths = ConcurrentHashMap.newKeySet();
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) -> {
+          if (call == SystemCalls.Call.FSYNC
+              && Files.exists(getRoot().resolve(".piton/installing"))
+              && Files.exists(getRoot().resolve("d/merged"))) {
+            syncedPaths.add(TestFiles.readDescriptorPath(first));
+          }
+          return SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+        };
+
+    runCommand(calls, workspace -> workspace.update(UpdateRequest.of(Revision.main(), false)));
+
+    assertThat(syncedPaths).contains(getRoot().resolve("d").toRealPath());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"util/core.py, util", "util, util/x"})
+  void mergedFileConflictsWithAnIncomingOneAboveOrBelowIt(String localPath, String mainPath)
+      throws IOException {
+    checkOut(Map.of("util.py", "file:" + LINES));
+    moveFile("util.py", localPath);
+    repository.replaceFiles(Map.of("util.py", "file:" + LINES + "8\n", mainPath, "file:new"));
+
+    update(true);
+
+    assertThat(readFiles()).isEqualTo(Map.of(localPath, "file:" + LINES + "8\n"));
+    assertThat(listUnresolved()).contains(localPath, mainPath);
+  }
+}
