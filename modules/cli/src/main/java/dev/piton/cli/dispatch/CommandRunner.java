@@ -4,6 +4,7 @@ import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.HostedJob;
 import dev.piton.cli.framework.Invocation;
+import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.cli.hosted.HostedCommands;
@@ -121,6 +122,12 @@ public final class CommandRunner {
     CommandLine command = error.getCommandLine();
     if (error.getUnmatched().isEmpty()) {
       return Optional.empty();
+    }
+    // picocli hides why it could not convert an optional parameter.
+    if (error.getUnmatched().getFirst().isEmpty()
+        && command.getCommandSpec().positionalParameters().stream()
+            .anyMatch(parameter -> parameter.paramLabel().equals("PATH"))) {
+      return Optional.of(PathArguments.EMPTY_PATH_MESSAGE);
     }
     String name = error.getUnmatched().getFirst().split("=", -1)[0];
     Set<String> candidates =
