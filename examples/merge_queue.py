@@ -3,17 +3,66 @@
 
 It needs `piton` on the PATH, PITON_URL, and in PITON_TOKEN a land token of --subject.
 Each top-level directory is one project: COMMAND runs in a checkout of those that a draft touches.
+COMMAND runs in a sandbox, which needs util-linux, Linux 5.12 and user namespaces.
 """
 
 import argparse
+import ctypes
 import json
 import os
+import struct
 import subprocess
+import sys
 import tempfile
+import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 EXIT_CONFLICT, EXIT_UNAVAILABLE, EXIT_UNKNOWN = 3, 4, 5
+
+SANDBOX_OPTION = "--enter-sandbox"
+SYS_MOUNT_SETATTR, AT_FDCWD, AT_RECURSIVE, MS_BIND, MS_REC = 442, -100, 0x8000, 0x1000, 0x4000
+MOUNT_ATTR_RDONLY, MOUNT_ATTR_NODEV = 1, 4
+DEVICES = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"]
+
+
+def run_sandboxed(command: list[str], directory: str, shared_directories: list[str]) -> int:
+    """Runs a draft's code, which must not get the right to land, and returns its exit code."""
+    token = os.environ["PITON_TOKEN"].strip()
+    environment = {name: value for name, value in os.environ.items() if token not in value}
+    writable_directories = json.dumps([os.path.realpath(path) for path in [directory, *shared_directories]])
+    unshare = ["unshare", "--map-current-user", "--keep-caps", "--ipc", "--pid", "--kill-child", "--mount-proc"]
+    arguments = [*unshare, sys.executable, os.path.abspath(__file__), SANDBOX_OPTION, writable_directories, *command]
+    return subprocess.run(arguments, env=environment, stdin=subprocess.DEVNULL).returncode
+
+
+def call_libc(function: str, *arguments: object) -> None:
+    if getattr(ctypes.CDLL(None, use_errno=True), function)(*arguments) != 0:
+        raise OSError(ctypes.get_errno(), f"{function}{arguments} failed")
+
+
+def set_mount_attributes(path: str, flags: int, added: int, removed: int) -> None:
+    attributes = struct.pack("4Q", added, removed, 0, 0)
+    call_libc("syscall", SYS_MOUNT_SETATTR, AT_FDCWD, os.fsencode(path), flags, attributes, ctypes.c_size_t(len(attributes)))
+
+
+def enter_sandbox(writable_directories: list[str], command: list[str]) -> None:
+    """The namespaces hide the queue's processes. This protects the files that they run and the sockets that they trust."""
+    descriptors = {path: os.open(path, os.O_PATH) for path in sorted([*writable_directories, *DEVICES])}
+    set_mount_attributes("/", AT_RECURSIVE, MOUNT_ATTR_RDONLY | MOUNT_ATTR_NODEV, 0)
+    for path in [os.environ.pop("XDG_RUNTIME_DIR", ""), os.environ.pop("TMPDIR", ""), "/tmp", "/run", "/dev/shm"]:
+        if os.path.isdir(path):
+            call_libc("mount", b"tmpfs", os.fsencode(path), b"tmpfs", ctypes.c_ulong(0), None)
+    for path, descriptor in descriptors.items():
+        if path not in DEVICES:
+            os.makedirs(path, exist_ok=True)
+        source = f"/proc/self/fd/{descriptor}".encode()
+        call_libc("mount", source, os.fsencode(path), None, ctypes.c_ulong(MS_BIND | MS_REC), None)
+        set_mount_attributes(path, 0, 0, MOUNT_ATTR_NODEV if path in DEVICES else MOUNT_ATTR_RDONLY)
+    os.chdir(writable_directories[0])
+    os.setsid()
+    os.execvp("setpriv", ["setpriv", "--no-new-privs", "--bounding-set=-all", "--inh-caps=-all", "--", *command])
 
 
 def run_piton(command, *arguments):
@@ -32,20 +81,18 @@ def list_projects(draft):
     return sorted({"./" + path.split("/")[0] if "/" in path else "." for path in paths})
 
 
-def check_draft(draft, projects, command):
+def check_draft(draft, projects, options):
     existing = {"."} | {"./" + entry["path"] for entry in run_piton("ls", "--rev", draft, ".")["entries"]}
     with tempfile.TemporaryDirectory() as directory:
         run_piton("checkout", "--rev", draft, directory, *existing.intersection(projects))
-        # COMMAND runs the draft's code, which must not get the right to land.
-        environment = {name: value for name, value in os.environ.items() if name != "PITON_TOKEN"}
-        return subprocess.run(command, cwd=directory, env=environment).returncode == 0
+        return run_sandboxed(options.command, directory, options.share) == 0
 
 
-def land_change(change, command):
+def land_change(change, options):
     while drafts := run_piton("drafts", "--change", change)["drafts"]:
         draft = run_piton("rebase", "--draft", drafts[0]["changeset"])["changeset"]
         projects = list_projects(draft)
-        if not check_draft(draft, projects, command):
+        if not check_draft(draft, projects, options):
             return "failed"
         try:
             # The check read all of each project, so it holds only while main leaves them unchanged.
@@ -57,9 +104,11 @@ def land_change(change, command):
     return "closed"
 
 
-def report_change(change, command):
+def report_change(change, options, lock):
     try:
-        outcome = land_change(change, command)
+        # Two workers for one change would supersede each other's rebases.
+        with lock:
+            outcome = land_change(change, options)
     except subprocess.CalledProcessError as error:
         outcome = "refused " + json.dumps(error.stderr.strip())
     print(f"{change} {outcome}\n", end="", flush=True)
@@ -86,12 +135,19 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--subject", required=True, help="the subject of the queue's token")
     parser.add_argument("--jobs", type=int, default=4, help="the number of checks that run at once")
+    parser.add_argument("--share", action="append", default=[], metavar="DIR", help="a directory that COMMAND may write")
     parser.add_argument("command", nargs="+", metavar="COMMAND")
     options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        if run_sandboxed(["true"], directory, options.share) != 0:
+            raise SystemExit("cannot create the sandbox, without which a draft's code could read PITON_TOKEN")
+    locks = weakref.WeakValueDictionary()
     with ThreadPoolExecutor(options.jobs) as workers:
         for change in watch_changes(options.subject):
-            workers.submit(report_change, change, options.command)
+            workers.submit(report_change, change, options, locks.setdefault(change, threading.Lock()))
 
 
 if __name__ == "__main__":
+    if sys.argv[1:2] == [SANDBOX_OPTION]:
+        enter_sandbox(json.loads(sys.argv[2]), sys.argv[3:])
     main()

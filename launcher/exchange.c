@@ -140,7 +140,10 @@ int open_exchange(const char *socket_path, const char *token, const char *comman
   return receive_status();
 }
 
-void defer_cancellation(bool is_deferred) { set_cancelled_connection(is_deferred ? -1 : connection, SHUT_RDWR); }
+void defer_cancellation(bool is_deferred) {
+  set_committing(is_deferred);
+  set_cancelled_connection(is_deferred ? -1 : connection, SHUT_RDWR);
+}
 
 /* Appends the message of a JSON error, in which control characters stay escaped. */
 void read_error_message(struct buffer *message) {
@@ -159,6 +162,7 @@ void read_error_message(struct buffer *message) {
 bool has_timed_out(void) { return is_timed_out; }
 
 void close_exchange(void) {
+  set_committing(false);
   set_cancelled_connection(-1, SHUT_RDWR);
   if (connection >= 0) close(connection);
   connection = -1;

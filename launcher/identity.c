@@ -9,6 +9,7 @@
 #include <limits.h>
 #include <linux/capability.h>
 #include <sched.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/personality.h>
@@ -31,14 +32,14 @@ static void hash_number(uint64_t *hash, uint64_t number) { hash_bytes(hash, &num
 
 static void hash_string(uint64_t *hash, const char *text) { hash_bytes(hash, text, strlen(text) + 1); }
 
-static void hash_file(uint64_t *hash, const char *path) {
+static bool hash_file(uint64_t *hash, const char *path) {
   int descriptor = open(path, O_RDONLY | O_CLOEXEC);
-  if (descriptor >= 0) {
-    char content[4096];
-    ssize_t length = read(descriptor, content, sizeof content);
-    if (length > 0) hash_bytes(hash, content, (size_t)length);
-    close(descriptor);
-  }
+  if (descriptor < 0) return false;
+  char content[4096];
+  ssize_t length = read(descriptor, content, sizeof content);
+  if (length > 0) hash_bytes(hash, content, (size_t)length);
+  close(descriptor);
+  return length > 0;
 }
 
 static bool hash_inode(uint64_t *hash, const char *path, struct stat *status) {
@@ -83,9 +84,20 @@ static bool hash_credentials(uint64_t *hash) {
   return true;
 }
 
+/* Bind mounts of one directory share its inode, but have different mounts below them. fdinfo has the mount's id. */
+static bool hash_root_mount(uint64_t *hash) {
+  int descriptor = open("/", O_PATH | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  char path[sizeof "/proc/self/fdinfo/2147483647"];
+  snprintf(path, sizeof path, "/proc/self/fdinfo/%d", descriptor);
+  bool is_readable = hash_file(hash, path);
+  close(descriptor);
+  return is_readable;
+}
+
 static bool hash_namespaces(uint64_t *hash) {
   struct stat status;
-  if (!hash_inode(hash, "/", &status)) return false;
+  if (!hash_inode(hash, "/", &status) || !hash_root_mount(hash)) return false;
   static const char *const LINKS[] = {"/proc/self/ns/mnt", "/proc/self/ns/net", "/proc/self/ns/user",
                                       "/proc/self/ns/pid", "/proc/self/ns/time"};
   for (size_t index = 0; index < LENGTH(LINKS); index++) {

@@ -21,6 +21,7 @@ bool is_listed(const char *name, const char *const *names, size_t name_count);
 extern volatile sig_atomic_t received_signal;
 void install_signal_handlers(void);
 void restore_signal_handlers(void);
+void set_committing(bool value);
 void set_cancelled_connection(int connection, int mode);
 _Noreturn void exit_by_signal(int signal_number);
 bool write_output(int descriptor, const char *bytes, size_t length);

@@ -71,7 +71,15 @@ static bool can_use_daemon(char **arguments) {
   for (char **argument = arguments; *argument != NULL; argument++) {
     if (names_process_path(*argument)) return false;
   }
-  return true;
+  const char *ca_file = getenv("PITON_CA_FILE");
+  return ca_file == NULL || !names_process_path(ca_file);
+}
+
+/* Java reaches the working directory by its path, which a later mount can lead elsewhere. */
+static bool names_other_directory(const char *working_directory) {
+  struct stat actual, named;
+  return stat(".", &actual) == 0 && stat(working_directory, &named) == 0 &&
+         (actual.st_dev != named.st_dev || actual.st_ino != named.st_ino);
 }
 
 /* Otherwise a socket or a jar could get the number of a closed standard stream. */
@@ -103,6 +111,10 @@ int main(int argument_count, char **arguments) {
           "commands, with PITON_URL set to unix:///PATH of a host cache and with PITON_TOKEN set.\n",
           stderr);
     return EXIT_USAGE;
+  }
+  if (has_working_directory && names_other_directory(working_directory)) {
+    fputs("piton: the working directory is hidden by a mount; change to it again\n", stderr);
+    return EXIT_ERROR;
   }
 
   uint64_t key;

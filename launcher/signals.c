@@ -5,13 +5,16 @@
 #include <errno.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <time.h>
 #include <unistd.h>
 
-enum { CANCELLATION_TIMEOUT_SECONDS = 10 };
+enum { CANCELLATION_TIMEOUT_SECONDS = 10, REPEATED_SIGNAL_MILLISECONDS = 1000 };
 
 volatile sig_atomic_t received_signal;
 static volatile sig_atomic_t cancelled_connection = -1;
 static volatile sig_atomic_t shutdown_mode;
+static volatile sig_atomic_t is_committing;
+static volatile int64_t first_signal_milliseconds;
 
 /* Process 1 of a container ignores a signal that has no handler. */
 _Noreturn void exit_by_signal(int signal_number) {
@@ -24,9 +27,19 @@ _Noreturn void exit_by_signal(int signal_number) {
   _exit(128 + signal_number);
 }
 
-/* The first signal cancels the command and lets it clean up. A second, or the alarm, does not wait. */
+/*
+ * The first signal cancels the command and lets it clean up. A later one, or the alarm, does not wait, except for a
+ * commit, which the host's timeout bounds. GNU timeout sends its signal twice, which counts as one.
+ */
 static void handle_signal(int signal_number) {
-  if (received_signal) exit_by_signal(received_signal);
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  int64_t milliseconds = (int64_t)now.tv_sec * 1000 + now.tv_nsec / 1000000;
+  if (received_signal) {
+    if (is_committing || milliseconds - first_signal_milliseconds < REPEATED_SIGNAL_MILLISECONDS) return;
+    exit_by_signal(received_signal);
+  }
+  first_signal_milliseconds = milliseconds;
   int saved_errno = errno;
   received_signal = signal_number;
   shutdown(cancelled_connection, shutdown_mode);
@@ -52,6 +65,8 @@ void restore_signal_handlers(void) {
   replace_handlers(SIG_DFL);
   if (received_signal) exit_by_signal(received_signal);
 }
+
+void set_committing(bool value) { is_committing = value; }
 
 void set_cancelled_connection(int connection, int mode) {
   shutdown_mode = mode;

@@ -9,6 +9,7 @@ import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -84,10 +85,12 @@ public final class Main {
         Path.of("").toAbsolutePath(),
         System.getenv(),
         new Output(
-            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), OUTPUT_BUFFER_BYTES),
+            new BufferedOutputStream(new StandardOutput(), OUTPUT_BUFFER_BYTES),
             Boolean.getBoolean("piton.stdout.terminal")),
+        // A PrintStream ignores failed writes, so a lost warning does not change the exit code.
         new Output(
-            new FileOutputStream(FileDescriptor.err), Boolean.getBoolean("piton.stderr.terminal")),
+            new PrintStream(new FileOutputStream(FileDescriptor.err)),
+            Boolean.getBoolean("piton.stderr.terminal")),
         getHome(),
         clients);
   }

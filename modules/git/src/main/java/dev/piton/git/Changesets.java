@@ -92,7 +92,7 @@ final class Changesets {
     return id -> Tree.decode(readObject(repository, id));
   }
 
-  private static StoredObject readObject(Repository repository, ObjectId id) {
+  static StoredObject readObject(Repository repository, ObjectId id) {
     try {
       return Retries.sendRequest(() -> repository.readObject(id));
     } catch (IOException e) {

@@ -7,6 +7,7 @@ import dev.piton.model.FileChange;
 import dev.piton.model.FileList;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
+import dev.piton.model.GitContentRule;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Tree;
@@ -48,10 +49,15 @@ final class CommitWriter {
   private final FastImportStream stream;
   private final Consumer<RepositoryPath> substitutionListener;
 
+  /** False only to reproduce a commit of release 0.2.0, which did not check content. */
+  private final boolean checksContent;
+
   CommitWriter(
       Repository repository,
       FastImportStream stream,
-      Consumer<RepositoryPath> substitutionListener) {
+      Consumer<RepositoryPath> substitutionListener,
+      boolean checksContent) {
+    this.checksContent = checksContent;
     this.repository = repository;
     this.stream = stream;
     this.substitutionListener = substitutionListener;
@@ -164,8 +170,14 @@ final class CommitWriter {
     boolean isInvalidSubmodule =
         value instanceof TreeValue.Submodule(GitCommitId commit) && !isValidSha1(commit);
     FileMode mode = isInvalidSubmodule ? FileMode.FILE : value.mode();
-    String spelling = path.formatPath(mode);
-    if (isInvalidSubmodule || path.isRenamed(mode)) {
+    boolean hasRejectedContent =
+        checksContent
+            && GitContentRule.findViolation(
+                    change.path().getName(), value, id -> Changesets.readObject(repository, id))
+                != null;
+    // A directory of the same name is rejected too, so it has the substitute's spelling.
+    String spelling = path.formatPath(hasRejectedContent ? FileMode.DIRECTORY : mode);
+    if (isInvalidSubmodule || hasRejectedContent || path.isRenamed(mode)) {
       substitutionListener.accept(change.path());
     }
     String gitMode =

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -86,7 +87,8 @@ public final class GitExporter {
               if (substitutedPaths.add(path)) {
                 listener.onSubstituted(path);
               }
-            });
+            },
+            true);
   }
 
   /**
@@ -241,12 +243,18 @@ public final class GitExporter {
    * of an absent path is fatal. No ref reaches these commits.
    */
   private void writeParentCheck(Start start, String parent) throws IOException {
-    CommitWriter candidateWriter = new CommitWriter(repository, stream, _ -> {});
+    AtomicBoolean hasSubstitute = new AtomicBoolean();
     int markCount = 0;
-    for (Commit candidate : start.parentCandidates()) {
-      candidateWriter.writeCommit(
-          candidate, ++markCount, start.sequence() == 1 ? null : parent + "^");
-      stream.writeText("reset refs/heads/main\n\n");
+    for (boolean checksContent : List.of(true, false)) {
+      CommitWriter candidateWriter =
+          new CommitWriter(repository, stream, _ -> hasSubstitute.set(true), checksContent);
+      for (Commit candidate : start.parentCandidates()) {
+        if (checksContent || hasSubstitute.get()) {
+          candidateWriter.writeCommit(
+              candidate, ++markCount, start.sequence() == 1 ? null : parent + "^");
+          stream.writeText("reset refs/heads/main\n\n");
+        }
+      }
     }
     stream.startUnreachableCommit("Candidates for the parent of an export\n");
     for (int mark = 1; mark <= markCount; mark++) {

@@ -6,18 +6,24 @@ import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * The one-to-one mapping between the names in Git trees, which are bytes, and Piton's names.
  *
  * <p>A name is escaped if it is reserved, is not UTF-8, or is itself the escaped form of another
  * name. The escaped form is {@code %%} and then the name, with '%' and every non-ASCII byte
- * percent-encoded. Every other name maps to itself.
+ * percent-encoded. If that is too long, it is {@code %%=} and the name in base64url. Every other
+ * name maps to itself.
  */
 public final class GitNames {
   private static final String PREFIX = "%%";
+  private static final String BASE64_PREFIX = PREFIX + "=";
+  private static final Pattern BASE64_NAME =
+      Pattern.compile(BASE64_PREFIX + "(?:[\\w-]{4})*+(?:[\\w-]{2,3})?");
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
   private GitNames() {}
@@ -55,7 +61,9 @@ public final class GitNames {
         name.append((char) value);
       }
     }
-    return name.toString();
+    return name.length() <= Limits.MAX_NAME_BYTES
+        ? name.toString()
+        : BASE64_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(gitName);
   }
 
   /** Returns the Git name that escapes to exactly {@code name}, if there is one. */
@@ -63,6 +71,14 @@ public final class GitNames {
     if (!name.startsWith(PREFIX) || name.length() > Limits.MAX_NAME_BYTES) {
       return Optional.empty();
     }
+    return Optional.of(
+            BASE64_NAME.matcher(name).matches()
+                ? Base64.getUrlDecoder().decode(name.substring(BASE64_PREFIX.length()))
+                : decodePercents(name))
+        .filter(gitName -> encodeName(gitName).equals(name) && needsEscaping(gitName));
+  }
+
+  private static byte[] decodePercents(String name) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     int index = PREFIX.length();
     while (index < name.length()) {
@@ -76,7 +92,6 @@ public final class GitNames {
         bytes.write(name.charAt(index++));
       }
     }
-    return Optional.of(bytes.toByteArray())
-        .filter(gitName -> encodeName(gitName).equals(name) && needsEscaping(gitName));
+    return bytes.toByteArray();
   }
 }

@@ -39,6 +39,15 @@ class GitNamesTest {
   }
 
   @Test
+  void everyNameOfAtMost189BytesFits() {
+    for (int length = 1; length <= 189; length++) {
+      everyGitNameBecomesLegalAndComesBack("\u00e9".repeat(length));
+    }
+    everyGitNameBecomesLegalAndComesBack(
+        GitNames.escapeName("\u00e9".repeat(100).getBytes(ISO_8859_1)));
+  }
+
+  @Test
   void escapesOnlyWhatItMust() {
     assertThat(
             Stream.of(".piton", "caf\u00e9", "%%.git", "%%plain", "100%", ".gitignore")

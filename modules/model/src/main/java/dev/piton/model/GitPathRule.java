@@ -67,6 +67,14 @@ public final class GitPathRule {
     }
   }
 
+  static boolean isModulesName(String name) {
+    return mayBeAlias(name) && MODULES.includes(name);
+  }
+
+  static boolean isAttributesName(String name) {
+    return mayBeAlias(name) && ATTRIBUTES.includes(name);
+  }
+
   private static @Nullable String findViolation(String name, FileMode mode) {
     if (!mayBeAlias(name)) {
       return null;

@@ -2,6 +2,7 @@ package dev.piton.security;
 
 import dev.piton.config.ConfigException;
 import dev.piton.io.AtomicFiles;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -61,8 +62,16 @@ public final class KeyStores {
     }
   }
 
-  static KeyStore readPemAsTrustStore(Path file) {
-    try (InputStream input = Files.newInputStream(file)) {
+  static byte[] readPem(Path file) {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new ConfigException(file, "cannot read the PEM certificate: " + e, e);
+    }
+  }
+
+  static KeyStore readPemAsTrustStore(Path file, byte[] pem) {
+    try (InputStream input = new ByteArrayInputStream(pem)) {
       Collection<? extends Certificate> certificates =
           CertificateFactory.getInstance("X.509").generateCertificates(input);
       if (certificates.isEmpty()) {

@@ -17,18 +17,27 @@ public final class TlsContexts {
    * use a renewed key store within a second; open connections continue.
    */
   public static SSLContext createNodeContext(KeyFiles keys) {
-    return createContext(keys.caCertificate(), new ReloadingKeyManager(keys.keyStore()));
+    return createContext(
+        keys.caCertificate(),
+        KeyStores.readPem(keys.caCertificate()),
+        new ReloadingKeyManager(keys.keyStore()));
   }
 
   /** Returns the context of a client that authenticates with a token only. */
   public static SSLContext createClientContext(Path caCertificate) {
-    return createContext(caCertificate);
+    return createClientContext(caCertificate, KeyStores.readPem(caCertificate));
   }
 
-  private static SSLContext createContext(Path caCertificate, KeyManager... keyManagers) {
+  /** {@code pem} is the content of {@code caCertificate}, which is not read again. */
+  public static SSLContext createClientContext(Path caCertificate, byte[] pem) {
+    return createContext(caCertificate, pem);
+  }
+
+  private static SSLContext createContext(
+      Path caCertificate, byte[] pem, KeyManager... keyManagers) {
     try {
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(KeyStores.readPemAsTrustStore(caCertificate));
+      trust.init(KeyStores.readPemAsTrustStore(caCertificate, pem));
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(keyManagers, trust.getTrustManagers(), null);
       return context;

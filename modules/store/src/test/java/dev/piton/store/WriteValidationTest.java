@@ -113,6 +113,8 @@ class WriteValidationTest extends ClusterTestBase {
   void rejectsEntriesThatGitRejects() {
     assertRejected(writeText("a/.GIT/config", "1"));
     assertRejected(writeText("git~1", "1"));
+    assertRejected(writeText("a/.gitmodules", "[submodule \"a\"]\nurl = -a\n"));
+    assertRejected(writeText(".gitattributes", "a\n".repeat(1 << 20) + "b".repeat(2048)));
     assertRejected(writeFile(".gitmodules", "a", FileMode.SYMLINK, null));
     assertRejected(writeText(".gitmodules/a", "1"));
     assertRejected(createSubmodule("0".repeat(40)));

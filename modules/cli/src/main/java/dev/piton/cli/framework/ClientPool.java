@@ -1,5 +1,7 @@
 package dev.piton.cli.framework;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
@@ -7,7 +9,6 @@ import dev.piton.security.TlsContexts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClientPool implements AutoCloseable {
   private static final int MAX_CLIENT_COUNT = 256;
 
-  /** The modification time makes a replaced file take effect. */
-  private record Trust(Path caFile, FileTime modificationTime) {}
+  /** The content makes a replaced file take effect. Each of its chars is one byte. */
+  private record Trust(Path caFile, String content) {}
 
   private record Key(String urls, String token, @Nullable Trust trust) {}
 
@@ -96,7 +97,11 @@ public final class ClientPool implements AutoCloseable {
         trust,
         _ ->
             new HttpTransport(
-                trust == null ? null : TlsContexts.createClientContext(trust.caFile()), windows));
+                trust == null
+                    ? null
+                    : TlsContexts.createClientContext(
+                        trust.caFile(), trust.content().getBytes(ISO_8859_1)),
+                windows));
   }
 
   private void closeTransportIfUnused(@Nullable Trust trust) {
@@ -107,7 +112,7 @@ public final class ClientPool implements AutoCloseable {
 
   private static Trust readTrust(Path caFile) {
     try {
-      return new Trust(caFile, Files.getLastModifiedTime(caFile));
+      return new Trust(caFile, Files.readString(caFile, ISO_8859_1));
     } catch (IOException e) {
       throw new CommandException(
           ExitCode.ERROR, "PITON_CA_FILE=" + caFile + " does not exist or is unreadable", e);

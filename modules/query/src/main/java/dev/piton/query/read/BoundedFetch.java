@@ -38,7 +38,9 @@ final class BoundedFetch implements Consumer<StoredObject> {
       Repository repository, List<Want> wants, long minCount, long maxBytes) {
     BoundedFetch fetch = new BoundedFetch(minCount, maxBytes);
     try {
-      if (!wants.isEmpty()) {
+      if (wants.stream().anyMatch(Want.Walk.class::isInstance)) {
+        repository.fetch(wants, fetch); // The objects of a walk are looked up by id.
+      } else if (!wants.isEmpty()) {
         Walker.fetchInOrder(repository, wants, fetch);
       }
     } catch (BoundReachedException _) {

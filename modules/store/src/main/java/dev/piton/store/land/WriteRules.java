@@ -6,6 +6,7 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
+import dev.piton.model.GitContentRule;
 import dev.piton.model.GitPathRule;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -42,6 +43,16 @@ final class WriteRules {
       return;
     }
     GitPathRule.checkPath(file.path(), file.value().mode());
+    String violation =
+        GitContentRule.findViolation(
+            file.path().getName(),
+            file.value(),
+            id -> storage.getObjects().createReader(pendingObjects).apply(id));
+    if (violation != null) {
+      throw PitonException.invalidRequest(
+          "path=%s has content that Git rejects: %s"
+              .formatted(PitonException.quoteValue(file.path().toString()), violation));
+    }
     if (file.value() instanceof TreeValue.File(FileMode mode, BlobRef blob)
         && mode == FileMode.SYMLINK) {
       SymlinkTargets.checkSize(file.path(), blob.sizeBytes());

@@ -150,10 +150,12 @@ class ReviewTest {
     api.landFiles("create the project", Map.of("app/main", "1"));
     List<String> changes = List.of(createDraft("app/left"), createDraft("app/right"));
     Path barrier = Files.createDirectory(CLUSTER.allocatePath());
+    // A check fails if it can read a token, or write where the queue's programs are.
     // Each draft's first check waits for the other's, so both pass before either lands.
     String check =
         """
-        test -z "$PITON_TOKEN" || exit 1
+        ! grep -qs "PITON_TOKE[N]=" /proc/[0-9]*/environ || exit 1
+        ! touch "$1/planted" 2>/dev/null || exit 1
         mktemp -p "$0" >/dev/null
         until [ "$(ls "$0" | wc -l)" -ge 2 ]; do sleep 0.05; done
         ! { test -e app/left && test -e app/right; }\
@@ -164,11 +166,14 @@ class ReviewTest {
                 Distribution.getCheckout().resolve("examples/merge_queue.py"),
                 "--subject",
                 "queue",
+                "--share",
+                barrier,
                 "--",
                 "sh",
                 "-c",
                 check,
-                barrier)
+                barrier,
+                Distribution.getCheckout().resolve("target"))
             .withVariables(CLUSTER.getClientVariables())
             .withVariable("PITON_TOKEN", QUEUE_TOKEN)
             .withVariable(

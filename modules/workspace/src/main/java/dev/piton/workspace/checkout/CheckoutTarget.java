@@ -61,7 +61,14 @@ public interface CheckoutTarget {
 
       @Override
       public Directory createParent() throws IOException {
-        Files.createDirectories(parent);
+        // One call would skip an absent component that ".." follows.
+        Path ancestor = Path.of("/");
+        for (Path name : parent.toAbsolutePath()) {
+          ancestor = ancestor.resolve(name);
+          if (!Files.isDirectory(ancestor)) {
+            Files.createDirectories(ancestor);
+          }
+        }
         return requireNonNull(findParent());
       }
     };

@@ -1,0 +1,176 @@
+package dev.piton.systemtests.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.piton.cluster.LocalCluster;
+import dev.piton.security.CertificateAuthority;
+import dev.piton.systemtests.harness.CommandResult;
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.RunningCommand;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A command uses its caller's files and streams, whichever process runs it. */
+class CallerContextTest {
+  @AutoClose
+  private static final TestCluster CLUSTER =
+      TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1);
+
+  @AutoClose private final DaemonDirectory directory = new DaemonDirectory();
+
+  @BeforeAll
+  static void landFiles() throws IOException {
+    assumeTrue(Files.readAllBytes(Distribution.getExecutable())[0] != '#', "no C compiler");
+    CLUSTER.getApi().landFiles("Add", Map.of("src/a", "a", "large", "x".repeat(1 << 20)));
+  }
+
+  @Test
+  void chrootsOfOneImageSeeTheirOwnMounts() {
+    assumeTrue(createScript("unshare --mount true").run().exitCode() == 0, "no right to mount");
+    String script =
+        """
+        mkdir build
+        for job in first second; do
+          PITON_DAEMON=off "$0" checkout $job src >/dev/null
+          touch $job/src/$job
+          mkdir root-$job
+        done
+        unshare --mount sh -ec '
+          for job in first second; do
+            mount --rbind / root-$job
+            mount --bind $job root-$job$PWD/build
+            chroot root-$job env -C $PWD/build "$0" status
+          done
+          cd first
+          mount --bind ../second "$PWD"
+          ! "$0" status' "$0"
+        """;
+
+    CommandResult result = createScript(script).runSuccessfully();
+
+    assertThat(result.getStdout()).containsOnlyOnce("src/first").containsOnlyOnce("src/second");
+    assertThat(result.stderr()).contains("is hidden by a mount");
+  }
+
+  @Test
+  void jvmStaysInAnUnreadableWorkingDirectory() {
+    createScript(
+            """
+            mkdir -m 300 private
+            cd private
+            [ "$(id -u)" != 0 ] || set -- setpriv --bounding-set=-all
+            PITON_DAEMON=off "$@" "$0" checkout parent/out src
+            chmod 700 .
+            """)
+        .runSuccessfully();
+
+    assertThat(directory.getPath().resolve("private/parent/out/src/a")).hasContent("a");
+  }
+
+  @Test
+  void jvmCreatesEachComponentOfAnAbsentParent() {
+    createScript("PITON_DAEMON=off \"$0\" checkout absent/../out src").runSuccessfully();
+
+    assertThat(directory.getPath().resolve("out/src/a")).hasContent("a");
+  }
+
+  @Test
+  void jvmIgnoresAFullStandardError() {
+    assertThat(createScript("PITON_DAEMON=off \"$0\" log absent 2>/dev/full").run().exitCode())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"False, 1048576 0", "True, 65536 143"})
+  void jvmWaitsForAFullPipeUntilItIsCancelled(String isCancelled, String expected) {
+    String script =
+        """
+        PITON_DAEMON=off python3 - "$0" <<'END'
+        import os, select, subprocess, sys, time
+        is_cancelled = %s
+        reader, writer = os.pipe()
+        os.set_blocking(writer, is_cancelled)
+        process = subprocess.Popen([sys.argv[1], "cat", "large"], stdout=writer)
+        while select.select([], [writer], [], 0)[1] and process.poll() is None:
+            time.sleep(0.05)
+        os.close(writer)
+        if is_cancelled:
+            process.terminate()
+            process.wait(45)
+        print(len(os.fdopen(reader, "rb").read()), process.wait())
+        END
+        """;
+
+    assertThat(createScript(script.formatted(isCancelled)).runSuccessfully().getStdout().strip())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void trustsTheCurrentContentOfTheCallersCaFile() throws IOException {
+    LocalCluster cluster = LocalCluster.open(CLUSTER.getDirectory());
+    Files.copy(cluster.getAuthority().getCaCertificate(), directory.getPath().resolve("ca.pem"));
+    Files.writeString(
+        directory.getPath().resolve("other.pem"),
+        CertificateAuthority.create(directory.getPath().resolve("other.p12"), "other")
+            .formatCertificatePem());
+    String script =
+        """
+        PITON_CA_FILE=/dev/fd/9 "$0" cat src/a 9< <(cat ca.pem)
+        PITON_CA_FILE=ca.pem "$0" cat src/a
+        touch -r ca.pem other.pem
+        mv other.pem ca.pem
+        PITON_CA_FILE=ca.pem "$0" cat src/a
+        """;
+
+    CommandResult result =
+        createScript(script).withVariable("PITON_URL", cluster.getNode("host-0").tlsUrl()).run();
+
+    assertThat(result.getStdout()).isEqualTo("aa");
+    assertThat(result.exitCode()).isNotZero();
+  }
+
+  @Test
+  void repeatedSignalsDoNotInterruptAPublication() throws IOException {
+    try (MockHost host = new MockHost(directory.getPath().resolve("mock.sock"));
+        RunningCommand job =
+            createScript("exec \"$0\" checkout parent/out")
+                .withVariable("PITON_URL", host.getUrl())
+                .start();
+        SocketChannel connection = host.acceptJob()) {
+      host.sendOperations(
+          connection,
+          List.of(
+              new MockHost.Operation("BEGIN_COMMIT", 0, "", 0, ""),
+              new MockHost.Operation("WRITE_STDOUT", 0, "", 0, "begun")));
+      Polling.waitUntil("the commit", () -> job.readStdout().equals("begun"));
+
+      createScript("kill -TERM %1$d; kill -HUP %1$d".formatted(job.getHandle().pid()))
+          .runSuccessfully();
+      host.sendOperations(
+          connection,
+          List.of(
+              new MockHost.Operation("CREATE_PARENT", 0, "", 0, ""),
+              new MockHost.Operation("EXIT", 0, "", 0, "")));
+
+      assertThat(job.waitForExit().exitCode()).isGreaterThan(128);
+      assertThat(directory.getPath().resolve("parent")).isDirectory();
+    }
+  }
+
+  private TestCommand createScript(String script) {
+    return directory.configureCommand(
+        directory.createScript(script).withVariables(CLUSTER.getClientVariables()));
+  }
+}
