@@ -18,6 +18,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** The hard limit of one entry. Entries of about 1 MiB or less keep the commit latency low. */
   int MAX_ENTRY_BYTES = 8 << 20;
 
+  /** The number that this release reports to its peers. Release 0.N.0 has the number N. */
+  int CURRENT_RELEASE = 3;
+
   /**
    * Appends {@code data} if this replica is the leader of {@code expectedTerm}. Proposals are
    * pipelined, and are appended in the order of the calls. Beyond 64 MiB in flight, they are
@@ -58,6 +61,14 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** Returns the voters that ran release 0.1.0 when they last responded. Contacts no peer. */
   default List<String> listOutdatedVoters() {
+    return List.of();
+  }
+
+  /**
+   * Returns the voters that have not reported at least {@code release}, including those that have
+   * not responded since this replica started. Contacts no peer.
+   */
+  default List<String> listVotersBeforeRelease(int release) {
     return List.of();
   }
 

@@ -3,6 +3,7 @@ package dev.piton.consensus;
 import static dev.piton.consensus.RaftTestCluster.awaitFailure;
 import static dev.piton.consensus.RaftTestCluster.readValues;
 import static dev.piton.consensus.RaftTestCluster.waitForLeader;
+import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +120,17 @@ class MembershipTest {
       cluster.startNode(first);
 
       assertThat(readValues(first)).containsExactly("value");
+    }
+  }
+
+  @Test
+  void listsVotersBeforeARelease() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      waitUntil(
+          "the synced voters",
+          () -> leader.log.listVotersBeforeRelease(ReplicatedLog.CURRENT_RELEASE + 1).size() == 3);
+      assertThat(leader.log.listVotersBeforeRelease(ReplicatedLog.CURRENT_RELEASE)).isEmpty();
     }
   }
 }

@@ -16,7 +16,7 @@ record RaftLogStorage(SegmentedLog log) implements LogStorage {
   @Override
   public boolean init(LogStorageOptions options) {
     for (StoredEntry configuration : log.listConfigurations()) {
-      LogEntry entry = ((RaftEntry) configuration).entry();
+      LogEntry entry = ((RaftEntry) configuration).toLogEntry();
       options
           .getConfigurationManager()
           .add(
@@ -40,7 +40,7 @@ record RaftLogStorage(SegmentedLog log) implements LogStorage {
 
   @Override
   public @Nullable LogEntry getEntry(long index) {
-    return log.getEntry(index) instanceof RaftEntry(LogEntry entry) ? entry : null;
+    return log.getEntry(index) instanceof RaftEntry entry ? entry.toLogEntry() : null;
   }
 
   @Override

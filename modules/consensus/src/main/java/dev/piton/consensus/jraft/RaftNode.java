@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.Voter;
 import dev.piton.consensus.jraft.workaround.Elections;
 import dev.piton.consensus.jraft.workaround.ForgedRequests;
@@ -87,7 +88,8 @@ final class RaftNode implements GatedReplica {
             leader,
             System.currentTimeMillis(),
             synced,
-            configuredIds);
+            configuredIds,
+            ReplicatedLog.CURRENT_RELEASE);
       }
     }
   }

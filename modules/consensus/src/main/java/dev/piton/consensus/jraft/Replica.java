@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -274,7 +275,18 @@ public final class Replica implements ReplicatedLog {
 
   @Override
   public List<String> listOutdatedVoters() {
-    return gate.listOutdatedVoters(storage.getMembership().getAllVoterIds());
+    return listVotersByRelease(reported -> reported == 1);
+  }
+
+  @Override
+  public List<String> listVotersBeforeRelease(int release) {
+    return listVotersByRelease(reported -> reported < release);
+  }
+
+  private List<String> listVotersByRelease(IntPredicate filter) {
+    return storage.getMembership().getAllVoterIds().stream()
+        .filter(nodeId -> filter.test(gate.getRelease(nodeId)))
+        .toList();
   }
 
   /** Without a leader nothing can be applied, so a replica with an open gate is not behind. */

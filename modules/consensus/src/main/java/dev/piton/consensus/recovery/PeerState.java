@@ -1,5 +1,6 @@
 package dev.piton.consensus.recovery;
 
+import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.consensus.storage.RecordCodec;
@@ -15,6 +16,7 @@ import java.util.List;
  * @param leader whether the replica leads {@code term}
  * @param timeMillis the replica's wall clock
  * @param configuredIds the stores in the replica's configuration
+ * @param release the replica's {@link ReplicatedLog#CURRENT_RELEASE}
  */
 public record PeerState(
     long term,
@@ -25,12 +27,8 @@ public record PeerState(
     boolean leader,
     long timeMillis,
     LogPosition syncedPosition,
-    List<String> configuredIds) {
-  /** Returns whether the replica runs release 0.1.0: any later one lists at least itself. */
-  boolean isOutdated() {
-    return configuredIds.isEmpty();
-  }
-
+    List<String> configuredIds,
+    int release) {
   public byte[] encode() {
     return RecordCodec.encode(output -> {
       output.writeLong(term);
@@ -45,6 +43,7 @@ public record PeerState(
       output.writeLong(syncedPosition.term());
       output.writeLong(syncedPosition.index());
       RecordCodec.writeList(output, configuredIds, output::writeUTF);
+      output.writeInt(release);
     });
   }
 
@@ -61,7 +60,14 @@ public record PeerState(
     boolean recovered = input.readBoolean();
     boolean leader = input.readBoolean();
     long timeMillis = input.readLong();
-    boolean extended = input.available() > 0;
+    LogPosition syncedPosition = lastPosition;
+    List<String> configuredIds = List.of();
+    int release = 1;
+    if (input.available() > 0) {
+      syncedPosition = new LogPosition(input.readLong(), input.readLong());
+      configuredIds = RecordCodec.readList(input, input::readUTF);
+      release = input.available() > 0 ? input.readInt() : 2;
+    }
     return new PeerState(
         term,
         lastPosition,
@@ -70,7 +76,8 @@ public record PeerState(
         recovered,
         leader,
         timeMillis,
-        extended ? new LogPosition(input.readLong(), input.readLong()) : lastPosition,
-        extended ? RecordCodec.readList(input, input::readUTF) : List.of());
+        syncedPosition,
+        configuredIds,
+        release);
   }
 }

@@ -22,7 +22,7 @@ final class Prober {
   private final TransportClient client;
   private final PeerClocks clocks;
   private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
-  private final Set<String> outdatedPeerIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, Integer> releases = new ConcurrentHashMap<>();
 
   Prober(TransportClient client, PeerClocks clocks) {
     this.clocks = clocks;
@@ -48,18 +48,14 @@ final class Prober {
         .thenApply(response -> {
           PeerState state = decodeResponse(response);
           clocks.recordSample(peerId, state.timeMillis(), startNanos, System.nanoTime());
-          if (state.isOutdated()) {
-            outdatedPeerIds.add(peerId);
-          } else {
-            outdatedPeerIds.remove(peerId);
-          }
+          releases.put(peerId, state.release());
           return state;
         });
   }
 
-  /** Returns whether the last response of {@code peerId} was {@link PeerState#isOutdated}. */
-  boolean isOutdated(String peerId) {
-    return outdatedPeerIds.contains(peerId);
+  /** Returns the release in the last response of {@code peerId}, or 0 if it has not responded. */
+  int getRelease(String peerId) {
+    return releases.getOrDefault(peerId, 0);
   }
 
   static Set<String> decodeRequest(byte[] request) throws IOException {

@@ -1,5 +1,6 @@
 package dev.piton.consensus.recovery;
 
+import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.Voter;
 import dev.piton.consensus.storage.LogPosition;
@@ -111,9 +112,11 @@ public final class RecoveryGate {
     return clocks.findSkew(voterIds, System.currentTimeMillis(), System.nanoTime());
   }
 
-  /** Returns those of {@code voterIds} whose last probe response came from an earlier release. */
-  public List<String> listOutdatedVoters(Set<String> voterIds) {
-    return voterIds.stream().filter(prober::isOutdated).toList();
+  /** Returns the release that {@code nodeId} last reported, or 0 if it has not responded. */
+  public int getRelease(String nodeId) {
+    return nodeId.equals(options.nodeId())
+        ? ReplicatedLog.CURRENT_RELEASE
+        : prober.getRelease(nodeId);
   }
 
   /** Opens the gate, then maintains the vote fence until {@link #stop}. */

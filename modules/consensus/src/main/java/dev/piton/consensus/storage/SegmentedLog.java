@@ -194,6 +194,12 @@ public final class SegmentedLog implements AutoCloseable {
     synchronized (this) {
       lastPosition = readPosition(Math.min(lastIndexKept, getLastLogIndex()));
       configurations.tailMap(lastIndexKept, false).clear();
+      for (int slot = 0; slot < recentEntries.length(); slot++) {
+        StoredEntry recent = recentEntries.get(slot);
+        if (recent != null && recent.getPosition().index() > lastIndexKept) {
+          recentEntries.set(slot, null);
+        }
+      }
     }
     try {
       // Last segment first: a crash leaves a prefix of the log.

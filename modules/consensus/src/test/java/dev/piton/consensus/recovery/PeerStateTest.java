@@ -13,6 +13,9 @@ class PeerStateTest {
   /** The synced position, a list's count, and the string "a". */
   private static final int EXTENSION_BYTES = 16 + 4 + 3;
 
+  /** Four longs, the lists ["a"] and [], two booleans and the time. */
+  private static final int FIRST_RELEASE_BYTES = 32 + 7 + 4 + 2 + 8;
+
   @Test
   void recognizesTheProbeResponseOfAnEarlierRelease() throws IOException {
     var position = new LogPosition(1, 2);
@@ -27,13 +30,16 @@ class PeerStateTest {
                 false,
                 3,
                 position,
-                ids)
+                ids,
+                3)
             .encode();
 
-    assertThat(PeerState.decode(response).isOutdated()).isFalse();
+    assertThat(PeerState.decode(response).release()).isEqualTo(3);
     assertThat(
-            PeerState.decode(Arrays.copyOf(response, response.length - EXTENSION_BYTES))
-                .isOutdated())
-        .isTrue();
+            PeerState.decode(Arrays.copyOf(response, FIRST_RELEASE_BYTES + EXTENSION_BYTES))
+                .release())
+        .isEqualTo(2);
+    assertThat(PeerState.decode(Arrays.copyOf(response, FIRST_RELEASE_BYTES)).release())
+        .isEqualTo(1);
   }
 }

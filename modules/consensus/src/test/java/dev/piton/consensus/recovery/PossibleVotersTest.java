@@ -29,7 +29,8 @@ class PossibleVotersTest {
         false,
         0,
         position,
-        splitIds(configured));
+        splitIds(configured),
+        3);
   }
 
   private static ProbeRound createRound(Map<String, PeerState> states) {
@@ -58,7 +59,8 @@ class PossibleVotersTest {
             true,
             0,
             new LogPosition(1, 5),
-            List.of());
+            List.of(),
+            3);
     ProbeRound round = createRound(Map.of("a", leader, "b", createState(8, 0, "abcd", "")));
 
     assertThat(round.getMissingPeerIds()).containsExactly("c", "d");
@@ -95,7 +97,9 @@ class PossibleVotersTest {
     int optionalBytes = 2 * Long.BYTES + Integer.BYTES;
 
     assertThat(PeerState.decode(full.encode())).isEqualTo(full);
-    assertThat(PeerState.decode(Arrays.copyOf(bytes, bytes.length - optionalBytes)))
+    assertThat(PeerState.decode(Arrays.copyOf(bytes, bytes.length - Integer.BYTES - optionalBytes)))
+        .usingRecursiveComparison()
+        .ignoringFields("release")
         .isEqualTo(plain);
   }
 }

@@ -23,11 +23,12 @@ class RecoveryRulesTest {
           false,
           0,
           LogPosition.EMPTY,
-          VOTER_IDS);
+          VOTER_IDS,
+          3);
 
   private static PeerState createRecoveredState(long term, boolean leader) {
     var position = new LogPosition(2, 10);
-    return new PeerState(term, position, 0, MEMBERSHIP, true, leader, 0, position, List.of());
+    return new PeerState(term, position, 0, MEMBERSHIP, true, leader, 0, position, List.of(), 3);
   }
 
   private static ProbeRound createRound(PeerState... states) {
@@ -55,7 +56,7 @@ class RecoveryRulesTest {
   void awaitsOldAndNewVotersOfMostRecentLog() {
     var joint = new RaftConfiguration(List.of("a", "b", "f"), List.of("a", "b", "c"));
     var position = new LogPosition(3, 5);
-    var recent = new PeerState(3, position, 0, joint, true, false, 0, position, List.of());
+    var recent = new PeerState(3, position, 0, joint, true, false, 0, position, List.of(), 3);
 
     assertThat(createRound(createRecoveredState(2, false), recent).getMissingPeerIds())
         .containsExactly("c", "f");
