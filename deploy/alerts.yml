@@ -85,11 +85,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.node }} differs from the other stores' by {{ $value | humanizeDuration }}."
-      - alert: PitonClockContradiction
-        expr: increase(piton_clock_contradictions_total[10m]) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.node }} found its region's declared round trip too high, or its clock stopped."
       - alert: PitonCertificateExpiring
         expr: piton_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

@@ -65,7 +65,8 @@ final class StoreBackend implements Backend {
             StoreSettings.getDatabaseDirectory(stateDirectory),
             config.name(),
             config.getDiskReserveBytes(),
-            VisibilityPolicy.of(config.getRaft().minRoundTrips()),
+            // A new leader waits out and replaces a policy that release 0.2.0 has stored.
+            VisibilityPolicy.OFF,
             fatalErrorHandler);
     ReplicatedLogOptions logOptions = StoreSettings.createLogOptions(config, stateDirectory);
     FileOperations.createDirectory(stateDirectory);
@@ -202,7 +203,6 @@ final class StoreBackend implements Backend {
   public void updatePeers(NodeConfig newConfig) {
     store.getLog().updateAddresses(StoreSettings.listConfiguredVoters(newConfig));
     peers.updatePeers(newConfig);
-    store.setVisibilityPolicy(VisibilityPolicy.of(newConfig.getRaft().minRoundTrips()));
   }
 
   @Override

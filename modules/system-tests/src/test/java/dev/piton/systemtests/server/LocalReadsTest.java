@@ -17,8 +17,10 @@ import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,13 +34,15 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Local reads on real nodes. On one machine 0 is a true minimum round trip, and 200 ms is false.
+ * The stores confirm every read of main, whatever round trip a region declares. On one machine 0 is
+ * a true minimum round trip, and 200 ms is false.
  */
 class LocalReadsTest {
   private static final byte[] NO_BODY = {};
   private static TestCluster cluster;
   private static HttpApi localHost;
   private static HttpApi localRegion;
+  private static Map<Integer, Duration> declaredRegions = Map.of();
 
   @BeforeAll
   static void startCluster() {
@@ -55,7 +59,7 @@ class LocalReadsTest {
   @Test
   void clientOfTheFirstReleaseGetsTheTipWithoutASchedule() throws IOException {
     declareRoundTrip(Duration.ZERO);
-    waitForLocalReads(1);
+    waitForConfirmedReads(1);
     for (String role : List.of("store", "central", "region", "host")) {
       for (TestNode node : cluster.getNodes(role)) {
         long sequence = landFile(localHost);
@@ -106,23 +110,27 @@ class LocalReadsTest {
     try {
       for (int round = 0; round < 2; round++) {
         declareRoundTrip(Duration.ZERO);
-        waitForLocalReads(20);
+        waitForConfirmedReads(20);
+        long declaredSequence = shownSequence.get() + 10;
+        Polling.waitUntil("lands with a declaration", () -> shownSequence.get() > declaredSequence);
         declareRoundTrip(null);
         long lastSequence = shownSequence.get() + 10;
-        Polling.waitUntil("lands without local reads", () -> shownSequence.get() > lastSequence);
+        Polling.waitUntil("lands without a declaration", () -> shownSequence.get() > lastSequence);
       }
     } finally {
       isRunning.set(false);
       clients.forEach(CompletableFuture::join);
     }
     assertThat(readCount.get()).isGreaterThan(40);
-    assertThat(readLocalCount(cluster.getApi(cluster.getNodes("region").getFirst()))).isZero();
+    cluster
+        .getNodes("region")
+        .forEach(region -> assertThat(readLocalCount(cluster.getApi(region))).isZero());
   }
 
   @Test
   void regionThatIsCutOffStopsServingMainAndDelaysNoLand() throws IOException {
     declareRoundTrip(Duration.ZERO);
-    waitForLocalReads(1);
+    waitForConfirmedReads(1);
     ProcessHandle central = cluster.getProcess(cluster.getNodes("central").getFirst());
     long sequence;
     Signal.STOP.sendTo(central);
@@ -132,18 +140,18 @@ class LocalReadsTest {
     } finally {
       Signal.CONT.sendTo(central);
     }
-    waitForLocalReads(1);
+    waitForConfirmedReads(1);
     assertThat(localHost.getJson("/v1/main").get("sequence").asLong()).isEqualTo(sequence);
   }
 
   @Test
-  void policySurvivesTheLeaderAndEveryNodeLearnsOfALand() throws IOException {
+  void newLeaderIgnoresTheDeclarationAndEveryNodeLearnsOfALand() throws IOException {
     declareRoundTrip(Duration.ZERO);
     TestNode leader = cluster.findLeader();
     cluster.stopNode(leader, Signal.KILL);
     cluster.startNode(leader);
     cluster.waitUntilReady(leader);
-    waitForLocalReads(5);
+    waitForConfirmedReads(5);
 
     long sequence = landFile(localHost);
 
@@ -159,41 +167,53 @@ class LocalReadsTest {
   }
 
   @Test
-  void falseDeclarationRaisesTheAlertAndLosesNoLand() throws IOException {
+  void falseDeclarationLosesNoLand() throws IOException {
     declareRoundTrip(null);
-    double contradictionCount = localRegion.readMetric("clock_contradictions_total");
+
     declareRoundTrip(Duration.ofMillis(200));
     for (int index = 0; index < 5; index++) {
       long sequence = landFile(cluster.getApi());
       assertThat(localHost.getJson("/v1/main").get("sequence").asLong()).isEqualTo(sequence);
     }
-    assertThat(localRegion.readMetric("clock_contradictions_total"))
-        .isGreaterThan(contradictionCount);
+    assertThat(localRegion.readMetric("clock_contradictions_total")).isZero();
     declareRoundTrip(null);
   }
 
-  /** Declares region 1, or with null no region, and waits until that is replicated. */
+  /** Declares region 1, or with null no region, and waits until every store has reloaded it. */
   private static void declareRoundTrip(Duration roundTrip) throws IOException {
     Map<Integer, Duration> regions = roundTrip == null ? Map.of() : Map.of(1, roundTrip);
     LocalCluster files = LocalCluster.open(cluster.getDirectory());
+    if (regions.equals(declaredRegions)) {
+      return;
+    }
+    declaredRegions = regions;
+    Map<TestNode, Long> reloadCounts = new HashMap<>();
     for (TestNode store : cluster.getNodes("store")) {
+      reloadCounts.put(store, countReloads(store));
       files.updateConfig(store.name(), config -> config.withMinRoundTrips(regions));
     }
-    for (TestNode store : cluster.getNodes("store")) {
-      Polling.waitUntil(
-          "the policy at " + store.name(),
-          () -> cluster.getApi(store).readMetric("local_read_regions") == regions.size());
-    }
+    reloadCounts.forEach((store, count) ->
+        Polling.waitUntil("the reload of " + store.name(), () -> countReloads(store) > count));
   }
 
-  private static void waitForLocalReads(int readCount) {
-    double expected = readLocalCount(localRegion) + readCount;
-    Polling.waitUntil(
-        "local reads",
-        () -> {
-          localHost.readTip();
-          return readLocalCount(localRegion) >= expected;
-        });
+  private static long countReloads(TestNode store) throws IOException {
+    return Files.readAllLines(cluster.getDirectory().resolve("logs/" + store.name() + ".log"))
+        .stream()
+        .filter(line -> line.contains("Reloaded file="))
+        .count();
+  }
+
+  /** Without a schedule, no cache can answer a read by its clock. */
+  private static void waitForConfirmedReads(int readCount) {
+    for (int index = 0; index < readCount; index++) {
+      Polling.waitUntil(
+          "a read of main",
+          () -> localHost.sendRequest("GET", "/v1/main", NO_BODY).statusCode() == 200);
+    }
+    assertThat(readLocalCount(localRegion)).isZero();
+    for (TestNode store : cluster.getNodes("store")) {
+      assertThat(cluster.getApi(store).readMetric("local_read_regions")).isZero();
+    }
   }
 
   private static double readLocalCount(HttpApi region) {

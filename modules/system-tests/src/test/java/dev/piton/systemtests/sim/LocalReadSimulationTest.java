@@ -20,8 +20,27 @@ class LocalReadSimulationTest {
       {"at_ms":3000,"op":"fault","action":"step-clock","target":"region:2","offset_ms":-60000,"duration_ms":1000}
       """;
 
+  /**
+   * A whole region, and then the leader with the central cache, stop together with their clocks.
+   */
+  private static final String SUSPEND_FAULTS =
+      """
+      {"at_ms":500,"op":"fault","action":"switch-local-reads","target":"stores","enabled":true,"method":"reload"}
+      {"at_ms":3000,"op":"fault","action":"freeze","target":"region:1","duration_ms":1000}
+      {"at_ms":5000,"op":"fault","action":"freeze","target":"region:0","duration_ms":1000}
+      """;
+
   @Test
-  void switchesLocalReadsOnAndChecksThemUnderClockFaults() throws IOException {
+  void declarationLeavesEveryReadConfirmedUnderClockFaults() throws IOException {
+    checkSimulation(FAULTS, "");
+  }
+
+  @Test
+  void mainOnlyAdvancesAcrossSuspendsAndAsymmetricPaths() throws IOException {
+    checkSimulation(SUSPEND_FAULTS, " --one-way-delays 1=172/30,2=30/172");
+  }
+
+  private static void checkSimulation(String faults, String extraOptions) throws IOException {
     try (ScratchDirectory scratch = ScratchDirectory.create()) {
       Path directory = scratch.getPath();
       runSimulator(
@@ -29,7 +48,7 @@ class LocalReadSimulationTest {
       Path trace = directory.resolve("busy.jsonl");
       Files.write(
           trace,
-          Stream.concat(Files.readAllLines(trace).stream(), FAULTS.lines())
+          Stream.concat(Files.readAllLines(trace).stream(), faults.lines())
               .sorted(
                   Comparator.comparingDouble(line -> Double.parseDouble(line.split("[:,]", 3)[1])))
               .toList());
@@ -37,17 +56,18 @@ class LocalReadSimulationTest {
       JsonNode report =
           runSimulator(
                   directory,
-                  "run --repository repo.git --trace busy.jsonl --stores 1 --centrals 1 --region-caches 1 --warm-up 0 --observe-main --json")
+                  "run --repository repo.git --trace busy.jsonl --stores 1 --centrals 1 --region-caches 1 --warm-up 0 --observe-main --json"
+                      + extraOptions)
               .parseJson();
 
       assertThat(report.get("faults")).hasSize(3);
       assertThat(report.get("warnings").toString()).doesNotContain("fault ");
-      assertThat(report.at("/local_reads/enabled").asBoolean()).isTrue();
+      assertThat(report.at("/local_reads/enabled").asBoolean()).isFalse();
       assertThat(report.at("/local_reads/regions/0/local_count").asLong()).isZero();
       assertThat(
               report.at("/local_reads/regions/1/local_count").asLong()
                   + report.at("/local_reads/regions/2/local_count").asLong())
-          .isPositive();
+          .isZero();
       assertThat(report.at("/counts/observation").propertyNames())
           .contains("main", "rebase", "sequence", "status");
     }

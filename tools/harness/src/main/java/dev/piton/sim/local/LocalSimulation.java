@@ -1,8 +1,6 @@
 package dev.piton.sim.local;
 
-import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
-import dev.piton.api.Schedule;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
@@ -182,19 +180,10 @@ public final class LocalSimulation {
         heapBytes);
   }
 
-  /** Comes after the waits for an idle cluster, which polling region caches never are. */
-  private void enableLocalReads(PitonClient stores, Map<Integer, Duration> minRoundTrips)
-      throws IOException, InterruptedException {
+  private void declareRoundTrips(Map<Integer, Duration> minRoundTrips) throws IOException {
     for (LocalNode store : cluster.getNodes(Role.STORE)) {
       cluster.updateConfig(store.name(), config -> config.withMinRoundTrips(minRoundTrips));
     }
-    Tasks.retryTransient(() -> {
-      Schedule schedule = stores.readMain(MainRequest.TIP_ONLY).schedule();
-      if (schedule == null) {
-        throw PitonException.unavailable("the leader has not reloaded its regions");
-      }
-      return schedule;
-    });
   }
 
   private void runCluster(ClusterWiring wiring, HistoryWriter history, String branch)
@@ -255,8 +244,7 @@ public final class LocalSimulation {
       warmUp(runner, fleet, wiring.network());
       fixture.waitUntilIdle(COMPILATION_TIMEOUT);
       if (options.localReads().isEnabled()) {
-        enableLocalReads(stores, minRoundTrips);
-        runner.prepareHosts(fleet.getHosts(), 0);
+        declareRoundTrips(minRoundTrips);
       }
       runner.skipChangesets(importedCount, Tasks.retryTransient(stores::readMain).sequence());
       runner.prepareHosts(fleet.getHosts(), summary.getMaxLag());

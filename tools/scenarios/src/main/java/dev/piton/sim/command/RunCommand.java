@@ -77,7 +77,7 @@ final class RunCommand implements Subcommand {
   @Option(
       names = "--local-reads",
       description =
-          "Declare each remote region's round trip as its minimum, which turns on reads of main inside the region.")
+          "Declare each remote region's round trip as its minimum. The stores ignore that.")
   boolean hasLocalReads;
 
   @Option(
