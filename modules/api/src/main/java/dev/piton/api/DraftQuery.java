@@ -1,6 +1,7 @@
 package dev.piton.api;
 
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Decoder;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -37,6 +38,10 @@ public record DraftQuery(
 
   public DraftQuery withCursor(@Nullable ChangesetId next) {
     return new DraftQuery(state, subject, change, paths, limit, next);
+  }
+
+  public static List<RepositoryPath> readPaths(Decoder decoder) {
+    return decoder.readList("path count", MAX_PATH_COUNT, Decoder::readPath);
   }
 
   static List<RepositoryPath> normalizePaths(List<RepositoryPath> paths) {

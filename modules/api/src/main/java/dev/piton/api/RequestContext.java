@@ -1,5 +1,7 @@
 package dev.piton.api;
 
+import dev.piton.model.HeapSizes;
+import dev.piton.model.RepositoryPath;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -62,6 +64,32 @@ public interface RequestContext {
 
   /** Ends the charge of {@link #holdMemory} before the request ends. */
   default void releaseMemory() {}
+
+  /**
+   * Adds {@code sizeBytes} to the charge for a parsed write and its conflict, which lasts until the
+   * request ends. It never waits: it throws OVERLOADED if the memory is in use, and TOO_LARGE past
+   * what the node's heap can hold.
+   */
+  default void addParsedBytes(long sizeBytes) {}
+
+  /** As {@link #addParsedBytes}, for {@code path} and its encoding for the next node. */
+  default void addParsedPath(RepositoryPath path) {
+    addParsedBytes(HeapSizes.estimatePathBytes(path) + path.toBytes().length);
+  }
+
+  /**
+   * Waits for the memory to compare the contents of files, and throws OVERLOADED at the deadline. A
+   * comparison that exceeds the budget runs alone. A nested call is covered by the outer one.
+   */
+  default Reservation reserveComparisonMemory(long sizeBytes) {
+    return () -> {};
+  }
+
+  /** Memory that is held until {@link #close}. */
+  interface Reservation extends AutoCloseable {
+    @Override
+    void close();
+  }
 
   /**
    * As {@link Deadline#awaitResult}, for a wait during which the request holds no data. It may lend

@@ -15,6 +15,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
@@ -37,6 +38,7 @@ import dev.piton.model.Decoder;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.Manifest;
+import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
@@ -241,11 +243,14 @@ public class HttpRepository implements Repository, FeedSource {
     byte[] response;
     try {
       response = executor.readResponse();
+    } catch (MemoryLimitException e) {
+      // Only a conflict is that long, and it holds for every attempt.
+      throw e;
     } catch (PitonException e) {
       return LandRejections.resolveRejection(e, executor.hasAttemptWithoutResponse());
     }
     try {
-      return Rpc.LAND.responseCodec().decode(response);
+      return Rpc.LAND.responseCodec().decode(response, RequestContext.getCurrent()::addParsedBytes);
     } catch (CorruptDataException e) {
       return new LandResult.Unknown("malformed response: " + e.getMessage());
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,23 +18,40 @@ import org.jspecify.annotations.Nullable;
  * CorruptDataException}, and no allocation exceeds a multiple of the input's size. Not thread-safe.
  */
 public final class Decoder {
+  private static final int MAX_INITIAL_LIST_CAPACITY = 1024;
+
   private final byte[] bytes;
+  private final @Nullable LongConsumer memoryMeter;
   private int position;
 
   public Decoder(byte[] bytes) {
+    this(bytes, null);
+  }
+
+  private Decoder(byte[] bytes, @Nullable LongConsumer memoryMeter) {
     this.bytes = bytes;
+    this.memoryMeter = memoryMeter;
   }
 
   /**
    * Decodes all of {@code bytes}; trailing bytes and values that fail validation are corrupt data.
    */
   public static <T> T decodeAll(byte[] bytes, Function<Decoder, T> reader) {
-    Decoder decoder = new Decoder(bytes);
+    return decodeAll(bytes, null, reader);
+  }
+
+  /**
+   * Also passes the heap size of each decoded value to {@code memoryMeter}, which may throw {@link
+   * MemoryLimitException}.
+   */
+  public static <T> T decodeAll(
+      byte[] bytes, @Nullable LongConsumer memoryMeter, Function<Decoder, T> reader) {
+    Decoder decoder = new Decoder(bytes, memoryMeter);
     try {
       T value = reader.apply(decoder);
       check(!decoder.hasRemaining(), "the encoding has trailing bytes");
       return value;
-    } catch (CorruptDataException e) {
+    } catch (CorruptDataException | MemoryLimitException e) {
       throw e;
     } catch (PitonException
         | IllegalArgumentException
@@ -99,10 +117,12 @@ public final class Decoder {
   }
 
   public Digest readDigest() {
+    meterBytes(HeapSizes.ID_BYTES);
     return Digest.fromBytes(bytes, consumeBytes(Digest.SIZE_BYTES));
   }
 
   public ObjectId readObjectId() {
+    meterBytes(HeapSizes.ID_BYTES);
     return ObjectId.fromKey(bytes, consumeBytes(ObjectId.KEY_BYTES));
   }
 
@@ -112,12 +132,20 @@ public final class Decoder {
 
   public byte[] readBytes() {
     int offset = consumeBytes(readInt());
+    meterBytes((long) HeapSizes.ARRAY_OVERHEAD_BYTES + position - offset);
     return Arrays.copyOfRange(bytes, offset, position);
   }
 
   public String readString() {
     int offset = consumeBytes(readInt());
+    if (memoryMeter != null && position - offset > Limits.MAX_MESSAGE_BYTES) {
+      // The temporary arrays of the conversion.
+      meterBytes(4L * (position - offset));
+    }
     String text = new String(bytes, offset, position - offset, UTF_8);
+    if (memoryMeter != null) {
+      meterBytes(HeapSizes.estimateTextBytes(text));
+    }
     // Malformed input decodes to U+FFFD, so only such strings need the round trip.
     if (text.indexOf(0xfffd) >= 0) {
       byte[] encoded = text.getBytes(UTF_8);
@@ -143,13 +171,26 @@ public final class Decoder {
   }
 
   public <T> List<T> readList(Function<Decoder, T> reader) {
+    return readList("element count", Integer.MAX_VALUE, reader);
+  }
+
+  /** Throws TOO_LARGE before it reads an element, if there are more than {@code maxCount}. */
+  public <T> List<T> readList(String parameter, int maxCount, Function<Decoder, T> reader) {
     int count = readInt();
     check(count <= bytes.length - position, "a list's element count exceeds the remaining bytes");
-    List<T> values = new ArrayList<>(count);
+    Limits.checkLimit(parameter, count, maxCount);
+    List<T> values = new ArrayList<>(Math.min(count, MAX_INITIAL_LIST_CAPACITY));
     for (int index = 0; index < count; index++) {
+      meterBytes(HeapSizes.ELEMENT_BYTES);
       values.add(reader.apply(this));
     }
     return values;
+  }
+
+  private void meterBytes(long sizeBytes) {
+    if (memoryMeter != null) {
+      memoryMeter.accept(sizeBytes);
+    }
   }
 
   private int consumeBytes(int byteCount) {

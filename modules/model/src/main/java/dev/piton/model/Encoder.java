@@ -6,12 +6,17 @@ import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the primitives of every binary format; {@link Decoder} reads them. Not thread-safe. */
 public final class Encoder {
+  private static final int MAX_SINGLE_PASS_BYTES = 8 << 20;
+
   private byte[] buffer;
   private int sizeBytes;
+  private long maxRetainedBytes = Long.MAX_VALUE;
+  private int discardedBytes;
 
   public Encoder() {
     this(256);
@@ -19,6 +24,23 @@ public final class Encoder {
 
   public Encoder(int capacityBytes) {
     buffer = new byte[capacityBytes];
+  }
+
+  /**
+   * Returns what {@code writer} writes. It runs twice for a large result, first to measure it,
+   * because a growing buffer and its copy would take three times the size.
+   */
+  public static byte[] encodeAll(Consumer<Encoder> writer) {
+    Encoder encoder = new Encoder();
+    encoder.maxRetainedBytes = MAX_SINGLE_PASS_BYTES;
+    writer.accept(encoder);
+    if (encoder.discardedBytes == 0) {
+      return encoder.toByteArray();
+    }
+    encoder.buffer = new byte[0];
+    Encoder exact = new Encoder(Math.addExact(encoder.discardedBytes, encoder.sizeBytes));
+    writer.accept(exact);
+    return exact.buffer;
   }
 
   public Encoder writeByte(int value) {
@@ -110,6 +132,10 @@ public final class Encoder {
   }
 
   private int reserveBytes(int byteCount) {
+    if (byteCount > maxRetainedBytes - sizeBytes) {
+      discardedBytes = Math.addExact(discardedBytes, sizeBytes);
+      sizeBytes = 0;
+    }
     int offset = sizeBytes;
     sizeBytes = Math.addExact(offset, byteCount);
     if (sizeBytes > buffer.length) {

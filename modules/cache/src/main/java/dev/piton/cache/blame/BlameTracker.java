@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlameTracker {
 
+  /** Of both versions. A longer diff needs a memory budget, which the stores have. */
+  private static final int MAX_DIFF_LINE_COUNT = 100_000;
+
   final BlameVersions versions;
   private final LocalObjects objects;
   private final Upstream upstream;
@@ -190,13 +193,16 @@ public final class BlameTracker {
       return null;
     }
     byte[] content = objects.readBlob(blob);
-    if (Lines.isBinary(content)) {
+    byte[] oldContent =
+        previous == null ? new byte[0] : objects.readBlob(requireNonNull(previous.blob));
+    if (Lines.isBinary(content)
+        || Lines.countLines(oldContent) + Lines.countLines(content) > MAX_DIFF_LINE_COUNT) {
       return null;
     }
     Blame blame =
         BlameDerivation.deriveBlame(
             previous == null ? null : previous.blame,
-            previous == null ? new byte[0] : objects.readBlob(requireNonNull(previous.blob)),
+            oldContent,
             content,
             Blame.Origin.of(touch.changeset(), changeset));
     return new BlameVersions.Version(blame, blob, touch.sequence());

@@ -11,7 +11,9 @@ import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
+import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
+import java.util.List;
 
 /** The binary forms of changes and lands. */
 final class ChangeCodecs {
@@ -39,8 +41,13 @@ final class ChangeCodecs {
         decoder.readChangesetId(),
         decoder.readString(),
         decoder.readString(),
-        decoder.readList(ChangeCodecs::readEdit),
-        decoder.readList(Decoder::readPath));
+        decoder.readList("files count", Limits.MAX_CHANGE_FILE_COUNT, ChangeCodecs::readEdit),
+        readRequiredPaths(decoder));
+  }
+
+  private static List<RepositoryPath> readRequiredPaths(Decoder decoder) {
+    return decoder.readList(
+        "require_unchanged count", Limits.MAX_CHANGE_FILE_COUNT, Decoder::readPath);
   }
 
   private static void writeEdit(FileEdit edit, Encoder encoder) {
@@ -103,9 +110,7 @@ final class ChangeCodecs {
       case 2 ->
           new LandRequest.OfImport(
               key, decoder.readChangesetId(), decoder.readList(ImportedCommit::readFrom));
-      case 3 ->
-          new LandRequest.OfDraft(
-              key, decoder.readChangesetId(), decoder.readList(Decoder::readPath));
+      case 3 -> new LandRequest.OfDraft(key, decoder.readChangesetId(), readRequiredPaths(decoder));
       default -> throw new CorruptDataException("a land request has an unknown type");
     };
   }

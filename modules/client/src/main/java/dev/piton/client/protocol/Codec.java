@@ -8,6 +8,8 @@ import dev.piton.model.PitonException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The binary form of a request or a response. */
 public record Codec<T>(BiConsumer<T, Encoder> writer, Function<Decoder, T> reader) {
@@ -23,14 +25,18 @@ public record Codec<T>(BiConsumer<T, Encoder> writer, Function<Decoder, T> reade
   }
 
   public byte[] encode(T value) {
-    Encoder encoder = new Encoder().writeByte(VERSION);
-    writer.accept(value, encoder);
-    return encoder.toByteArray();
+    return Encoder.encodeAll(encoder -> writer.accept(value, encoder.writeByte(VERSION)));
   }
 
   public T decode(byte[] bytes) {
+    return decode(bytes, null);
+  }
+
+  /** Also passes the heap size of each decoded value to {@code memoryMeter}. */
+  public T decode(byte[] bytes, @Nullable LongConsumer memoryMeter) {
     return Decoder.decodeAll(
         bytes,
+        memoryMeter,
         decoder -> {
           decoder.readVersion("protocol", VERSION);
           return reader.apply(decoder);
@@ -42,8 +48,13 @@ public record Codec<T>(BiConsumer<T, Encoder> writer, Function<Decoder, T> reade
    * past a limit.
    */
   public T decodeRequest(byte[] bytes) {
+    return decodeRequest(bytes, null);
+  }
+
+  /** Also passes the heap size of each decoded value to {@code memoryMeter}. */
+  public T decodeRequest(byte[] bytes, @Nullable LongConsumer memoryMeter) {
     try {
-      return decode(bytes);
+      return decode(bytes, memoryMeter);
     } catch (CorruptDataException e) {
       throw e.getCause() instanceof PitonException cause
           ? cause

@@ -29,7 +29,7 @@ final class DraftCodecs {
                   DraftState.fromCode(decoder.readByte()),
                   decoder.readOptional(Decoder::readString),
                   decoder.readOptional(Decoder::readChangesetId),
-                  decoder.readList(Decoder::readPath),
+                  DraftQuery.readPaths(decoder),
                   decoder.readInt(),
                   decoder.readOptional(Decoder::readChangesetId)));
 
@@ -55,7 +55,7 @@ final class DraftCodecs {
                   .writeString(query.mode().name()),
           decoder ->
               new DraftEvents.Query(
-                  decoder.readVarint(), decoder.readList(Decoder::readPath), readMode(decoder)));
+                  decoder.readVarint(), DraftQuery.readPaths(decoder), readMode(decoder)));
 
   static final Codec<DraftEvents> EVENTS =
       new Codec<>(

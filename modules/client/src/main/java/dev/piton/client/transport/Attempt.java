@@ -2,7 +2,10 @@ package dev.piton.client.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.RequestContext;
 import dev.piton.client.protocol.Headers;
+import dev.piton.client.protocol.Rpc;
+import dev.piton.model.Limits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -18,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.client.OutputStreamRequestContent;
 import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Attempt extends InputStream {
   private static final int UPLOAD_BUFFER_BYTES = 64 << 10;
+  private static final int MAX_UNCHARGED_RESPONSE_BYTES = 16 << 10;
   private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofSeconds(20);
 
   private static final long IDLE_CHECK_NANOS = Duration.ofMillis(25).toNanos();
@@ -40,6 +45,7 @@ public final class Attempt extends InputStream {
   private final Semaphore contentSignal = new Semaphore(0);
   private volatile boolean hasBegun;
   private volatile int status;
+  private volatile long contentLength;
   private volatile Content.@Nullable Source source;
   private volatile @Nullable Throwable failure;
   private Content.Chunk chunk = Content.Chunk.EMPTY;
@@ -80,6 +86,7 @@ public final class Attempt extends InputStream {
         })
         .onResponseContentSource((response, contentSource) -> {
           status = response.getStatus();
+          contentLength = response.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
           source = contentSource;
           pool.recordData();
           reportOnce(completions);
@@ -180,6 +187,25 @@ public final class Attempt extends InputStream {
       return 0;
     }
     return fillChunk() ? chunk.get(buffer, offset, length) : -1;
+  }
+
+  /** Charges the current request for a long response to a land, before it allocates that. */
+  @Override
+  public byte[] readAllBytes() throws IOException {
+    if (status != 200
+        || contentLength <= MAX_UNCHARGED_RESPONSE_BYTES
+        || !Rpc.LAND.path().equals(request.getPath())) {
+      return super.readAllBytes();
+    }
+    if (contentLength > 2L * Limits.MAX_REQUEST_BYTES) {
+      throw new IOException("the response has Content-Length=" + contentLength);
+    }
+    RequestContext.getCurrent().addParsedBytes(contentLength);
+    byte[] body = new byte[(int) contentLength];
+    if (readNBytes(body, 0, body.length) < body.length || read() >= 0) {
+      throw new IOException("the response does not have Content-Length=" + contentLength);
+    }
+    return body;
   }
 
   private boolean fillChunk() throws IOException {

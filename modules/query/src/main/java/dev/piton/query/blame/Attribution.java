@@ -2,11 +2,12 @@ package dev.piton.query.blame;
 
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
-import dev.piton.query.text.Edit;
 import dev.piton.query.text.Lines;
 import dev.piton.query.text.TextDiff;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 
 /**
  * The lines of a file as runs. A run either has an origin, which is a non-negative number, or is
@@ -36,21 +37,23 @@ final class Attribution {
   /** Returns the delta that gives {@code origin} to the lines that {@code newContent} adds. */
   static Attribution ofChange(byte[] oldContent, byte[] newContent, long origin) {
     int tailBytes = measureCommonTail(oldContent, newContent);
-    List<Edit> edits =
-        TextDiff.findEdits(
-            new Lines(Arrays.copyOf(oldContent, oldContent.length - tailBytes)),
-            new Lines(Arrays.copyOf(newContent, newContent.length - tailBytes)));
     Builder builder = new Builder();
-    int oldIndex = 0;
-    int newIndex = 0;
-    for (Edit edit : edits) {
-      builder
-          .addRun(edit.newStart() - newIndex, ~oldIndex)
-          .addRun(edit.newEnd() - edit.newStart(), origin);
-      oldIndex = edit.oldEnd();
-      newIndex = edit.newEnd();
-    }
-    return builder.addRun(Lines.countLines(newContent) - newIndex, ~oldIndex).build();
+    AtomicInteger oldIndex = new AtomicInteger();
+    TextDiff.visitEdits(
+        splitWithoutTail(oldContent, tailBytes),
+        splitWithoutTail(newContent, tailBytes),
+        edit ->
+            builder
+                .addRun(
+                    edit.newStart() - builder.totalLineCount, ~oldIndex.getAndSet(edit.oldEnd()))
+                .addRun(edit.newEnd() - edit.newStart(), origin));
+    return builder
+        .addRun(Lines.countLines(newContent) - builder.totalLineCount, ~oldIndex.get())
+        .build();
+  }
+
+  private static Lines splitWithoutTail(byte[] content, int tailBytes) {
+    return new Lines(tailBytes == 0 ? content : Arrays.copyOf(content, content.length - tailBytes));
   }
 
   /**
@@ -135,9 +138,12 @@ final class Attribution {
     }
   }
 
-  static Attribution readFrom(Decoder decoder) {
-    Builder builder = new Builder();
-    for (int remaining = decoder.readInt(); remaining > 0; remaining--) {
+  /** Calls {@code runCountCheck} before it allocates the runs. */
+  static Attribution readFrom(Decoder decoder, IntConsumer runCountCheck) {
+    int runCount = decoder.readInt();
+    runCountCheck.accept(runCount);
+    Builder builder = new Builder(runCount);
+    for (int remaining = runCount; remaining > 0; remaining--) {
       builder.addRun(decoder.readInt(), decoder.readSignedVarint());
     }
     return builder.build();
@@ -145,11 +151,21 @@ final class Attribution {
 
   /** Drops empty runs and joins those that continue each other. */
   static final class Builder {
-    private int[] ends = new int[16];
-    private long[] sources = new long[16];
+    private int[] ends;
+    private long[] sources;
     private int runCount;
     private int totalLineCount;
     private long continuingSource;
+
+    Builder() {
+      this(16);
+    }
+
+    private Builder(int capacity) {
+      BlameMemory.checkRunCount(capacity);
+      ends = new int[capacity];
+      sources = new long[capacity];
+    }
 
     Builder addRun(int lineCount, long source) {
       if (lineCount == 0) {
@@ -157,8 +173,10 @@ final class Attribution {
       }
       if (runCount == 0 || source != continuingSource) {
         if (runCount == ends.length) {
-          ends = Arrays.copyOf(ends, 2 * runCount);
-          sources = Arrays.copyOf(sources, 2 * runCount);
+          BlameMemory.checkRunCount(runCount + 1L);
+          int capacity = (int) Math.min(2L * runCount + 1, BlameMemory.MAX_RUN_COUNT);
+          ends = Arrays.copyOf(ends, capacity);
+          sources = Arrays.copyOf(sources, capacity);
         }
         sources[runCount++] = source;
       }
@@ -168,8 +186,11 @@ final class Attribution {
       return this;
     }
 
+    /** Ends the use of this builder. */
     Attribution build() {
-      return new Attribution(Arrays.copyOf(ends, runCount), Arrays.copyOf(sources, runCount));
+      return runCount == ends.length
+          ? new Attribution(ends, sources)
+          : new Attribution(Arrays.copyOf(ends, runCount), Arrays.copyOf(sources, runCount));
     }
   }
 }

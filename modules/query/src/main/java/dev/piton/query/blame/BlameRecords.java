@@ -21,7 +21,7 @@ final class BlameRecords {
   private static final int SNAPSHOT_RATIO = 8;
 
   /** A run in its record, in the combined attribution, and in the blame that is built of it. */
-  private static final long RUN_BYTES = 32;
+  static final long RUN_BYTES = 32;
 
   /**
    * A complete blame whose origins are sequences.
@@ -44,12 +44,11 @@ final class BlameRecords {
     List<Attribution> chain = new ArrayList<>();
     long deltaRunCount = 0;
     try {
-      for (StoredRecord record = readRecord(version);
+      for (StoredRecord record = readRecord(version, 0);
           record != null;
-          record = readRecord(record.base)) {
+          record = readRecord(record.base, deltaRunCount)) {
         chain.add(record.attribution);
-        RequestContext.getCurrent()
-            .holdMemory(RUN_BYTES * (deltaRunCount + record.attribution.getRunCount()));
+
         if (record.base == null) {
           return new State(version, record.isText, Attribution.combineChain(chain), deltaRunCount);
         }
@@ -89,7 +88,10 @@ final class BlameRecords {
     storage.writeRecord(version.path(), version.sequence(), encoder.toByteArray());
   }
 
-  private @Nullable StoredRecord readRecord(LandedFile version) {
+  /**
+   * Charges the request for the record and {@code heldRunCount} other runs, before it decodes them.
+   */
+  private @Nullable StoredRecord readRecord(LandedFile version, long heldRunCount) {
     byte[] bytes = storage.readRecord(version.path(), version.sequence());
     return bytes == null
         ? null
@@ -100,7 +102,15 @@ final class BlameRecords {
               return new StoredRecord(
                   decoder.readBoolean(),
                   decoder.readOptional(input -> readBase(input, version)),
-                  Attribution.readFrom(decoder));
+                  Attribution.readFrom(
+                      decoder,
+                      runCount -> {
+                        Decoder.check(
+                            runCount <= bytes.length / 2,
+                            "a blame record has more runs than bytes");
+                        RequestContext.getCurrent()
+                            .holdMemory(RUN_BYTES * (heldRunCount + runCount));
+                      }));
             });
   }
 

@@ -8,9 +8,11 @@ import dev.piton.api.Blame;
 import dev.piton.api.Blobs;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
+import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
@@ -82,9 +84,20 @@ public final class BlameService {
         .forEachRemaining(change -> {
           Write write = FileHistory.toWrite(id, changeset, change);
           if (write != null && write.blob().sizeBytes() <= Limits.MAX_BLAME_BYTES) {
-            loadState(write);
+            deriveIfPossible(write);
           }
         });
+  }
+
+  private void deriveIfPossible(Write write) {
+    try {
+      loadState(write);
+    } catch (MemoryLimitException e) {
+      // A request for a blame that exceeds the heap gets the same error.
+      if (e.getCode().isTransient()) {
+        throw e;
+      }
+    }
   }
 
   private static PitonException createNoBlameError(RepositoryPath path, String kind) {
@@ -137,9 +150,21 @@ public final class BlameService {
     Derivation derivation = new Derivation(previous, state);
     while (!pending.isEmpty()) {
       Write write = pending.pop();
-      state = gate.runStep(2 * write.blob().sizeBytes(), () -> derivation.deriveNext(write));
+      state = gate.runStep(sumSizes(previous, write), () -> derivation.deriveNext(write));
+      previous = write;
+      if (!pending.isEmpty()) {
+        // The derivation keeps this version while it waits for the gate.
+        RequestContext.getCurrent()
+            .holdMemory(
+                write.blob().sizeBytes()
+                    + BlameRecords.RUN_BYTES * state.attribution().getRunCount());
+      }
     }
     return requireNonNull(state);
+  }
+
+  private static long sumSizes(@Nullable Write previous, Write write) {
+    return (previous == null ? 0 : previous.blob().sizeBytes()) + write.blob().sizeBytes();
   }
 
   /** A draft's blame is not stored: its origins have no sequence, and stacks are short. */
@@ -169,17 +194,21 @@ public final class BlameService {
       @Nullable Write previous, @Nullable Blame previousBlame, Write write) {
     Optional<Blame> blame =
         gate.runStep(
-            2 * write.blob().sizeBytes(),
+            sumSizes(previous, write),
             () ->
                 Optional.ofNullable(history.readText(write.blob()))
-                    .map(content ->
-                        BlameDerivation.deriveBlame(
-                            previousBlame,
-                            previous == null || previousBlame == null
-                                ? new byte[0]
-                                : Blobs.readBytes(repository, previous.blob()),
-                            content,
-                            readOrigin(write.changeset()))));
+                    .map(content -> {
+                      byte[] oldContent =
+                          previous == null || previousBlame == null
+                              ? new byte[0]
+                              : Blobs.readBytes(repository, previous.blob());
+                      if (previousBlame != null) {
+                        BlameMemory.checkDiff(
+                            oldContent, content, 2L * previousBlame.ranges().size());
+                      }
+                      return BlameDerivation.deriveBlame(
+                          previousBlame, oldContent, content, readOrigin(write.changeset()));
+                    }));
     blame.ifPresent(
         value -> draftBlames.put(new DraftFile(write.changeset(), write.path()), value));
     return blame.orElse(null);
@@ -208,6 +237,7 @@ public final class BlameService {
       } else {
         byte[] oldContent =
             content != null ? content : Blobs.readBytes(repository, requireNonNull(start).blob());
+        BlameMemory.checkDiff(oldContent, newContent, state.attribution().getRunCount());
         state =
             records.writeSuccessor(
                 state, version, Attribution.ofChange(oldContent, newContent, version.sequence()));

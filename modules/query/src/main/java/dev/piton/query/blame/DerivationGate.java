@@ -2,7 +2,6 @@ package dev.piton.query.blame;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
-import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.Interruptions;
@@ -16,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits one derivation per path, and bounds the processors and memory of all. Thread-safe. */
 final class DerivationGate {
-  private static final int BUDGET_BYTES = 2 * Limits.MAX_BLAME_BYTES;
-  private static final int MIN_COST_BYTES =
-      BUDGET_BYTES / Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+  private static final int BUDGET_KIB = Math.toIntExact(BlameMemory.BUDGET_BYTES >> 10);
+  private static final int MIN_COST_KIB =
+      BUDGET_KIB / Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
 
   private final Map<RepositoryPath, CountDownLatch> flights = new ConcurrentHashMap<>();
-  private final Semaphore budget = new Semaphore(BUDGET_BYTES, true);
+  private final Semaphore budget = new Semaphore(BUDGET_KIB, true);
 
   /**
    * Runs {@code derivation} while no other one runs for {@code path}. A waiter returns the result
@@ -61,15 +60,16 @@ final class DerivationGate {
   /** Runs one {@code step} that compares {@code sizeBytes} of content. */
   <T> T runStep(long sizeBytes, Supplier<T> step) {
     Interruptions.yieldOrCancel("blame");
-    int costBytes = Math.clamp(sizeBytes, MIN_COST_BYTES, BUDGET_BYTES);
-    if (!RequestContext.getCurrent().getDeadline().acquirePermits(budget, costBytes)) {
+    int costKib =
+        Math.clamp(BlameMemory.estimateStepBytes(sizeBytes) >> 10, MIN_COST_KIB, BUDGET_KIB);
+    if (!RequestContext.getCurrent().getDeadline().acquirePermits(budget, costKib)) {
       throw PitonException.overloaded(
           "blame of size_bytes=" + sizeBytes + " waited for other derivations until its deadline");
     }
     try {
       return step.get();
     } finally {
-      budget.release(costBytes);
+      budget.release(costKib);
     }
   }
 }

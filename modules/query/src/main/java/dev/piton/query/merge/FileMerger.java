@@ -7,6 +7,7 @@ import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.TreeValue;
 import dev.piton.query.read.Interruptions;
+import dev.piton.query.text.ComparisonMemory;
 import dev.piton.query.text.Lines;
 import dev.piton.query.text.TextMerge;
 import java.util.List;
@@ -48,7 +49,9 @@ final class FileMerger {
         && isRegular(ourFile)
         && isRegular(theirFile)
         && (base == null || isRegular(base))) {
-      return mergeRegularFile(merge, (TreeValue.File) base, ourFile, theirFile);
+      try (var _ = ComparisonMemory.reserveForContent(sumComparedBytes(merge))) {
+        return mergeRegularFile(merge, (TreeValue.File) base, ourFile, theirFile);
+      }
     }
     boolean isSameType = requireNonNull(merge.ours()).mode() == theirs.mode();
     return new MergedFile(
@@ -57,6 +60,14 @@ final class FileMerger {
         base == null
             ? ConflictReason.ADD_ADD
             : isSameType ? ConflictReason.CONTENT : ConflictReason.MODE);
+  }
+
+  private static long sumComparedBytes(FileMerge merge) {
+    return merge
+        .getComparedValues()
+        .mapToLong(value -> value instanceof TreeValue.File file ? file.sizeBytes() : 0)
+        .filter(sizeBytes -> sizeBytes <= Limits.MAX_BLAME_BYTES)
+        .sum();
   }
 
   private static boolean isRegular(TreeValue value) {

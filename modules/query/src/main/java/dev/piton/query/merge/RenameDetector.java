@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.Interruptions;
+import dev.piton.query.text.ComparisonMemory;
 import dev.piton.query.text.ContentFingerprint;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -266,7 +267,14 @@ public final class RenameDetector {
             .anyMatch(group -> sumSizes(group.orderSides().getFirst()) > MAX_INDEXED_BYTES)) {
       return null;
     }
-    Function<File, byte[]> reader = content.openReader(order);
+    try (var _ = ComparisonMemory.reserveForContent(sumSizes(order))) {
+      return findCandidates(groups, content.openReader(order));
+    }
+  }
+
+  /** Returns null if the search exceeds the budget. */
+  private @Nullable List<Candidate> findCandidates(
+      List<Group> groups, Function<File, byte[]> reader) {
     List<Candidate> candidates = new ArrayList<>();
     long segmentCount = 0;
     for (Group group : groups) {

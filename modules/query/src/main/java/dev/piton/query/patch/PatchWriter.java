@@ -11,6 +11,7 @@ import dev.piton.model.TreeValue;
 import dev.piton.query.read.BlobPrefetcher;
 import dev.piton.query.read.Interruptions;
 import dev.piton.query.read.TreeScanner;
+import dev.piton.query.text.ComparisonMemory;
 import dev.piton.query.text.ContentFingerprint;
 import dev.piton.query.text.Lines;
 import java.io.BufferedOutputStream;
@@ -121,6 +122,23 @@ public final class PatchWriter {
       writeFile(path, null, path, newFile, output);
       return;
     }
+    try (var _ =
+        ComparisonMemory.reserveForContent(getHeldBytes(oldFile) + getHeldBytes(newFile))) {
+      writeComparison(oldPath, oldFile, path, newFile, output);
+    }
+  }
+
+  private static long getHeldBytes(@Nullable PatchFile file) {
+    return file == null || file.sizeBytes() > Limits.MAX_BLAME_BYTES ? 0 : file.sizeBytes();
+  }
+
+  private static void writeComparison(
+      RepositoryPath oldPath,
+      @Nullable PatchFile oldFile,
+      RepositoryPath path,
+      @Nullable PatchFile newFile,
+      OutputStream output)
+      throws IOException {
     Side oldSide = new Side(oldFile);
     Side newSide = new Side(newFile);
     String oldName = quoteName("a/" + oldPath);

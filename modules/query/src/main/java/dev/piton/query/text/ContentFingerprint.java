@@ -1,18 +1,40 @@
 package dev.piton.query.text;
 
-import java.util.stream.LongStream;
+import dev.piton.model.Limits;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The multiset of a file's lines, by hash and length, from which similarity is estimated. */
 public final class ContentFingerprint {
   private static final int MAX_SEGMENT_BYTES = 64;
 
-  /** Sorted; each holds a segment's hash above its length in the low byte. */
+  /** The low bits of an entry, which can count every byte of {@link Limits#MAX_BLAME_BYTES}. */
+  private static final int SIZE_BITS = 25;
+
+  private static final long SIZE_MASK = (1L << SIZE_BITS) - 1;
+
+  /** Bounds the number of distinct lines of under 4 bytes. */
+  private static final int MAX_SHORT_SEGMENT_COUNT = 1 << 16;
+
+  /** A table with more entries is not trimmed, since that needs a second copy. */
+  private static final int MAX_COPIED_SEGMENT_COUNT = 1 << 20;
+
+  /** Random, so that no input can force long probe sequences. The entries do not depend on it. */
+  private static final long SLOT_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
+
+  /** Sorted; each holds the hash of a distinct segment above the total bytes of its occurrences. */
   private final long[] segments;
 
+  private final int segmentCount;
   private final int sizeBytes;
 
+  /** Takes at most 2.25 bytes for each byte of a large {@code content}. */
   public ContentFingerprint(byte[] content) {
-    LongStream.Builder builder = LongStream.builder();
+    Limits.checkLimit("compared file size_bytes", content.length, Limits.MAX_BLAME_BYTES);
+    int maxSegmentCount = Lines.countLines(content) + content.length / MAX_SEGMENT_BYTES;
+    long[] table =
+        new long
+            [1 + Math.min(2 * maxSegmentCount, content.length / 32 * 9 + MAX_SHORT_SEGMENT_COUNT)];
     long hash = 0;
     int lengthBytes = 0;
     for (int offset = 0; offset < content.length; offset++) {
@@ -25,17 +47,40 @@ public final class ContentFingerprint {
       if (content[offset] == '\n'
           || lengthBytes == MAX_SEGMENT_BYTES
           || offset == content.length - 1) {
-        builder.add(hash << Byte.SIZE | lengthBytes);
+        addSegment(table, hash, lengthBytes);
         hash = 0;
         lengthBytes = 0;
       }
     }
-    segments = builder.build().sorted().toArray();
+    int count = 0;
+    for (long entry : table) {
+      if (entry != 0) {
+        table[count++] = entry;
+      }
+    }
+    Arrays.sort(table, 0, count);
+    segments = count <= MAX_COPIED_SEGMENT_COUNT ? Arrays.copyOf(table, count) : table;
+    segmentCount = count;
     sizeBytes = content.length;
   }
 
+  /** {@code table} uses open addressing, and always has a free slot. */
+  private static void addSegment(long[] table, long hash, int lengthBytes) {
+    long key = ((hash ^ (hash >>> Integer.SIZE)) * 0x9e3779b97f4a7c15L) & ~SIZE_MASK;
+    long slotHash = (key >>> SIZE_BITS) * SLOT_MULTIPLIER;
+    int slot =
+        (int)
+            Math.unsignedMultiplyHigh(
+                (slotHash ^ (slotHash >>> Integer.SIZE)) * SLOT_MULTIPLIER, table.length);
+    while (table[slot] != 0 && (table[slot] & ~SIZE_MASK) != key) {
+      slot = slot + 1 < table.length ? slot + 1 : 0;
+    }
+    table[slot] = (table[slot] | key) + lengthBytes;
+  }
+
+  /** Returns the number of distinct segments. */
   public int getSegmentCount() {
-    return segments.length;
+    return segmentCount;
   }
 
   /** Returns false if the sizes alone rule out a similarity of one half. */
@@ -48,10 +93,12 @@ public final class ContentFingerprint {
     long commonBytes = 0;
     int index = 0;
     int otherIndex = 0;
-    while (index < segments.length && otherIndex < other.segments.length) {
-      long segment = segments[index];
-      long otherSegment = other.segments[otherIndex];
-      commonBytes += segment == otherSegment ? segment & 0xff : 0;
+    while (index < segmentCount && otherIndex < other.segmentCount) {
+      long segment = segments[index] & ~SIZE_MASK;
+      long otherSegment = other.segments[otherIndex] & ~SIZE_MASK;
+      if (segment == otherSegment) {
+        commonBytes += Math.min(segments[index], other.segments[otherIndex]) & SIZE_MASK;
+      }
       index += segment <= otherSegment ? 1 : 0;
       otherIndex += segment >= otherSegment ? 1 : 0;
     }

@@ -3,6 +3,7 @@ package dev.piton.query.text;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Compares two files by lines, deterministically, in time and memory linear in their size. Stored
@@ -18,24 +19,62 @@ public final class TextDiff {
 
   /** Without {@code usesIndentation}, a hunk that can slide takes its lowest position. */
   static List<Edit> findEdits(Lines oldLines, Lines newLines, boolean usesIndentation) {
+    List<Edit> edits = new ArrayList<>();
+    visitEdits(oldLines, newLines, usesIndentation, edits::add);
+    return edits;
+  }
+
+  /**
+   * Passes the result of {@link #findEdits(Lines, Lines)} to {@code visitor}, and keeps no edit.
+   */
+  public static void visitEdits(Lines oldLines, Lines newLines, Consumer<Edit> visitor) {
+    visitEdits(oldLines, newLines, true, visitor);
+  }
+
+  private static void visitEdits(
+      Lines oldLines, Lines newLines, boolean usesIndentation, Consumer<Edit> visitor) {
     BitSet deleted = new BitSet();
     BitSet inserted = new BitSet();
     markChanges(oldLines, newLines, deleted, inserted);
     new HunkSlider(oldLines, deleted, inserted, usesIndentation).slideHunks();
     new HunkSlider(newLines, inserted, deleted, usesIndentation).slideHunks();
-    List<Edit> edits = new ArrayList<>();
     int oldIndex = 0;
     int newIndex = 0;
     while (oldIndex < oldLines.getCount() || newIndex < newLines.getCount()) {
       int oldEnd = deleted.nextClearBit(oldIndex);
       int newEnd = inserted.nextClearBit(newIndex);
       if (oldEnd > oldIndex || newEnd > newIndex) {
-        edits.add(new Edit(oldIndex, oldEnd, newIndex, newEnd));
+        visitor.accept(new Edit(oldIndex, oldEnd, newIndex, newEnd));
       }
       oldIndex = oldEnd + 1;
       newIndex = newEnd + 1;
     }
-    return edits;
+  }
+
+  /**
+   * Returns a bound on the memory of {@link #visitEdits} and its {@link Lines}, without the
+   * contents.
+   */
+  public static long estimateHeapBytes(byte[] oldContent, byte[] newContent) {
+    long lineCount = (long) Lines.countLines(oldContent) + Lines.countLines(newContent);
+    long maxDistinctCount =
+        Math.min(lineCount, (1L << 16) + countLongLines(oldContent) + countLongLines(newContent));
+    // An offset, an id and some bits for each line; the interner's tables, which double, and two
+    // counts for each id.
+    return 9 * lineCount + 32 * Long.highestOneBit(maxDistinctCount) + 8 * maxDistinctCount;
+  }
+
+  /** Counts the lines of at least 4 bytes. There are under 2^16 distinct shorter ones. */
+  private static int countLongLines(byte[] content) {
+    int count = 0;
+    int startOffset = 0;
+    for (int offset = 0; offset < content.length; offset++) {
+      if (content[offset] == '\n') {
+        count += offset - startOffset >= 3 ? 1 : 0;
+        startOffset = offset + 1;
+      }
+    }
+    return count;
   }
 
   private static void markChanges(Lines oldLines, Lines newLines, BitSet deleted, BitSet inserted) {

@@ -2,6 +2,8 @@ package dev.piton.server.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.model.ErrorCode;
+import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +41,11 @@ public final class AdmissionController implements AutoCloseable {
   private final AdmissionLimits limits;
   private final MemoryBudget.Dispatcher budgetDispatcher;
   private final HeapPool.Share connectionMemory;
+  private final HeapPool pool;
+  private final HeapPool.Share excessMemory;
   private final MemoryBudget requestMemory;
+  private final MemoryBudget uploadMemory;
+  private final MemoryBudget comparisonMemory;
   private final MemoryBudget responseMemory;
   private final MemoryBudget missMemory;
   private final MemoryBudget largeMemory;
@@ -73,12 +79,24 @@ public final class AdmissionController implements AutoCloseable {
             LockSupport.unpark(dispatcher);
           }
         };
-    HeapPool pool = new HeapPool(limits.getPoolBytes());
+    pool = new HeapPool(limits.getPoolBytes());
+    excessMemory = pool.addShare(0);
     long requestBytes = limits.requestMemoryBytes();
     long responseBytes = limits.responseMemoryBytes();
     long resultBytes = limits.getMaxResultBytes();
     connectionMemory = pool.addShare(limits.getConnectionMemoryBytes());
     requestMemory = createBudget("request", requestBytes, requestBytes, pool);
+    uploadMemory =
+        new MemoryBudget(
+            "upload",
+            requestBytes,
+            requestBytes,
+            pool.addOvercommittedShare(requestBytes),
+            limits,
+            budgetDispatcher);
+    comparisonMemory =
+        new MemoryBudget(
+            "comparison", responseBytes, resultBytes, pool.addShare(0), limits, budgetDispatcher);
     responseMemory = createBudget("response", responseBytes, responseBytes, pool);
     missMemory = createBudget("miss", responseBytes, responseBytes, pool);
     largeMemory = createBudget("large", responseBytes, responseBytes, pool);
@@ -90,6 +108,8 @@ public final class AdmissionController implements AutoCloseable {
     budgets =
         List.of(
             requestMemory,
+            uploadMemory,
+            comparisonMemory,
             responseMemory,
             missMemory,
             largeMemory,
@@ -169,6 +189,26 @@ public final class AdmissionController implements AutoCloseable {
 
   MemoryBudget getRequestMemory() {
     return requestMemory;
+  }
+
+  MemoryBudget getUploadMemory() {
+    return uploadMemory;
+  }
+
+  MemoryBudget getComparisonMemory() {
+    return comparisonMemory;
+  }
+
+  /** Counts what one write holds above the request budget. */
+  void addExcessBytes(long sizeBytes) {
+    excessMemory.addBytes(sizeBytes);
+  }
+
+  /** Throws OVERLOADED if other requests hold the memory that the excess needs. */
+  void checkExcessFits() {
+    if (pool.getHeldBytes() > limits.getMaxWriteBytes() + limits.responseMemoryBytes() / 4) {
+      throw new MemoryLimitException(ErrorCode.OVERLOADED, requestMemory.describeShortage());
+    }
   }
 
   MemoryBudget getResponseMemory(RequestClass requestClass) {
@@ -252,9 +292,7 @@ public final class AdmissionController implements AutoCloseable {
     try {
       ticket.getRequest().serve(ticket);
     } finally {
-      requestMemory.releaseBytes(ticket);
-      ticket.releaseMemory();
-      ticket.releaseCompressorMemory();
+      ticket.releaseReservations();
       ticket.releaseSlot();
     }
   }

@@ -89,6 +89,13 @@ public record AdmissionLimits(
     return 2 * responseMemoryBytes;
   }
 
+  /**
+   * Returns the most that one write may hold: 5/8 of the heap, so that 256 MiB take 500,000 files.
+   */
+  long getMaxWriteBytes() {
+    return 5 * requestMemoryBytes / 2;
+  }
+
   /** Returns how long a query keeps a contended slot: less than the waiter may wait. */
   Duration getQueryHoldTimeout() {
     return burstTimeout.minus(burstTimeout.dividedBy(7));

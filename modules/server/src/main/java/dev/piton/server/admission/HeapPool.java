@@ -15,9 +15,11 @@ public final class HeapPool {
   /** One budget's part of the pool. */
   public final class Share {
     private final long guaranteedBytes;
+    private final long withheldBytes;
     private final AtomicLong heldBytes = new AtomicLong();
 
-    private Share(long guaranteedBytes) {
+    private Share(long guaranteedBytes, long withheldBytes) {
+      this.withheldBytes = withheldBytes;
       this.guaranteedBytes = guaranteedBytes;
     }
 
@@ -38,7 +40,7 @@ public final class HeapPool {
     public long getLimitBytes() {
       long limitBytes = capacityBytes;
       for (Share other : shares) {
-        limitBytes -= other == this ? 0 : Math.max(other.guaranteedBytes, other.getHeldBytes());
+        limitBytes -= other == this ? 0 : Math.max(other.withheldBytes, other.getHeldBytes());
       }
       return Math.max(limitBytes, guaranteedBytes);
     }
@@ -70,8 +72,24 @@ public final class HeapPool {
     this.capacityBytes = capacityBytes;
   }
 
+  long getHeldBytes() {
+    return shares.stream().mapToLong(Share::getHeldBytes).sum();
+  }
+
   Share addShare(long budgetBytes) {
-    Share share = new Share(budgetBytes / GUARANTEED_DIVISOR);
+    return registerShare(
+        new Share(budgetBytes / GUARANTEED_DIVISOR, budgetBytes / GUARANTEED_DIVISOR));
+  }
+
+  /**
+   * For a budget that is usually empty: the others may use its guarantee, which then exceeds the
+   * pool.
+   */
+  Share addOvercommittedShare(long budgetBytes) {
+    return registerShare(new Share(budgetBytes / GUARANTEED_DIVISOR, 0));
+  }
+
+  private Share registerShare(Share share) {
     shares.add(share);
     return share;
   }

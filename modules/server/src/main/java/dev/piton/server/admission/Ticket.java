@@ -3,7 +3,7 @@ package dev.piton.server.admission;
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
 import dev.piton.model.ErrorCode;
-import dev.piton.model.Limits;
+import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +36,9 @@ public final class Ticket implements RequestContext {
 
   private static final long FREE_STREAM_BYTES = 4 << 10;
 
+  /** A query's slot covers a comparison of up to this size. */
+  private static final long FREE_COMPARISON_BYTES = 4 << 20;
+
   private final AdmissionController controller;
   private final AdmissionRequest request;
   private volatile RequestClass requestClass;
@@ -49,11 +52,16 @@ public final class Ticket implements RequestContext {
   private boolean hasSlot = true;
   private long responseMemoryBytes;
   private long heldBytes;
+  private long requestMemoryBytes;
+  private long parsedBytes;
+  private long excessBytes;
+  private boolean isComparing;
   private boolean hasCompressor;
+  private boolean hasUpload;
   private @Nullable TimeSlices timeSlices;
 
   /** The failure of {@link #holdMemory}. It also reaches the requests that share a failed load. */
-  private static final class MemoryInUseException extends PitonException {
+  private static final class MemoryInUseException extends MemoryLimitException {
     private static final long serialVersionUID = 1;
 
     final long neededBytes;
@@ -138,6 +146,58 @@ public final class Ticket implements RequestContext {
   /** Waits for memory that the request holds until it ends. Call it at most once. */
   public void reserveRequestMemory(long sizeBytes) {
     controller.getRequestMemory().reserveBytes(this, sizeBytes);
+    requestMemoryBytes = sizeBytes;
+  }
+
+  /**
+   * Raises the reservation of {@link #reserveRequestMemory} to {@code sizeBytes}. It throws
+   * OVERLOADED rather than wait, since two requests could wait for each other's memory.
+   */
+  public void growRequestMemory(long sizeBytes) {
+    if (sizeBytes > Math.max(FREE_BYTES, requestMemoryBytes)) {
+      long reservedBytes = sizeBytes + sizeBytes / 8;
+      MemoryBudget budget = controller.getRequestMemory();
+      if (!budget.tryGrow(this, reservedBytes)) {
+        throw new MemoryLimitException(ErrorCode.OVERLOADED, budget.describeShortage());
+      }
+      requestMemoryBytes = reservedBytes;
+    }
+  }
+
+  /** A write above the budget runs alone, and takes its excess from the other budgets. */
+  @Override
+  public void addParsedBytes(long sizeBytes) {
+    AdmissionLimits limits = controller.getLimits();
+    parsedBytes += sizeBytes;
+    MemoryLimitException.checkLimit(
+        "parsed request size_bytes", parsedBytes, limits.getMaxWriteBytes());
+    growRequestMemory(parsedBytes);
+    long addedBytes = parsedBytes - limits.requestMemoryBytes() - excessBytes;
+    if (addedBytes > FREE_BYTES) {
+      excessBytes += addedBytes;
+      controller.addExcessBytes(addedBytes);
+      controller.checkExcessFits();
+    }
+  }
+
+  /** Waits for memory that an upload holds until it ends. Call it at most once. */
+  public void reserveUploadMemory(long sizeBytes) {
+    controller.getUploadMemory().reserveBytes(this, sizeBytes);
+    hasUpload = true;
+  }
+
+  @Override
+  public Reservation reserveComparisonMemory(long sizeBytes) {
+    if (isComparing || sizeBytes <= FREE_COMPARISON_BYTES) {
+      return () -> {};
+    }
+    beginWait();
+    controller.getComparisonMemory().reserveBytes(this, sizeBytes);
+    isComparing = true;
+    return () -> {
+      isComparing = false;
+      controller.getComparisonMemory().releaseBytes(this);
+    };
   }
 
   /** Waits for memory that the request holds until it ends, in any class. Call it at most once. */
@@ -172,7 +232,7 @@ public final class Ticket implements RequestContext {
     if (sizeBytes <= Math.max(Math.max(freeBytes, responseMemoryBytes), heldBytes)) {
       return;
     }
-    Limits.checkLimit(
+    MemoryLimitException.checkLimit(
         "request memory size_bytes", sizeBytes, controller.getLimits().getMaxResultBytes());
     // The margin lets a growing result take the budget's lock a few times only.
     long reservedBytes = sizeBytes + sizeBytes / 4;
@@ -264,7 +324,16 @@ public final class Ticket implements RequestContext {
     return readmission;
   }
 
-  void releaseCompressorMemory() {
+  /** Releases the memory that the request holds until it ends. */
+  void releaseReservations() {
+    if (excessBytes > 0) {
+      controller.addExcessBytes(-excessBytes);
+    }
+    controller.getRequestMemory().releaseBytes(this);
+    releaseMemory();
+    if (hasUpload) {
+      controller.getUploadMemory().releaseBytes(this);
+    }
     if (hasCompressor) {
       controller.getCompressorMemory().releaseBytes(this);
     }

@@ -8,6 +8,7 @@ import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.Queries;
 import dev.piton.client.protocol.ContentUploader;
@@ -16,6 +17,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
+import dev.piton.model.HeapSizes;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -121,7 +123,28 @@ public final class ChangeParser {
   }
 
   private List<FileEdit> readFiles(String field) {
-    return reader.readArray(field, Limits.MAX_CHANGE_FILE_COUNT, () -> new FileParser().readFile());
+    return reader.readArray(
+        field, Limits.MAX_CHANGE_FILE_COUNT, () -> chargeEdit(new FileParser().readFile()));
+  }
+
+  private static RepositoryPath chargePath(RepositoryPath path) {
+    RequestContext.getCurrent().addParsedPath(path);
+    return path;
+  }
+
+  private static FileEdit chargeEdit(FileEdit edit) {
+    chargePath(edit.path());
+    if (edit instanceof FileEdit.Write write) {
+      RequestContext.getCurrent()
+          .addParsedBytes(
+              write.content() instanceof FileEdit.Inline(byte[] bytes)
+                  ? HeapSizes.ARRAY_OVERHEAD_BYTES + 2L * bytes.length
+                  : HeapSizes.ID_BYTES + Digest.SIZE_BYTES);
+      if (write.copyFrom() != null) {
+        chargePath(write.copyFrom());
+      }
+    }
+    return edit;
   }
 
   private void readField(String field) {
@@ -140,8 +163,9 @@ public final class ChangeParser {
                   field,
                   Limits.MAX_CHANGE_FILE_COUNT,
                   () ->
-                      RepositoryPath.parseSelector(
-                          reader.readText(field, Limits.MAX_PATH_BYTES + "./".length() + 1)));
+                      chargePath(
+                          RepositoryPath.parseSelector(
+                              reader.readText(field, Limits.MAX_PATH_BYTES + "./".length() + 1))));
       default -> throw JsonReader.createUnknownFieldError(field);
     }
   }

@@ -4,6 +4,7 @@ import dev.piton.api.Caller;
 import dev.piton.api.FeedSource;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
 import dev.piton.client.protocol.FeedProtocol;
@@ -82,12 +83,20 @@ public final class RpcEndpoints {
 
   private <Q, A> void serveWrite(Exchange exchange, Rpc<Q, A> rpc) throws IOException {
     Caller caller = exchange.getWriter();
-    Q request = rpc.requestCodec().decodeRequest(exchange.readBodyBytes());
+    Q request = readWriteRequest(exchange, rpc);
     A response = rpc.handler().handleRequest(repository, caller, request);
     if (response instanceof LandResult.Landed landed) {
       exchange.setOutcome(WriteEndpoints.describeLand(landed));
     }
     exchange.sendBytes(Headers.BINARY_TYPE, encodeResponse(exchange, rpc, response));
+  }
+
+  /** The charge for the body later covers the encoding that is sent upstream. */
+  private static <Q> Q readWriteRequest(Exchange exchange, Rpc<Q, ?> rpc) throws IOException {
+    byte[] body = exchange.readBodyBytes();
+    RequestContext context = RequestContext.getCurrent();
+    context.addParsedBytes(body.length);
+    return rpc.requestCodec().decodeRequest(body, context::addParsedBytes);
   }
 
   /** For a sender of release 0.1.0, omits the fields that it cannot decode. */

@@ -8,6 +8,7 @@ import dev.piton.api.LandResult;
 import dev.piton.api.RequestContext;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.Headers;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.AdmissionController;
@@ -239,6 +240,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
     private void runEndpoint(Ticket ticket) {
       Throwable failure = null;
+      PitonException conflict = null;
       try {
         channel.checkIsOpen();
         exchange =
@@ -253,6 +255,13 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         setCommonHeaders();
         try {
           route.endpoint().serve(exchange);
+        } catch (PitonException e) {
+          if (e.getCode() != ErrorCode.CONFLICT || response.isCommitted()) {
+            throw e;
+          }
+          // A conflict lists every path, so it is streamed while the request holds its memory.
+          conflict = e;
+          exchange.sendJson(ErrorResponses.beginError(request, response, e));
         } finally {
           exchange.closeRequestBody();
         }
@@ -261,7 +270,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         failure = e;
       }
       if (failure == null) {
-        completeRequest(response.getStatus(), null);
+        completeRequest(response.getStatus(), conflict);
       } else if (channel.hasFailed() || response.isCommitted()) {
         abortConnection(failure);
       } else if (failure instanceof PitonException error) {

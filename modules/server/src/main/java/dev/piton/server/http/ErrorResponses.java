@@ -26,6 +26,11 @@ final class ErrorResponses {
   /** Writes {@code error} to an uncommitted response, without blocking. */
   static void sendError(
       Request request, Response response, PitonException error, Callback callback) {
+    response.write(true, ByteBuffer.wrap(beginError(request, response, error).toBytes()), callback);
+  }
+
+  /** Sets the status and the headers for {@code error}, and returns its body. */
+  static ErrorBody beginError(Request request, Response response, PitonException error) {
     response.setStatus(ErrorBody.getStatus(error.getCode()));
     HttpFields.Mutable headers = response.getHeaders();
     headers
@@ -38,7 +43,7 @@ final class ErrorResponses {
     }
     String path = request.getHttpURI().getPath();
     boolean isLand = "/v1/land".equals(path) || Rpc.LAND.path().equals(path);
-    response.write(true, ByteBuffer.wrap(encodeError(error, isLand)), callback);
+    return createBody(error, isLand);
   }
 
   /**
@@ -81,21 +86,20 @@ final class ErrorResponses {
         .getBytes(UTF_8);
   }
 
-  private static byte[] encodeError(PitonException error, boolean isLand) {
+  private static ErrorBody createBody(PitonException error, boolean isLand) {
     if (error instanceof LandException land) {
       List<RepositoryPath> paths = land.getConflictingPaths();
       String landed = !isLand ? null : paths == null ? "unknown" : "no";
       return new ErrorBody(
-              new ErrorBody.Detail(
-                  land.getCode().getWireName(),
-                  String.valueOf(land.getMessage()),
-                  landed,
-                  paths,
-                  null,
-                  null,
-                  null))
-          .toBytes();
+          new ErrorBody.Detail(
+              land.getCode().getWireName(),
+              String.valueOf(land.getMessage()),
+              landed,
+              paths,
+              null,
+              null,
+              null));
     }
-    return ErrorBody.of(error, isLand ? "no" : null).toBytes();
+    return ErrorBody.of(error, isLand ? "no" : null);
   }
 }

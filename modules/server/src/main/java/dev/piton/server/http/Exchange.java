@@ -38,7 +38,12 @@ public final class Exchange {
   /** A body up to this size is covered by the bound on running requests. */
   private static final int SMALL_BODY_BYTES = 16 << 10;
 
-  /** Parsed paths and edits take up to this multiple of their text. */
+  /**
+   * A body of unknown length waits for the memory of this size, and adds the rest as it arrives.
+   */
+  private static final int INITIAL_CHUNKED_BODY_BYTES = 256 << 10;
+
+  /** An ordinary body takes this multiple of its size. Its parser charges for any more. */
   private static final int PARSED_SIZE_FACTOR = 3;
 
   /** Writes a whole response, or throws. */
@@ -116,7 +121,7 @@ public final class Exchange {
     if (length < 0 || length > SMALL_BODY_BYTES) {
       long heldBytes =
           length < 0 ? Limits.MAX_OBJECT_BYTES : Math.min(length, Limits.MAX_OBJECT_BYTES);
-      ticket.reserveRequestMemory(4 * heldBytes);
+      ticket.reserveUploadMemory(4 * heldBytes);
     }
     return requestBody;
   }
@@ -139,7 +144,9 @@ public final class Exchange {
     }
     byte[] start = requestBody.readNBytes(SMALL_BODY_BYTES + 1);
     if (start.length > SMALL_BODY_BYTES) {
-      ticket.reserveRequestMemory((long) PARSED_SIZE_FACTOR * Limits.MAX_REQUEST_BYTES);
+      ticket.reserveRequestMemory((long) PARSED_SIZE_FACTOR * INITIAL_CHUNKED_BODY_BYTES);
+      requestBody.setSizeListener(
+          sizeBytes -> ticket.growRequestMemory(PARSED_SIZE_FACTOR * sizeBytes));
     }
     return new SequenceInputStream(new ByteArrayInputStream(start), requestBody);
   }

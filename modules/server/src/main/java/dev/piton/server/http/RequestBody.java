@@ -4,6 +4,7 @@ import dev.piton.model.Limits;
 import dev.piton.server.admission.Ticket;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.LongConsumer;
 import org.eclipse.jetty.io.Content;
 
 /** A request body that throws TOO_LARGE once it passes its limit. Not thread-safe. */
@@ -13,11 +14,17 @@ final class RequestBody extends InputStream {
   private final Ticket ticket;
   private Content.Chunk chunk = Content.Chunk.EMPTY;
   private long receivedBytes;
+  private LongConsumer sizeListener = _ -> {};
 
   RequestBody(ClientChannel channel, long maxBytes, Ticket ticket) {
     this.ticket = ticket;
     this.channel = channel;
     this.maxBytes = maxBytes;
+  }
+
+  /** {@code listener} gets the number of bytes received so far, before they are read. */
+  void setSizeListener(LongConsumer listener) {
+    sizeListener = listener;
   }
 
   @Override
@@ -50,6 +57,7 @@ final class RequestBody extends InputStream {
       }
       receivedBytes += chunk.remaining();
       Limits.checkLimit("request size_bytes", receivedBytes, maxBytes);
+      sizeListener.accept(receivedBytes);
     }
     return true;
   }

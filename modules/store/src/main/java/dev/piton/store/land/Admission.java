@@ -1,6 +1,7 @@
 package dev.piton.store.land;
 
 import dev.piton.api.Deadline;
+import dev.piton.model.PitonException;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
 import java.time.Duration;
@@ -16,6 +17,19 @@ public final class Admission {
   private static final Duration LARGE_WRITE_WAIT = Duration.ofSeconds(5);
   private static final Duration TIMEOUT_PER_FILE = Duration.ofNanos(100_000);
 
+  /** A write of up to so many files is covered by {@link #MAX_WRITE_COUNT}. */
+  private static final int MAX_UNCHARGED_FILE_COUNT = 32;
+
+  /**
+   * At 512 bytes for each file, the writes that are neither large nor uncharged share 1/8 of the
+   * heap.
+   */
+  private static final int MAX_SHARED_FILE_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8 / 512, MAX_SMALL_FILE_COUNT, 1_000_000);
+
+  private static final Duration SHARED_FILES_WAIT = Duration.ofSeconds(2);
+
+  private final Semaphore sharedFiles = new Semaphore(MAX_SHARED_FILE_COUNT);
   private final StoreCounters counters;
   private final Semaphore writes = new Semaphore(MAX_WRITE_COUNT);
   private final Semaphore largeWrites = new Semaphore(1, true);
@@ -57,6 +71,21 @@ public final class Admission {
       throw counters.shedRequest(
           "the land queue is at its limit of " + MAX_WRITE_COUNT + " requests");
     }
-    return writes::release;
+    if (fileCount <= MAX_UNCHARGED_FILE_COUNT) {
+      return writes::release;
+    }
+    try {
+      if (!Deadline.after(SHARED_FILES_WAIT).acquirePermits(sharedFiles, (int) fileCount)) {
+        throw counters.shedRequest(
+            "the writes in progress are at their limit of " + MAX_SHARED_FILE_COUNT + " files");
+      }
+    } catch (PitonException e) {
+      writes.release();
+      throw e;
+    }
+    return () -> {
+      sharedFiles.release((int) fileCount);
+      writes.release();
+    };
   }
 }

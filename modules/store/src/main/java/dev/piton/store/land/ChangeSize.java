@@ -12,7 +12,11 @@ import java.util.List;
  * shallow one. Not thread-safe.
  */
 final class ChangeSize {
+  /** Paths of this total length take about as much memory as one more file. */
+  private static final int PATH_LENGTH_PER_FILE = 128;
+
   private long pathCount;
+  private long pathLength;
   private long directoryCount;
   private long directoryPathLength;
 
@@ -28,10 +32,12 @@ final class ChangeSize {
   }
 
   /** Adds sorted {@code paths}. Throws TOO_LARGE as soon as their directories pass a limit. */
-  ChangeSize addPaths(List<RepositoryPath> paths) {
+  ChangeSize addPaths(Iterable<RepositoryPath> paths) {
     String previous = "";
     for (RepositoryPath path : paths) {
       String text = path.toString();
+      pathCount++;
+      pathLength += text.length();
       int sharedLength = 0;
       int maxLength = Math.min(text.length(), previous.length());
       while (sharedLength < maxLength
@@ -49,7 +55,7 @@ final class ChangeSize {
           "directories total_path_length", directoryPathLength, Limits.MAX_REQUEST_BYTES);
       previous = text;
     }
-    pathCount += paths.size();
+
     return this;
   }
 
@@ -59,6 +65,8 @@ final class ChangeSize {
 
   /** Returns the number of files in a shallow change that costs about as much. */
   long getWeight() {
-    return Math.max(pathCount, directoryCount);
+    return Math.max(
+        Math.max(pathCount, directoryCount),
+        (pathLength + directoryPathLength) / PATH_LENGTH_PER_FILE);
   }
 }

@@ -68,30 +68,6 @@ final class LandPreparer {
     this.rules = new WriteRules(storage);
   }
 
-  /**
-   * Returns the {@link ChangeSize#getWeight weight} of {@code request}, or 0 if it is past a limit
-   * or names a draft that this replica lacks.
-   */
-  long computeWeight(LandRequest request) {
-    try {
-      return switch (request) {
-        case LandRequest.OfChange land -> ChangeSize.measureChange(land.change()).getWeight();
-        case LandRequest.OfDraft land ->
-            StackPaths.collectPaths(
-                    DraftStack.readStack(objects::readChangeset, land.draft()),
-                    land.requireUnchanged(),
-                    objects,
-                    _ -> {})
-                .size()
-                .getWeight();
-        case LandRequest.OfImport land ->
-            land.commits().stream().mapToLong(commit -> commit.files().getFileCount()).sum();
-      };
-    } catch (PitonException e) {
-      return 0;
-    }
-  }
-
   Verdict prepareLand(Caller caller, LandRequest request, Tip tip) {
     return switch (request) {
       case LandRequest.OfChange land -> prepareChange(caller, land.change(), tip);

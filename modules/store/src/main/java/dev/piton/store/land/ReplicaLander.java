@@ -7,6 +7,7 @@ import dev.piton.api.Deadline;
 import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.RequestContext;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
@@ -20,7 +21,8 @@ import java.util.function.Supplier;
 public final class ReplicaLander implements AutoCloseable {
   private final LeaderRouter router;
   private final VisibleMain visibleMain;
-  private final LandPreparer preparer;
+  private final LogClient logClient;
+  private final LandWeigher weigher;
   private final LeaderLander leaderLander;
 
   public ReplicaLander(
@@ -33,13 +35,15 @@ public final class ReplicaLander implements AutoCloseable {
       StoreCounters counters) {
     this.router = router;
     this.visibleMain = visibleMain;
-    this.preparer = new LandPreparer(storage, logClient, uploader);
+    this.logClient = logClient;
+    this.weigher = new LandWeigher(storage.getObjects());
+    LandPreparer preparer = new LandPreparer(storage, logClient, uploader);
     this.leaderLander =
         new LeaderLander(storage, logClient, preparer, uploader, admission, counters);
   }
 
   public LandResult land(Caller caller, LandRequest request) {
-    long weight = preparer.computeWeight(request);
+    long weight = estimateWeight(request);
     Deadline deadline = Deadline.after(Admission.computeTimeout(weight));
     // An attempt counts from before its start, since the router may abandon it while it runs.
     AtomicInteger unsettledCount = new AtomicInteger();
@@ -55,11 +59,33 @@ public final class ReplicaLander implements AutoCloseable {
     }
   }
 
+  /** Returns 0 if this replica cannot read the draft. The leader then weighs it again. */
+  private long estimateWeight(LandRequest request) {
+    try {
+      return weigher.computeWeight(request);
+    } catch (PitonException e) {
+      return 0;
+    }
+  }
+
+  private long confirmWeight(LandRequest request, long estimatedWeight) {
+    if (estimatedWeight > 0 || !(request instanceof LandRequest.OfDraft)) {
+      return estimatedWeight;
+    }
+    logClient.awaitReadIndex();
+    return weigher.computeWeight(request);
+  }
+
   /** Holds the result until every later read includes what it reveals of main. */
   private LandResult landAsLeader(
       Caller caller, LandRequest request, long weight, Deadline deadline) {
     LandResult result =
-        visibleMain.holdRejection(() -> leaderLander.land(caller, request, weight, deadline));
+        visibleMain.holdRejection(
+            () -> leaderLander.land(caller, request, confirmWeight(request, weight), deadline));
+    if (request instanceof LandRequest.OfDraft && result instanceof LandResult.Conflict conflict) {
+      // These paths outlast the admission, and were not part of the request.
+      conflict.paths().forEach(RequestContext.getCurrent()::addParsedPath);
+    }
     try {
       if (result instanceof LandResult.Landed landed) {
         visibleMain.awaitAcknowledgeable(landed.sequence());

@@ -1,0 +1,127 @@
+package dev.piton.store.land;
+
+import dev.piton.api.LandRequest;
+import dev.piton.api.RequestContext;
+import dev.piton.model.BlobRef;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.FileChange;
+import dev.piton.model.FileList;
+import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.Text;
+import dev.piton.query.read.DraftStack;
+import dev.piton.query.read.LogEntries.Header;
+import dev.piton.store.storage.ObjectTable;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
+
+/**
+ * Computes the {@link ChangeSize#getWeight weight} of a land before its admission, in bounded
+ * memory. Thread-safe.
+ */
+final class LandWeigher {
+  /** Longer guards are not parsed: they make a land large. */
+  private static final int MAX_PARSED_GUARD_BYTES = 256 << 10;
+
+  private static final int MAX_READER_COUNT = 16;
+
+  private final ObjectTable objects;
+
+  /** Each reader holds one page of a file list, or the guards of one draft. */
+  private final Semaphore readers = new Semaphore(MAX_READER_COUNT, true);
+
+  LandWeigher(ObjectTable objects) {
+    this.objects = objects;
+  }
+
+  /** Returns 0 if {@code request} names a draft that this replica lacks. */
+  long computeWeight(LandRequest request) {
+    return switch (request) {
+      case LandRequest.OfChange land ->
+          measureWithinLimits(() -> ChangeSize.measureChange(land.change()), 1);
+      case LandRequest.OfDraft land -> weighStack(land);
+      case LandRequest.OfImport land ->
+          land.commits().stream().mapToLong(commit -> commit.files().getFileCount()).sum();
+    };
+  }
+
+  private long weighStack(LandRequest.OfDraft request) {
+    DraftStack stack;
+    try {
+      stack = DraftStack.readStack(objects::readChangeset, request.draft());
+    } catch (PitonException e) {
+      if (e.getCode() == ErrorCode.NOT_FOUND) {
+        return 0;
+      }
+      throw e;
+    }
+    if (Admission.isLarge(stack.countFiles())) {
+      return Math.max(stack.countFiles(), Limits.MAX_CHANGE_DIRECTORY_COUNT);
+    }
+    // A guard has at least one character and a separator.
+    long maxGuardCount =
+        stack.drafts().stream().mapToLong(draft -> getUnparsedGuardBytes(draft) / 2).sum();
+    return Math.min(maxGuardCount, Limits.MAX_CHANGE_FILE_COUNT)
+        + measureWithinLimits(
+            () -> measureStack(stack, request.requireUnchanged()), Limits.MAX_CHANGE_FILE_COUNT);
+  }
+
+  /**
+   * The preparation reports an exceeded limit, after it has looked for an earlier land of the key.
+   */
+  private static long measureWithinLimits(Supplier<ChangeSize> measurement, long weightPastLimit) {
+    try {
+      return measurement.get().getWeight();
+    } catch (PitonException e) {
+      if (e.getCode() == ErrorCode.TOO_LARGE) {
+        return weightPastLimit;
+      }
+      throw e;
+    }
+  }
+
+  private ChangeSize measureStack(DraftStack stack, List<RepositoryPath> landerPaths) {
+    ChangeSize size = new ChangeSize().addPaths(landerPaths);
+    for (Header draft : stack.drafts()) {
+      FileList files = draft.changeset().files();
+      Text guards = draft.changeset().description().requireUnchanged();
+      int permitCount = files.pages().isEmpty() && guards instanceof Text.Inline ? 0 : 1;
+      if (permitCount > 0
+          && !RequestContext.getCurrent().getDeadline().acquirePermits(readers, permitCount)) {
+        throw PitonException.overloaded(
+            "the store is reading the paths of " + MAX_READER_COUNT + " other drafts");
+      }
+      try {
+        size.addPaths(() -> iteratePaths(files));
+        if (getUnparsedGuardBytes(draft) == 0) {
+          size.addPaths(Text.parsePaths(objects.readText(guards)));
+        }
+      } finally {
+        readers.release(permitCount);
+      }
+    }
+    return size;
+  }
+
+  private Iterator<RepositoryPath> iteratePaths(FileList files) {
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(
+                files.iterateFiles(objects::readObject), Spliterator.ORDERED),
+            false)
+        .map(FileChange::path)
+        .iterator();
+  }
+
+  private static long getUnparsedGuardBytes(Header draft) {
+    return draft.changeset().description().requireUnchanged() instanceof Text.Stored(BlobRef blob)
+            && blob.sizeBytes() > MAX_PARSED_GUARD_BYTES
+        ? blob.sizeBytes()
+        : 0;
+  }
+}
