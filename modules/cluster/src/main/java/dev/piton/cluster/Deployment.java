@@ -44,6 +44,13 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
       String name, String role, int region, String address, Action action, List<String> files) {}
 
   /**
+   * Returns whether the topology has a {@code min_round_trip_ms}, which only release 0.2.0 used.
+   */
+  public static boolean declaresRoundTrips(Path topologyFile) throws IOException {
+    return !TopologyFile.read(topologyFile).topology().minRoundTrips().isEmpty();
+  }
+
+  /**
    * Writes {@code outputDirectory}, or updates it under the same epoch and authorities.
    *
    * @param renewCertificates whether to reissue certificates that are not yet near their expiry

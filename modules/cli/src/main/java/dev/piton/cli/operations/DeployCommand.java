@@ -44,6 +44,10 @@ public final class DeployCommand implements Subcommand {
           printDeployment(deployment, invocation);
           invocation.getStdout().flush();
         });
+    if (Deployment.declaresRoundTrips(topologyFile)) {
+      invocation.printWarning(
+          "min_round_trip_ms has no effect: the stores confirm every read of main");
+    }
   }
 
   private void printDeployment(Deployment deployment, Invocation invocation) {

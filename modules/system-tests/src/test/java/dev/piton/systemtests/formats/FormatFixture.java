@@ -16,7 +16,6 @@ import dev.piton.server.backup.BackupDirectory;
 import dev.piton.server.store.StoreRestorer;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
-import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
@@ -24,7 +23,6 @@ import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -84,7 +82,7 @@ final class FormatFixture {
         .runSuccessfully();
     cluster.createCommand("import", source, "--branch", "main").runSuccessfully();
     Path directory = Files.createDirectory(cluster.allocatePath());
-    declareLocalReads(cluster, store);
+
     ReviewFixture.writeDrafts(cluster, cluster.getApi(store), directory.resolve("review"));
     writeChanges(cluster.getApi(store)).writeTo(directory.resolve("responses.json"));
     cluster.createCommand("backup", directory.resolve("backup")).runSuccessfully();
@@ -95,15 +93,6 @@ final class FormatFixture {
     openAddressBook(directory).putAddress(LEARNED_ADDRESS);
     writeSnapshot(cluster.allocatePath(), directory);
     compressDirectory(directory, archive, cluster.getDirectory().getParent());
-  }
-
-  /** Adds the policy's log entry and record. */
-  private static void declareLocalReads(TestCluster cluster, TestNode store) throws IOException {
-    LocalCluster.open(cluster.getDirectory())
-        .updateConfig(
-            store.name(), config -> config.withMinRoundTrips(Map.of(1, Duration.ofMillis(2))));
-    Polling.waitUntil(
-        "the policy", () -> cluster.getApi(store).readMetric("local_read_regions") == 1);
   }
 
   static AddressBook openAddressBook(Path directory) throws IOException {
