@@ -1,7 +1,6 @@
 package dev.piton.workspace;
 
 import static dev.piton.workspace.TestFiles.listNames;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -25,7 +24,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.UserDefinedFileAttributeView;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -175,9 +173,7 @@ class ReusedWorkspaceTest extends WorkspaceFixture {
   /** Replaces the file by a rename, as an editor does. */
   private SystemCalls writeBeforeCall(AtomicInteger remainingCallCount, String path) {
     return (call, first, second, third, fourth, fifth) -> {
-      // No check can precede the removal of a name atomically.
-      boolean isEligible = call != SystemCalls.Call.UNLINKAT || !FILES.containsKey(path);
-      if (isEligible && remainingCallCount.getAndDecrement() == 0) {
+      if (remainingCallCount.getAndDecrement() == 0) {
         try {
           Path temporary = Files.writeString(parent.resolve("temporary"), "late edit");
           Files.move(temporary, getRoot().resolve(path), StandardCopyOption.ATOMIC_MOVE);
@@ -187,16 +183,6 @@ class ReusedWorkspaceTest extends WorkspaceFixture {
       }
       return SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
     };
-  }
-
-  private List<String> readAllContents() throws IOException {
-    List<String> contents = new ArrayList<>();
-    try (Stream<Path> paths = Files.walk(getRoot())) {
-      for (Path path : paths.filter(Files::isRegularFile).toList()) {
-        contents.add(new String(Files.readAllBytes(path), UTF_8));
-      }
-    }
-    return contents;
   }
 
   @Test

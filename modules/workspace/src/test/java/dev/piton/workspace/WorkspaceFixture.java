@@ -1,5 +1,6 @@
 package dev.piton.workspace;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Revision;
@@ -16,6 +17,7 @@ import dev.piton.workspace.update.UpdateResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -142,5 +144,15 @@ abstract class WorkspaceFixture {
     Checkout.checkOut(
         repository,
         new CheckoutRequest(getRoot(), toPaths(paths), Revision.main(), isClean, true, parent));
+  }
+
+  List<String> readAllContents() throws IOException {
+    List<String> contents = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(getRoot())) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        contents.add(new String(Files.readAllBytes(path), UTF_8));
+      }
+    }
+    return contents;
   }
 }

@@ -245,4 +245,28 @@ class HostedFaultsTest {
         .withVariable("SCRIPT", script)
         .runSuccessfully();
   }
+
+  /** The job is not root, and has a volume and a read-only directory in its workspace. */
+  @Test
+  void checkoutReachesIntoAMountAndAReadOnlyDirectory() {
+    String wrapper =
+        "unshare --mount setpriv --bounding-set=-dac_override --inh-caps=-dac_override ";
+    assumeTrue(createScript(wrapper + "true").run().exitCode() == 0, "needs the right to mount");
+    String script =
+        """
+        "$0" checkout out small --rev $OLD
+        mount --bind out/small/a out/small/a
+        touch out/small/{a,b}/untracked; chmod 555 out/small/b
+        "$0" checkout out small --clean --rev $NEW
+        test "$(cat out/small/*/file) $(echo out/small/*/*) $(stat -c %a out/small/b)" = \\
+          "newnew out/small/a/file out/small/b/file 555"
+        mount --bind out/small/b/file out/small/b/file
+        if "$0" checkout out small --rev $OLD; then exit 1; fi
+        test "$(cat out/small/*/file)" = newnew
+        "$0" checkout out small --rev $NEW
+        """;
+    createScript(wrapper + "bash -ec \"$SCRIPT\" \"$0\"")
+        .withVariable("SCRIPT", script)
+        .runSuccessfully();
+  }
 }

@@ -8,9 +8,11 @@ import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.TreeListing;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +28,17 @@ final class ReusePlan {
   final List<TreeDiff.Difference> incoming = new ArrayList<>();
 
   private final TreeListing listing;
-  private final List<ListingSink.File> newFiles;
+  private final Set<RepositoryPath> newDirectories = new HashSet<>();
 
   /** {@code clockNanos} is the file system's time before the scan. */
   ReusePlan(TreeListing listing, List<ListingSink.File> newFiles, long clockNanos) {
     this.listing = listing;
-    this.newFiles = newFiles;
+    for (ListingSink.File file : newFiles) {
+      RepositoryPath parent = file.path().getParent();
+      while (!parent.isRoot() && newDirectories.add(parent)) {
+        parent = parent.getParent();
+      }
+    }
     int newIndex = 0;
     for (TreeListing.Tracked file : listing.getTrackedFiles()) {
       IndexEntry entry = file.getEntry();
@@ -65,6 +72,9 @@ final class ReusePlan {
       }
       // An edit that is to be discarded has no known content, so only its status identifies it.
       outgoing.add(entry.withStatus(status, file.isUnchanged() ? clockNanos : Long.MAX_VALUE));
+    } else if (isInObsoleteDirectory(entry.path())) {
+      // A directory is removed as the parent of an outgoing file.
+      outgoing.add(entry);
     }
     if (replacement != null) {
       addIncoming(replacement);
@@ -101,8 +111,16 @@ final class ReusePlan {
   }
 
   private boolean isLastingDirectory(RepositoryPath path) {
-    return listing.getDirectories().containsKey(path)
-        && newFiles.stream().anyMatch(file -> file.path().isBelow(path));
+    return listing.getDirectories().containsKey(path) && newDirectories.contains(path);
+  }
+
+  /** Returns whether the deepest existing directory above {@code path} gets no file. */
+  private boolean isInObsoleteDirectory(RepositoryPath path) {
+    RepositoryPath parent = path.getParent();
+    while (!parent.isRoot() && !listing.getDirectories().containsKey(parent)) {
+      parent = parent.getParent();
+    }
+    return !parent.isRoot() && !newDirectories.contains(parent);
   }
 
   /** Returns how the scan found each kept or outgoing file at or below {@code subtree}. */

@@ -165,14 +165,16 @@ final class UntrackedFiles {
             file -> file.parent().isWithin(path) || file.getPathText().equals(path.toString()));
   }
 
-  /** Without {@code discardsData}, removes only directories that are still empty. */
-  void removeFiles(boolean discardsData) {
+  List<TreeListing.Untracked> getRemovedFiles() {
+    return removedFiles;
+  }
+
+  /** Removes those of {@link #getRemovedFiles} that still hold only directories. */
+  void removeEmptyDirectories() {
     try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
       for (TreeListing.Untracked file : removedFiles) {
         Directory parent = cursor.findDirectory(file.parent());
-        if (parent != null && discardsData) {
-          workspace.removeTree(parent, file.name(), file.getPathText());
-        } else if (parent != null && !workspace.holdsWorkingDirectory(file.getPathText())) {
+        if (parent != null && !workspace.holdsWorkingDirectory(file.getPathText())) {
           parent.removeEmptyTree(file.name());
         }
       }

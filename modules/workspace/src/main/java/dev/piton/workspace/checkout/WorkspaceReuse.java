@@ -19,6 +19,7 @@ import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.IgnoreRules;
 import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.DiscardedFiles;
 import dev.piton.workspace.state.DisplacedTree;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
@@ -175,6 +176,10 @@ final class WorkspaceReuse {
         transaction.commit(false, writer -> plan.outgoing.forEach(writer::appendEntry));
       }
     }
+    if (!request.discardsLocalData()) {
+      PathMarks.removeAll(workspace);
+    }
+    workspace.checkRemovals();
     return base;
   }
 
@@ -269,11 +274,11 @@ final class WorkspaceReuse {
     reservePublicationMemory(linked);
     linkFiles(staging, linked);
     WorkspaceException.checkNotInterrupted();
-    untracked.removeFiles(request.discardsLocalData());
     if (request.discardsLocalData()) {
-      workspace.getMetadata().removeTree(Layout.SAVED);
+      DiscardedFiles.recordFiles(workspace, staging, untracked.getRemovedFiles());
+    } else {
+      untracked.removeEmptyDirectories();
     }
-    PathMarks.removeAll(workspace);
     if (isDamaged) {
       Transaction.discardInterrupted(workspace);
     }
@@ -320,7 +325,11 @@ final class WorkspaceReuse {
       LockedWorkspace published,
       List<IndexEntry> linked,
       Map<RepositoryPath, FileStatus> statuses) {
+    if (request.discardsLocalData()) {
+      DiscardedFiles.removeAfterExchange(published);
+    }
     DisplacedTree.removeFiles(published, statuses);
+    published.checkRemovals();
     try {
       refreshFingerprints(published, linked, statuses);
     } catch (SystemCallException | PitonException _) {

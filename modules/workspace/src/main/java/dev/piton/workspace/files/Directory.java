@@ -98,6 +98,11 @@ public abstract sealed class Directory implements AutoCloseable
         && destination.checkResultExcept(Errno.EEXIST, "rename to", newName, result);
   }
 
+  /** Moves {@code name} to {@code destination} unless it exists there, whatever the outcome. */
+  public void tryMoveChild(String name, Directory destination) {
+    var _ = invokeRename(name, destination, name, RenameMode.NO_REPLACE);
+  }
+
   /** Returns false if {@code name} is a directory. An absent name counts as removed. */
   public final boolean removeFile(String name) {
     int result = invokeUnlink(name, false);

@@ -15,7 +15,7 @@ public final class FileNames {
 
   private FileNames() {}
 
-  static String decodeName(byte[] bytes, int offset, int length) {
+  public static String decodeName(byte[] bytes, int offset, int length) {
     String name = new String(bytes, offset, length, UTF_8);
     if (name.indexOf(0xfffd) < 0) {
       return name;

@@ -1,6 +1,7 @@
 package dev.piton.workspace.files;
 
 import dev.piton.model.Utf8;
+import dev.piton.workspace.files.Directory.RenameMode;
 import dev.piton.workspace.files.JobChannel.Reply;
 import dev.piton.workspace.files.JobChannel.Request;
 import java.nio.ByteBuffer;
@@ -158,6 +159,17 @@ final class RemoteDirectory extends Directory {
   }
 
   @Override
+  public void tryMoveChild(String name, Directory destination) {
+    channel.sendIgnoringFailure(createRename(name, destination, name, RenameMode.NO_REPLACE));
+  }
+
+  private Request createRename(
+      String name, Directory destination, String newName, RenameMode mode) {
+    byte[] data = FileNames.encodeName(newName);
+    return new Request(JobOperation.RENAME, handle, name, getHandle(destination), mode.flags, data);
+  }
+
+  @Override
   public void removeTree(String name) {
     var _ = callChecked(JobOperation.REMOVE_TREE, name);
   }
@@ -229,12 +241,7 @@ final class RemoteDirectory extends Directory {
 
   @Override
   int invokeRename(String name, Directory destination, String newName, RenameMode mode) {
-    byte[] data = FileNames.encodeName(newName);
-    return channel
-        .call(
-            new Request(
-                JobOperation.RENAME, handle, name, getHandle(destination), mode.flags, data))
-        .result();
+    return channel.call(createRename(name, destination, newName, mode)).result();
   }
 
   @Override

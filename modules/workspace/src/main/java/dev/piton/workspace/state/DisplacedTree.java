@@ -1,11 +1,14 @@
 package dev.piton.workspace.state;
 
 import dev.piton.model.CorruptDataException;
+import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.files.SystemCallException;
 import java.util.List;
 import java.util.Map;
 
@@ -16,6 +19,9 @@ import java.util.Map;
  */
 public final class DisplacedTree {
   static final String NAME = "displaced";
+
+  /** Below the tree's metadata directory, where no process has its working directory. */
+  private static final String DETACHED = "detached";
 
   private DisplacedTree() {}
 
@@ -48,6 +54,14 @@ public final class DisplacedTree {
         return;
       }
       removeExpectedFiles(displaced, workspace.getExecutableBit(), verifiedStatuses);
+      try (Directory metadata = displaced.findDirectory(Layout.METADATA);
+          Directory detached = metadata == null ? null : metadata.findDirectory(DETACHED)) {
+        if (detached != null) {
+          detached
+              .listNames()
+              .forEach(name -> workspace.saveFile(detached, RepositoryPath.ROOT, name));
+        }
+      }
       // A process whose working directory is here may add files until the directory is gone.
       while (!workspace.getMetadata().removeEmptyDirectory(NAME)) {
         List<String> names = displaced.listNames();
@@ -73,19 +87,63 @@ public final class DisplacedTree {
         Directory metadata = formerRoot.findDirectory(Layout.METADATA)) {
       if (metadata != null) {
         removeExpectedFiles(formerRoot, new ExecutableBit(() -> metadata), Map.of());
+        if (metadata.findStatus(DETACHED) != null) {
+          return false;
+        }
       }
       return formerRoot.listNames().stream()
           .allMatch(name -> name.equals(Layout.METADATA) || formerRoot.removeEmptyTree(name));
     }
   }
 
+  /** Leaves the unexpected files in {@code displaced} or in its {@link #DETACHED} directory. */
   private static void removeExpectedFiles(
       Directory displaced,
       ExecutableBit executableBit,
       Map<RepositoryPath, FileStatus> verifiedStatuses) {
-    TreeListing listing =
-        TreeListing.scanFiles(displaced, executableBit, readEntries(displaced), verifiedStatuses);
-    try (FilePipeline pipeline = displaced.openPipeline()) {
+    List<IndexEntry> entries = readEntries(displaced);
+    if (entries.isEmpty()) {
+      return;
+    }
+    try (Directory metadata = displaced.openDirectory(Layout.METADATA)) {
+      detachFiles(displaced, metadata, entries);
+      try (Directory detached = metadata.findDirectory(DETACHED)) {
+        if (detached != null) {
+          removeUnchangedFiles(detached, executableBit, entries, verifiedStatuses);
+          metadata.removeEmptyTree(DETACHED);
+        }
+      }
+    }
+    removeUnchangedFiles(displaced, executableBit, entries, verifiedStatuses);
+  }
+
+  /** A process whose working directory is in the tree could write a file after its verification. */
+  private static void detachFiles(
+      Directory displaced, Directory metadata, List<IndexEntry> entries) {
+    try (Directory detached = metadata.ensureDirectory(DETACHED);
+        DirectoryCursor source = new DirectoryCursor(displaced);
+        DirectoryCursor destination = new DirectoryCursor(detached)) {
+      for (IndexEntry entry : entries) {
+        Directory parent = source.findParent(entry.path());
+        if (parent != null && entry.version().mode() != FileMode.SUBMODULE) {
+          parent.tryMoveChild(entry.path().getName(), destination.ensureParent(entry.path()));
+        }
+      }
+      // A job reports a failure to create a directory with its next reply.
+      var _ = detached.getStatus();
+    } catch (SystemCallException _) {
+      // On a full disk, the remaining files are verified where they are.
+    }
+  }
+
+  private static void removeUnchangedFiles(
+      Directory root,
+      ExecutableBit executableBit,
+      List<IndexEntry> entries,
+      Map<RepositoryPath, FileStatus> verifiedStatuses) {
+    try (var _ = MemoryCharge.openScope();
+        FilePipeline pipeline = root.openPipeline()) {
+      TreeListing listing = TreeListing.scanFiles(root, executableBit, entries, verifiedStatuses);
       for (TreeListing.Tracked file : listing.getTrackedFiles()) {
         if (file.isUnchanged()) {
           pipeline.removeFile(file.getEntry().path());

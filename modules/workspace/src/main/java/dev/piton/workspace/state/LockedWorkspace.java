@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,6 +44,7 @@ public final class LockedWorkspace implements AutoCloseable {
   private @Nullable String workingPath;
 
   private Runnable saveListener = () -> {};
+  private @Nullable SystemCallException removalFailure;
 
   private LockedWorkspace(Directory root) {
     this.root = root;
@@ -124,6 +126,11 @@ public final class LockedWorkspace implements AutoCloseable {
 
   /** Moves {@code name}, which was a child of {@code parentPath}, to {@link Layout#SAVED}. */
   void saveFile(Directory parent, RepositoryPath parentPath, String name) {
+    saveFile(parent, name, parentPath, name);
+  }
+
+  /** As above, for a file that is now {@code currentName} in {@code directory}. */
+  void saveFile(Directory directory, String currentName, RepositoryPath parentPath, String name) {
     try (Directory saved = getMetadata().ensureDirectory(Layout.SAVED)) {
       saveListener.run();
       int number = saved.listNames().size() + 1;
@@ -133,9 +140,26 @@ public final class LockedWorkspace implements AutoCloseable {
       try (Directory slot = saved.openDirectory(Integer.toString(number));
           DirectoryCursor cursor = new DirectoryCursor(slot)) {
         // The name may be one that a RepositoryPath cannot hold, so a placeholder stands for it.
-        parent.renameChild(
-            name, cursor.ensureParent(parentPath.resolve("_")), name, Directory.RenameMode.REPLACE);
+        FileMoves.moveChild(
+            directory, currentName, cursor.ensureParent(parentPath.resolve("_")), name);
       }
+    }
+  }
+
+  /** Runs a removal whose failure must not stop a publication that has begun. */
+  void tryRemoval(Runnable removal) {
+    try {
+      removal.run();
+    } catch (SystemCallException e) {
+      removalFailure = Objects.requireNonNullElse(removalFailure, e);
+    }
+  }
+
+  /** Throws the first failure of {@link #tryRemoval} since the state was recovered. */
+  public void checkRemovals() {
+    if (removalFailure != null) {
+      throw new WorkspaceException(
+          "the files were checked out, but untracked ones remain: " + removalFailure.getMessage());
     }
   }
 
@@ -181,6 +205,7 @@ public final class LockedWorkspace implements AutoCloseable {
       return null;
     }
     Transaction.finishInterrupted(this);
+    removalFailure = null;
     byte[] bytes = Directories.findContent(getMetadata(), Layout.STATE);
     MemoryCharge.addBytes(bytes == null ? 0 : STATE_SIZE_FACTOR * bytes.length);
     try {

@@ -1,21 +1,16 @@
 package dev.piton.workspace.state;
 
 import dev.piton.model.CorruptDataException;
-import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.Directory.RenameMode;
-import dev.piton.workspace.files.DirectoryCursor;
-import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.files.SystemCallException;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -42,8 +37,8 @@ public final class Transaction implements AutoCloseable {
   static final String EXCHANGING = "exchanging";
   static final String OUTGOING = "outgoing";
   private static final String SUPERSEDED = "superseded";
-  private static final String DISCARD_ALL = "discard-all";
-  private static final String MERGED = "merged";
+  static final String DISCARD_ALL = "discard-all";
+  static final String MERGED = "merged";
   private static final long OUTGOING_GENERATION = 1;
 
   private final LockedWorkspace workspace;
@@ -92,7 +87,10 @@ public final class Transaction implements AutoCloseable {
    * isDurable} the intent survives a power failure, which only a workspace with local edits needs.
    */
   public void commit(boolean isDurable, Consumer<IndexWriter> outgoing) {
-    recordIntent(REMOVING, isDurable, outgoing);
+    writeIntent(isDurable, outgoing);
+    OutgoingFiles.checkRemovable(workspace, staging);
+    IncomingFiles.checkInstallable(staging, workspace.getRoot());
+    enterPhase(REMOVING, isDurable);
     finishPhases(workspace, false);
   }
 
@@ -102,7 +100,8 @@ public final class Transaction implements AutoCloseable {
    */
   public boolean tryCommitByExchange(RepositoryPath path, Consumer<IndexWriter> displaced) {
     SubtreeExchange exchange = SubtreeExchange.recordIntent(staging, path);
-    recordIntent(EXCHANGING, false, displaced);
+    writeIntent(false, displaced);
+    enterPhase(EXCHANGING, false);
     try {
       exchange.swapPaths(staging, workspace.getRoot());
     } catch (SystemCallException e) {
@@ -116,7 +115,7 @@ public final class Transaction implements AutoCloseable {
     return true;
   }
 
-  private void recordIntent(String phase, boolean isDurable, Consumer<IndexWriter> outgoing) {
+  private void writeIntent(boolean isDurable, Consumer<IndexWriter> outgoing) {
     try (Directory intent = staging.openDirectory(Layout.METADATA);
         IndexWriter writer = createOutgoing(intent)) {
       outgoing.accept(writer);
@@ -130,6 +129,9 @@ public final class Transaction implements AutoCloseable {
         staging.sync();
       }
     }
+  }
+
+  private void enterPhase(String phase, boolean isDurable) {
     WorkspaceException.checkNotInterrupted();
     workspace.getRoot().beginCommit();
     workspace
@@ -159,6 +161,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Supersedes an interrupted transaction, even if it is too damaged to finish. */
   public static void discardInterrupted(LockedWorkspace workspace) {
+    workspace.getMetadata().removeFile(DiscardedFiles.FILE_NAME);
     for (String phase : List.of(REMOVING, INSTALLING, EXCHANGING, DisplacedTree.NAME)) {
       if (workspace.getMetadata().findStatus(phase) != null) {
         discardPhase(workspace.getMetadata(), phase);
@@ -176,6 +179,9 @@ public final class Transaction implements AutoCloseable {
   static void finishInterrupted(LockedWorkspace workspace) {
     Directory metadata = workspace.getMetadata();
     List<String> names = metadata.listNames();
+    if (names.contains(WriteAccess.FILE_NAME)) {
+      WriteAccess.restoreInterrupted(workspace);
+    }
     try {
       if (names.contains(REMOVING) || names.contains(INSTALLING)) {
         finishPhases(workspace, true);
@@ -192,6 +198,9 @@ public final class Transaction implements AutoCloseable {
     } catch (CorruptDataException e) {
       throw workspace.createDamageError(names.contains(EXCHANGING) ? EXCHANGING : REMOVING, e);
     }
+    if (names.contains(EXCHANGING) || names.contains(DiscardedFiles.FILE_NAME)) {
+      DiscardedFiles.removeFiles(workspace, metadata, true);
+    }
     if (names.contains(EXCHANGING) || names.contains(DisplacedTree.NAME)) {
       DisplacedTree.removeFiles(workspace, Map.of());
     }
@@ -206,7 +215,7 @@ public final class Transaction implements AutoCloseable {
     try (Directory intent = staged.findDirectory(Layout.METADATA)) {
       if (intent != null) {
         List<String> names = intent.listNames();
-        Stream.of(Layout.CHECKED_OUT_DRAFT, Layout.INDEX, Layout.STATE)
+        Stream.of(DiscardedFiles.FILE_NAME, Layout.CHECKED_OUT_DRAFT, Layout.INDEX, Layout.STATE)
             .filter(names::contains)
             .forEach(name -> intent.renameChild(name, metadata, name, RenameMode.REPLACE));
       }
@@ -218,128 +227,15 @@ public final class Transaction implements AutoCloseable {
     try (Directory incoming = metadata.findDirectory(REMOVING)) {
       if (incoming != null) {
         metadata.removeFile(Layout.STATE);
-        removeOutgoing(workspace, incoming, isRecovery);
+        OutgoingFiles.removeFiles(workspace, incoming, isRecovery);
         metadata.renameChild(REMOVING, metadata, INSTALLING, RenameMode.REPLACE);
       }
     }
     try (Directory incoming = metadata.findDirectory(INSTALLING)) {
       if (incoming != null) {
-        installChildren(workspace, incoming, workspace.getRoot(), RepositoryPath.ROOT);
-        syncMergedPaths(workspace.getRoot(), incoming);
+        IncomingFiles.installFiles(workspace, incoming);
         installState(metadata, incoming);
         metadata.removeTree(INSTALLING);
-      }
-    }
-  }
-
-  /** Precedes the removal of {@code incoming}, in which the merged files were durable. */
-  private static void syncMergedPaths(Directory root, Directory incoming) {
-    try (Directory intent = root.canSync() ? incoming.findDirectory(Layout.METADATA) : null;
-        DirectoryCursor cursor = new DirectoryCursor(root)) {
-      byte[] bytes = intent == null ? null : Directories.findContent(intent, MERGED);
-      if (bytes == null) {
-        return;
-      }
-      Set<RepositoryPath> syncedPaths = new HashSet<>();
-      for (RepositoryPath path :
-          Decoder.decodeAll(bytes, decoder -> decoder.readList(Decoder::readPath))) {
-        for (RepositoryPath child = path;
-            !child.isRoot() && syncedPaths.add(child.getParent());
-            child = child.getParent()) {
-          Directory parent = cursor.findParent(child);
-          if (parent != null) {
-            parent.sync();
-          }
-        }
-      }
-    }
-  }
-
-  private static void removeOutgoing(
-      LockedWorkspace workspace, Directory incoming, boolean isRecovery) {
-    Directory root = workspace.getRoot();
-    try (Directory intent = incoming.openDirectory(Layout.METADATA);
-        IndexReader outgoing = openOutgoing(intent);
-        DirectoryCursor cursor = new DirectoryCursor(root);
-        DirectoryCursor incomingCursor = new DirectoryCursor(incoming)) {
-      if (intent.findStatus(DISCARD_ALL) != null) {
-        removeAll(workspace, isRecovery);
-      }
-      for (IndexEntry entry; (entry = outgoing.readEntry()) != null; ) {
-        Directory parent = cursor.findParent(entry.path());
-        if (parent != null) {
-          removeEntry(workspace, parent, entry);
-        }
-        // A directory that gets a new file keeps its inode, as does the working directory.
-        IndexEntry next = outgoing.peekEntry();
-        if ((next == null || !next.path().getParent().equals(entry.path().getParent()))
-            && incomingCursor.findParent(entry.path()) == null) {
-          RepositoryPath lasting = entry.path().getParent();
-          while (lasting.isBelow(incomingCursor.getPath())
-              && !workspace.holdsWorkingDirectory(lasting.toString())) {
-            lasting = lasting.getParent();
-          }
-          cursor.removeEmptyParents(entry.path(), lasting);
-        }
-      }
-    }
-  }
-
-  /**
-   * The request to discard covers the files of that moment, and not those written after a crash.
-   */
-  private static void removeAll(LockedWorkspace workspace, boolean isRecovery) {
-    Directory root = workspace.getRoot();
-    PathMarks.removeAll(workspace);
-    if (!isRecovery) {
-      workspace.getMetadata().removeTree(Layout.SAVED);
-    }
-    for (String name : root.listNames()) {
-      if (Layout.isReserved(root, name)) {
-        continue;
-      }
-      if (isRecovery) {
-        workspace.saveFile(root, RepositoryPath.ROOT, name);
-      } else {
-        workspace.removeTree(root, name, name);
-      }
-    }
-  }
-
-  private static void removeEntry(LockedWorkspace workspace, Directory parent, IndexEntry entry) {
-    String name = entry.path().getName();
-    FileStatus status = parent.findStatus(name);
-    if (status == null) {
-      return;
-    }
-    if (status.isDirectory()) {
-      if (!workspace.holdsWorkingDirectory(entry.path().toString())) {
-        parent.removeEmptyDirectory(name);
-      }
-    } else if (entry.matchesFile(parent, status, workspace.getExecutableBit())) {
-      parent.removeFile(name);
-    } else {
-      workspace.saveFile(parent, entry.path().getParent(), name);
-    }
-  }
-
-  private static void installChildren(
-      LockedWorkspace workspace, Directory source, Directory destination, RepositoryPath path) {
-    for (String name : source.listNames()) {
-      if (name.equals(Layout.METADATA)) {
-        continue;
-      }
-      while (!source.renameChild(name, destination, name, RenameMode.NO_REPLACE)) {
-        try (Directory sourceChild = source.findDirectory(name);
-            Directory destinationChild = destination.findDirectory(name)) {
-          if (sourceChild != null && destinationChild != null) {
-            installChildren(workspace, sourceChild, destinationChild, path.resolve(name));
-            break;
-          }
-          if (!destination.removeEmptyTree(name)) {
-            workspace.saveFile(destination, path, name);
-          }
-        }
       }
     }
   }

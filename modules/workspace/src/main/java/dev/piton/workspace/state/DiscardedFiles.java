@@ -1,0 +1,145 @@
+package dev.piton.workspace.state;
+
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directories;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FileNames;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.files.OpenFile;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The untracked files that a clean checkout discards. They are listed with the staged state and
+ * removed as part of the publication, so a checkout that fails earlier has changed nothing.
+ */
+public final class DiscardedFiles {
+  static final String FILE_NAME = "discarded";
+
+  private record Entry(RepositoryPath parent, String name, long inode, long fingerprint) {
+    static Entry readFrom(Decoder decoder) {
+      RepositoryPath parent = decoder.readPath();
+      byte[] name = decoder.readBytes();
+      return new Entry(
+          parent,
+          FileNames.decodeName(name, 0, name.length),
+          decoder.readSignedVarint(),
+          decoder.readVarint());
+    }
+
+    String getPathText() {
+      return parent.isRoot() ? name : parent + "/" + name;
+    }
+  }
+
+  private DiscardedFiles() {}
+
+  /** Throws, having changed nothing, if one of {@code files} is certain to resist its removal. */
+  public static void recordFiles(
+      LockedWorkspace workspace, Directory staging, List<TreeListing.Untracked> files) {
+    Encoder encoder = new Encoder();
+    Set<RepositoryPath> checkedPaths = new HashSet<>();
+    try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
+      for (TreeListing.Untracked file : files) {
+        WriteAccess.checkNotMounted(workspace.getRoot(), file.getPathText(), file.status());
+        Directory parent =
+            checkedPaths.add(file.parent()) ? cursor.findDirectory(file.parent()) : null;
+        if (parent != null) {
+          WriteAccess.checkWritable(parent);
+        }
+        encoder
+            .writePath(file.parent())
+            .writeBytes(FileNames.encodeName(file.name()))
+            .writeSignedVarint(file.status().inode())
+            .writeVarint(IndexEntry.computeFingerprint(file.status()));
+      }
+    }
+    // A host must fail before the publication, which reads the list again.
+    try (var _ = MemoryCharge.openScope()) {
+      MemoryCharge.addParsedBytes(encoder.getSizeBytes());
+    }
+    try (Directory intent = staging.openDirectory(Layout.METADATA);
+        OpenFile file = intent.createFile(FILE_NAME, false)) {
+      file.writeBytes(encoder.toByteArray());
+    }
+  }
+
+  /** Follows an exchange, and precedes the removal of its {@link DisplacedTree}. */
+  public static void removeAfterExchange(LockedWorkspace workspace) {
+    removeFiles(workspace, workspace.getMetadata(), false);
+  }
+
+  /**
+   * Applies and removes the list in {@code directory}, if it has one. A file that cannot be removed
+   * stays, and {@link LockedWorkspace#checkRemovals} reports it.
+   */
+  static void removeFiles(LockedWorkspace workspace, Directory directory, boolean isRecovery) {
+    byte[] bytes;
+    try (var _ = MemoryCharge.openScope()) {
+      bytes = Directories.findContent(directory, FILE_NAME);
+    }
+    if (bytes == null) {
+      return;
+    }
+    MemoryCharge.addBytes(bytes.length);
+    if (!isRecovery) {
+      workspace.tryRemoval(() -> workspace.getMetadata().removeTree(Layout.SAVED));
+    }
+    try (Directory displaced = workspace.getMetadata().findDirectory(DisplacedTree.NAME)) {
+      removeEntries(workspace, workspace.getRoot(), bytes, isRecovery);
+      if (displaced != null) {
+        removeEntries(workspace, displaced, bytes, isRecovery);
+      }
+    } catch (CorruptDataException e) {
+      throw workspace.createDamageError(FILE_NAME, e);
+    }
+    PathMarks.removeAll(workspace);
+    directory.removeFile(FILE_NAME);
+  }
+
+  private static void removeEntries(
+      LockedWorkspace workspace, Directory root, byte[] bytes, boolean isRecovery) {
+    try (DirectoryCursor cursor = new DirectoryCursor(root)) {
+      for (Decoder decoder = new Decoder(bytes); decoder.hasRemaining(); ) {
+        Entry entry = Entry.readFrom(decoder);
+        Decoder.check(
+            !entry.name().contains("/") && !Set.of("", ".", "..").contains(entry.name()),
+            "a name is not one component");
+        Directory parent = cursor.findDirectory(entry.parent());
+        FileStatus status = parent == null ? null : parent.findStatus(entry.name());
+        // Another inode is an incoming file, or was written during the checkout.
+        if (parent != null && status != null && status.inode() == entry.inode()) {
+          workspace.tryRemoval(() ->
+              WriteAccess.runWritable(
+                  workspace,
+                  parent,
+                  entry.parent(),
+                  () -> removeEntry(workspace, parent, entry, status, isRecovery)));
+        }
+      }
+    }
+  }
+
+  /** The request to discard does not cover what may have been written after a crash. */
+  private static void removeEntry(
+      LockedWorkspace workspace,
+      Directory parent,
+      Entry entry,
+      FileStatus status,
+      boolean isRecovery) {
+    if (!isRecovery
+        || (!status.isDirectory()
+            && IndexEntry.computeFingerprint(status) == entry.fingerprint())) {
+      workspace.removeTree(parent, entry.name(), entry.getPathText());
+    } else if (!workspace.holdsWorkingDirectory(entry.getPathText())
+        && !parent.removeEmptyTree(entry.name())) {
+      workspace.saveFile(parent, entry.parent(), entry.name());
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package dev.piton.workspace.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.Directory.RenameMode;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.Errno;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.SystemCallException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The phase of a {@link Transaction} that removes the outgoing files. Each is renamed before it is
+ * verified, so a write by its path either precedes the verification or creates another file.
+ * Idempotent.
+ */
+final class OutgoingFiles {
+  /** Followed by the file's position in the list. Scans skip such a name. */
+  private static final String DETACHED_PREFIX = Layout.STAGING_PREFIX + "outgoing-";
+
+  private final LockedWorkspace workspace;
+  private final Directory intent;
+  private final boolean isRecovery;
+
+  private OutgoingFiles(LockedWorkspace workspace, Directory intent, boolean isRecovery) {
+    this.workspace = workspace;
+    this.intent = intent;
+    this.isRecovery = isRecovery;
+  }
+
+  /** Throws, having changed nothing, if a file that {@code staging} lists cannot be removed. */
+  static void checkRemovable(LockedWorkspace workspace, Directory staging) {
+    try (Directory intent = staging.openDirectory(Layout.METADATA);
+        IndexReader outgoing = Transaction.openOutgoing(intent);
+        DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
+      RepositoryPath checkedPath = null;
+      for (IndexEntry entry; (entry = outgoing.readEntry()) != null; ) {
+        Directory parent = cursor.findParent(entry.path());
+        FileStatus status = parent == null ? null : parent.findStatus(entry.path().getName());
+        if (parent != null && status != null && !status.isDirectory()) {
+          WriteAccess.checkNotMounted(parent, entry.path().getName(), status);
+          if (!cursor.getPath().equals(checkedPath)) {
+            WriteAccess.checkWritable(parent);
+            checkedPath = cursor.getPath();
+          }
+        }
+      }
+    }
+  }
+
+  static void removeFiles(LockedWorkspace workspace, Directory incoming, boolean isRecovery) {
+    try (Directory intent = incoming.openDirectory(Layout.METADATA);
+        IndexReader outgoing = Transaction.openOutgoing(intent);
+        DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot());
+        DirectoryCursor incomingCursor = new DirectoryCursor(incoming)) {
+      if (intent.findStatus(Transaction.DISCARD_ALL) != null) {
+        removeAll(workspace, isRecovery);
+      }
+      DiscardedFiles.removeFiles(workspace, intent, isRecovery);
+      OutgoingFiles files = new OutgoingFiles(workspace, intent, isRecovery);
+      long position = 0;
+      for (IndexEntry entry; (entry = outgoing.readEntry()) != null; position++) {
+        Directory parent = cursor.findParent(entry.path());
+        if (parent != null) {
+          files.removeEntry(parent, entry, DETACHED_PREFIX + position);
+        }
+        // A directory that gets a new file keeps its inode.
+        IndexEntry next = outgoing.peekEntry();
+        if ((next == null || !next.path().getParent().equals(entry.path().getParent()))
+            && incomingCursor.findParent(entry.path()) == null) {
+          RepositoryPath path = cursor.getPath();
+          while (path.isBelow(incomingCursor.getPath())
+              && files.removeEmptyDirectory(requireNonNull(cursor.findParent(path)), path)) {
+            path = path.getParent();
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * The request to discard covers the files of that moment, and not those written after a crash.
+   */
+  private static void removeAll(LockedWorkspace workspace, boolean isRecovery) {
+    Directory root = workspace.getRoot();
+    PathMarks.removeAll(workspace);
+    if (!isRecovery) {
+      workspace.getMetadata().removeTree(Layout.SAVED);
+    }
+    for (String name : root.listNames()) {
+      if (Layout.isReserved(root, name)) {
+        continue;
+      }
+      if (isRecovery) {
+        workspace.saveFile(root, RepositoryPath.ROOT, name);
+      } else {
+        workspace.removeTree(root, name, name);
+      }
+    }
+  }
+
+  /** Keeps the working directory, and one whose parent is another user's. */
+  private boolean removeEmptyDirectory(Directory parent, RepositoryPath path) {
+    try {
+      return !workspace.holdsWorkingDirectory(path.toString())
+          && WriteAccess.callWritable(
+              workspace,
+              parent,
+              path.getParent(),
+              () -> parent.removeEmptyDirectory(path.getName()));
+    } catch (SystemCallException e) {
+      if (!e.isUnsupported()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void removeEntry(Directory parent, IndexEntry entry, String detachedName) {
+    RepositoryPath parentPath = entry.path().getParent();
+    if (isRecovery) {
+      removeDetached(intent, detachedName, entry, null);
+      WriteAccess.runWritable(
+          workspace, parent, parentPath, () -> removeDetached(parent, detachedName, entry, null));
+    }
+    FileStatus status = parent.findStatus(entry.path().getName());
+    if (status != null && status.isDirectory()) {
+      removeEmptyDirectory(parent, entry.path());
+    } else if (status != null) {
+      // The rename changes the fingerprint.
+      FileStatus verified =
+          IndexEntry.computeFingerprint(status) == entry.fingerprint() ? status : null;
+      WriteAccess.runWritable(
+          workspace,
+          parent,
+          parentPath,
+          () ->
+              removeDetached(
+                  detachFile(parent, entry.path().getName(), detachedName),
+                  detachedName,
+                  entry,
+                  verified));
+    }
+  }
+
+  /** Returns the directory of {@code detachedName}, which below a mount point is {@code parent}. */
+  private Directory detachFile(Directory parent, String name, String detachedName) {
+    try {
+      parent.renameChild(name, intent, detachedName, RenameMode.NO_REPLACE);
+    } catch (SystemCallException e) {
+      if (e.getErrno() == Errno.EXDEV) {
+        parent.renameChild(name, parent, detachedName, RenameMode.NO_REPLACE);
+        return parent;
+      }
+      if (e.getErrno() != Errno.ENOENT) {
+        throw e;
+      }
+    }
+    return intent;
+  }
+
+  /** {@code verified} is a status at which the file was as {@code entry} expects. */
+  private void removeDetached(
+      Directory directory, String name, IndexEntry entry, @Nullable FileStatus verified) {
+    FileStatus status = directory.findStatus(name);
+    if (status == null) {
+      return;
+    }
+    if (status.isSameContent(verified) || hasVersion(directory, name, status, entry.version())) {
+      directory.removeFile(name);
+    } else {
+      workspace.saveFile(directory, name, entry.path().getParent(), entry.path().getName());
+    }
+  }
+
+  private boolean hasVersion(
+      Directory directory, String name, FileStatus status, FileVersion version) {
+    try {
+      return new IndexEntry(RepositoryPath.of(name), version)
+              .matchesFile(directory, status, workspace.getExecutableBit())
+          && status.equals(directory.findStatus(name));
+    } catch (SystemCallException e) {
+      if (e.getErrno() != Errno.EACCES) {
+        throw e;
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.piton.workspace.state;
+
+import dev.piton.model.CorruptDataException;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directories;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.Errno;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.files.SystemCallException;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Changes the entries of a read-only directory that the user owns. The directory is writable for
+ * one operation, during which a file records its mode for a later command to restore.
+ */
+final class WriteAccess {
+  static final String FILE_NAME = "directory-mode";
+
+  private static final String PROBE_NAME = Layout.STAGING_PREFIX + "probe";
+  private static final int OWNER_WRITE = 0200;
+
+  private record SavedMode(RepositoryPath path, int permissions) {}
+
+  private WriteAccess() {}
+
+  /** Throws unless {@link #callWritable} can change {@code directory}. */
+  static void checkWritable(Directory directory) {
+    // A read-only mount rejects even the removal of an absent name.
+    directory.removeEmptyDirectory(PROBE_NAME);
+    if (directory.getStatus().ownerId() != directory.getEffectiveUserId()) {
+      directory.createDirectory(PROBE_NAME, 0700);
+      directory.removeEmptyDirectory(PROBE_NAME);
+    }
+  }
+
+  static void checkNotMounted(Directory parent, String name, FileStatus status) {
+    if (status.isMountRoot()) {
+      throw new SystemCallException("remove", parent.describeChild(name), Errno.EBUSY);
+    }
+  }
+
+  static void runWritable(
+      LockedWorkspace workspace, Directory directory, RepositoryPath path, Runnable operation) {
+    callWritable(
+        workspace,
+        directory,
+        path,
+        () -> {
+          operation.run();
+          return true;
+        });
+  }
+
+  /** {@code directory} is at {@code path}. {@code operation} runs again if it was denied. */
+  static boolean callWritable(
+      LockedWorkspace workspace,
+      Directory directory,
+      RepositoryPath path,
+      BooleanSupplier operation) {
+    int permissions;
+    try {
+      return operation.getAsBoolean();
+    } catch (SystemCallException e) {
+      FileStatus status = e.getErrno() == Errno.EACCES ? directory.getStatus() : null;
+      if (status == null
+          || (status.getPermissions() & OWNER_WRITE) != 0
+          || status.ownerId() != directory.getEffectiveUserId()) {
+        throw e;
+      }
+      permissions = status.getPermissions();
+    }
+    try (OpenFile file = workspace.getMetadata().createFile(FILE_NAME, false)) {
+      file.writeBytes(new Encoder().writePath(path).writeVarint(permissions).toByteArray());
+    }
+    try {
+      directory.setPermissions(permissions | OWNER_WRITE);
+      return operation.getAsBoolean();
+    } finally {
+      directory.setPermissions(permissions);
+      workspace.getMetadata().removeFile(FILE_NAME);
+    }
+  }
+
+  static void restoreInterrupted(LockedWorkspace workspace) {
+    byte[] bytes = Directories.findContent(workspace.getMetadata(), FILE_NAME);
+    try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
+      SavedMode saved =
+          Decoder.decodeAll(
+              bytes == null ? new byte[0] : bytes,
+              decoder -> new SavedMode(decoder.readPath(), (int) decoder.readVarint()));
+      Directory directory = cursor.findDirectory(saved.path());
+      if (directory != null
+          && directory.getStatus().getPermissions() == (saved.permissions() | OWNER_WRITE)) {
+        directory.setPermissions(saved.permissions());
+      }
+    } catch (CorruptDataException _) {
+      // The command ended while it wrote the record, before it changed the mode.
+    }
+    workspace.getMetadata().removeFile(FILE_NAME);
+  }
+}
