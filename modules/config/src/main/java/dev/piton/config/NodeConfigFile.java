@@ -156,9 +156,11 @@ public final class NodeConfigFile {
     if (!names.contains(nodeName)) {
       throw table.createError("stores", "expected an entry for this store, name=" + nodeName);
     }
-    List<String> lostStores = table.getValues("lost_stores", Values::parseName);
-    if (lostStores.contains(nodeName) || !names.containsAll(lostStores)) {
-      throw table.createError("lost_stores", "expected names of other stores in raft.stores");
+    List<String> lostStores = table.getValues("lost_stores", text -> text);
+    if (table
+        .getValues("lost_stores", text -> Values.parseName(text.replaceFirst("#[0-9]{1,9}$", "")))
+        .contains(nodeName)) {
+      throw table.createError("lost_stores", "expected names of other stores");
     }
     return new Raft(
         table.getValue("listen", HostPort::parse),

@@ -59,6 +59,14 @@ public interface ReplicatedLog extends AutoCloseable {
     return findClockSkew().map(skew -> Instant.now().minus(skew));
   }
 
+  /**
+   * Returns a time that is not too early: the majority's, or else the latest clock of a majority of
+   * the voters, one of which is right.
+   */
+  default Optional<Instant> findLatestTime() {
+    return findMajorityTime();
+  }
+
   /** Returns the voters that ran release 0.1.0 when they last responded. Contacts no peer. */
   default List<String> listOutdatedVoters() {
     return List.of();

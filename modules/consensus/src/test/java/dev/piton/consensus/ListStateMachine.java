@@ -27,6 +27,9 @@ final class ListStateMachine implements ReplicatedStateMachine {
 
   volatile boolean saveStarted;
 
+  /** Every load waits for it. */
+  volatile CompletableFuture<Void> loadPermission = CompletableFuture.completedFuture(null);
+
   /** Every apply waits for it. */
   volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
 
@@ -89,6 +92,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
 
   @Override
   public synchronized void loadSnapshot(Path directory) throws IOException {
+    loadPermission.join();
     values.clear();
     values.addAll(Files.readAllLines(directory.resolve("values")));
     appliedIndex = Long.parseLong(values.removeLast());

@@ -190,6 +190,40 @@ class LogRecoveryTest {
   }
 
   @Test
+  void overrideExpiresWhenTheLostPeerIsReplaced() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      cluster.startAll();
+      RaftTestNode declaring = cluster.nodes.get(0);
+      RaftTestNode other = cluster.nodes.get(1);
+      RaftTestNode replaced = cluster.nodes.get(2);
+      cluster.stopNode(replaced);
+      replaced.wipeDisk();
+      cluster.stopNode(declaring);
+      declaring.lostPeerIds = Set.of(replaced.id);
+      cluster.startNode(declaring);
+      cluster.commitValue("value");
+      cluster.startAll();
+      cluster.nodes.forEach(cluster::stopNode);
+      declaring.wipeDisk();
+      other.lostPeerIds = declaring.lostPeerIds;
+
+      cluster.startNode(other);
+      cluster.startNode(declaring);
+
+      assertNoLeader(declaring, other);
+      waitUntil(
+          "the replacement to be awaited",
+          () -> declaring.log.getStatus().awaitedPeerIds().equals(List.of(replaced.id)));
+      for (RaftTestNode node : List.of(declaring, other)) {
+        cluster.stopNode(node);
+        node.lostPeerIds = Set.of(replaced.id + "#2");
+        cluster.startNode(node);
+      }
+      assertThat(readValues(declaring)).containsExactly("value");
+    }
+  }
+
+  @Test
   void bootstrapSendsExistingStateToEmptyVoters() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {
       RaftTestNode restored = cluster.nodes.getFirst();

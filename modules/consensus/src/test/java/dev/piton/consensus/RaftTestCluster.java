@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 
 /** Replicas in this process, with real disks and TLS, connected through one {@link Link} a pair. */
 final class RaftTestCluster implements AutoCloseable {
-  static final Duration ELECTION_TIMEOUT = ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT;
+  static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   final List<RaftTestNode> nodes = new ArrayList<>();
@@ -203,7 +203,7 @@ final class RaftTestCluster implements AutoCloseable {
 
   /** Checks that none of {@code candidates} leads during several election timeouts. */
   static void assertNoLeader(RaftTestNode... candidates) throws InterruptedException {
-    long endNanos = System.nanoTime() + ELECTION_TIMEOUT.multipliedBy(3).toNanos();
+    long endNanos = System.nanoTime() + ELECTION_TIMEOUT.multipliedBy(5).toNanos();
     while (System.nanoTime() - endNanos < 0) {
       assertThat(Stream.of(candidates).map(RaftTestNode::getRole))
           .doesNotContain(LogStatus.Role.LEADER);

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Set the property {@code faultCount} for a longer run. */
 class RandomFaultTest {
-  private static final int FAULT_COUNT = Integer.getInteger("faultCount", 5);
+  private static final int FAULT_COUNT = Integer.getInteger("faultCount", 8);
 
   @TempDir Path directory;
   private final List<String> acknowledged = new CopyOnWriteArrayList<>();

@@ -108,7 +108,7 @@ class ReplicationTest {
       RaftTestNode leader = cluster.startAll();
       long term = leader.machine.leaderTerm;
       RaftTestNode follower = cluster.listOthers(leader).getFirst();
-      for (int i = 0; i < 2; i++) {
+      for (int i = 0; i < 3; i++) {
         readValues(follower);
         cluster.isolateNode(follower);
         waitUntil("an election timeout", () -> follower.log.getLeaderId().isEmpty());

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import dev.piton.consensus.jraft.workaround.CompactionBarrier;
 import dev.piton.consensus.storage.SegmentedLog;
 import dev.piton.consensus.storage.StoredEntry;
 import java.util.List;
@@ -12,7 +13,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** SOFAJRaft's log storage on a {@link SegmentedLog} of {@link RaftEntry}. */
-record RaftLogStorage(SegmentedLog log) implements LogStorage {
+record RaftLogStorage(SegmentedLog log, ReadStalls readStalls, CompactionBarrier compactionBarrier)
+    implements LogStorage {
   @Override
   public boolean init(LogStorageOptions options) {
     for (StoredEntry configuration : log.listConfigurations()) {
@@ -40,7 +42,9 @@ record RaftLogStorage(SegmentedLog log) implements LogStorage {
 
   @Override
   public @Nullable LogEntry getEntry(long index) {
-    return log.getEntry(index) instanceof RaftEntry entry ? entry.toLogEntry() : null;
+    try (var _ = readStalls.startRead()) {
+      return log.getEntry(index) instanceof RaftEntry entry ? entry.toLogEntry() : null;
+    }
   }
 
   @Override
@@ -61,6 +65,7 @@ record RaftLogStorage(SegmentedLog log) implements LogStorage {
 
   @Override
   public boolean truncatePrefix(long firstIndexKept) {
+    compactionBarrier.awaitReads();
     return log.truncatePrefix(firstIndexKept);
   }
 

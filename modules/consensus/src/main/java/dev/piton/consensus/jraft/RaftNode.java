@@ -6,8 +6,10 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.jraft.workaround.CompactionBarrier;
 import dev.piton.consensus.jraft.workaround.Elections;
 import dev.piton.consensus.jraft.workaround.ForgedRequests;
 import dev.piton.consensus.jraft.workaround.RaftTimers;
@@ -29,6 +31,8 @@ final class RaftNode implements GatedReplica {
   final String nodeId;
   final NodeImpl node;
   final Elections elections;
+  final ReadStalls readStalls = new ReadStalls();
+  private final CompactionBarrier compactionBarrier = new CompactionBarrier();
   private final ReplicaStorage storage;
   private volatile List<String> configuredIds = List.of();
 
@@ -41,7 +45,15 @@ final class RaftNode implements GatedReplica {
 
   boolean start(NodeOptions options) {
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    return ScopedValue.where(RaftTimers.ELECTIONS, elections).call(() -> node.init(options));
+    if (!ScopedValue.where(RaftTimers.ELECTIONS, elections).call(() -> node.init(options))) {
+      return false;
+    }
+    compactionBarrier.trackReplicators(node);
+    return true;
+  }
+
+  LogStorage createLogStorage() {
+    return new RaftLogStorage(storage.log, readStalls, compactionBarrier);
   }
 
   void setConfiguredStores(List<Voter> stores) {

@@ -31,15 +31,15 @@ final class RaftNodeOptions extends NodeOptions {
       ReplicaStorage storage,
       TransportClient client,
       CommitNotifier commitNotifier,
-      Elections elections) {
-    this.elections = elections;
+      RaftNode node) {
+    this.elections = node.elections;
     electionTimeout = new ElectionTimeout(options.electionTimeout());
     this.client = client;
     this.commitNotifier = commitNotifier;
     setInitialConf(
         new Configuration(
             options.voters().stream().map(voter -> PeerIds.toPeerId(voter.nodeId())).toList()));
-    setServiceFactory(new StorageFactory(storage, client));
+    setServiceFactory(new StorageFactory(storage, client, node.createLogStorage()));
     setSnapshotUri(options.dataDirectory().toString());
     setSnapshotIntervalSecs(0); // RaftStateMachine triggers snapshots by log bytes.
     setRpcInstallSnapshotTimeout(Integer.MAX_VALUE); // Heartbeats on its connection detect failure.
@@ -94,11 +94,12 @@ final class RaftNodeOptions extends NodeOptions {
         .forEach(System.getProperties()::putIfAbsent);
   }
 
-  private record StorageFactory(ReplicaStorage storage, TransportClient client)
+  private record StorageFactory(
+      ReplicaStorage storage, TransportClient client, LogStorage logStorage)
       implements JRaftServiceFactory {
     @Override
     public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
-      return new RaftLogStorage(storage.log);
+      return logStorage;
     }
 
     @Override

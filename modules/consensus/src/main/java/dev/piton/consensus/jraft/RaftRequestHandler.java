@@ -17,9 +17,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.google.protobuf.Message;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.jraft.workaround.CoveredAppends;
 import dev.piton.consensus.jraft.workaround.FlowControl;
+import dev.piton.consensus.jraft.workaround.MemoryLog;
 import dev.piton.consensus.jraft.workaround.VoteRules;
 import dev.piton.consensus.recovery.RecoveryGate;
+import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.consensus.storage.SnapshotRequest;
 import dev.piton.consensus.transport.MessageType;
@@ -37,6 +40,7 @@ final class RaftRequestHandler implements RequestHandler {
   private final ReplicaStorage storage;
   private final Lifecycle lifecycle;
   private final FlowControl flowControl;
+  private final MemoryLog memoryLog;
 
   /** A vote either precedes a probe's response, which then shows its term, or obeys its fence. */
   private final Object voteLock = new Object();
@@ -49,6 +53,7 @@ final class RaftRequestHandler implements RequestHandler {
     this.storage = storage;
     this.lifecycle = lifecycle;
     this.flowControl = new FlowControl(node);
+    this.memoryLog = new MemoryLog(node);
   }
 
   @Override
@@ -57,11 +62,7 @@ final class RaftRequestHandler implements RequestHandler {
     checkAvailable(type == MessageType.PROBE || gate.acceptsMessages(), "is probing its peers");
     return switch (type) {
       case PROBE -> CompletableFuture.completedFuture(handleProbe(body));
-      case HEARTBEAT, APPEND_ENTRIES -> {
-        var request = AppendEntriesRequest.parseFrom(body);
-        yield flowControl.delayResponse(
-            request, callNode(done -> node.handleAppendEntriesRequest(request, done)));
-      }
+      case HEARTBEAT, APPEND_ENTRIES -> handleAppend(AppendEntriesRequest.parseFrom(body));
       case REQUEST_VOTE -> {
         var request = RequestVoteRequest.parseFrom(body);
         yield callNode(_ -> handleVote(request));
@@ -82,6 +83,25 @@ final class RaftRequestHandler implements RequestHandler {
     if (!available) {
       throw new IOException("nodeId=" + raftNode.nodeId + " " + state);
     }
+  }
+
+  private CompletableFuture<byte[]> handleAppend(AppendEntriesRequest request) throws IOException {
+    LogPosition snapshot = storage.getSnapshotPosition();
+    if (request.getTerm() >= storage.term.getTerm()
+        && CoveredAppends.contradictsSnapshot(request, snapshot)) {
+      // Not corruption, which would discard the data: this replica cannot tell which is right.
+      var error =
+          new IOException(
+              ("the snapshot of nodeId=%s at %s is of another history than the leader's log, as after a restore from another backup."
+                      + " To join the leader's history, move the data directory away and start empty")
+                  .formatted(raftNode.nodeId, snapshot));
+      lifecycle.reportFatalError(error);
+      throw error;
+    }
+    AppendEntriesRequest uncovered = CoveredAppends.dropCoveredEntries(request, snapshot);
+    memoryLog.evictUncommitted(uncovered, storage::getLastPosition);
+    return flowControl.delayResponse(
+        uncovered, callNode(done -> node.handleAppendEntriesRequest(uncovered, done)));
   }
 
   private byte[] handleProbe(byte[] body) throws IOException {
@@ -171,8 +191,10 @@ final class RaftRequestHandler implements RequestHandler {
   }
 
   private byte[] readSnapshot(byte[] body) throws IOException {
-    try {
-      return SnapshotRequest.decode(body).readResponse(storage.snapshots);
+    SnapshotRequest request = SnapshotRequest.decode(body);
+    // The verification of a whole file may take long on a healthy disk.
+    try (var _ = request.offset() < 0 ? null : raftNode.readStalls.startRead()) {
+      return request.readResponse(storage.snapshots);
     } catch (CorruptLogException e) {
       lifecycle.reportFatalError(e);
       throw e;

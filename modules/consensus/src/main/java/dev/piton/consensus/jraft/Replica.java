@@ -22,6 +22,7 @@ import dev.piton.consensus.transport.TransportClient;
 import dev.piton.consensus.transport.TransportServer;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,7 +43,7 @@ public final class Replica implements ReplicatedLog {
 
   private final ReplicatedLogOptions options;
   private final Lifecycle lifecycle;
-  private final ReplicaStorage storage;
+  final ReplicaStorage storage;
   private final AddressBook addressBook;
   private final TransportClient client;
   private final TransportServer server;
@@ -57,8 +58,8 @@ public final class Replica implements ReplicatedLog {
   private final Administration administration;
   private final Thread gateThread;
   private final ScheduledExecutorService maintenance =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("raft-maintenance").factory());
+      Executors.newScheduledThreadPool(
+          3, Thread.ofPlatform().daemon().name("raft-maintenance").factory());
 
   private volatile boolean savingSnapshot;
   private volatile long nextSnapshotNanos = System.nanoTime();
@@ -139,6 +140,7 @@ public final class Replica implements ReplicatedLog {
     client = new TransportClient(options.nodeId(), tls, addressBook);
     raftNode = new RaftNode(options.nodeId(), storage, options.electionTimeout());
     raftNode.setConfiguredStores(options.voters());
+    client.suspendLeadershipWhile(raftNode.readStalls::hasStalledRead);
     proposals = new Proposals(lifecycle);
     reads = new PendingReadIndexes(lifecycle);
     gate = new RecoveryGate(options, raftNode, client);
@@ -149,7 +151,7 @@ public final class Replica implements ReplicatedLog {
         new RaftStateMachine(
             machine, raftNode, storage.snapshots, commitNotifier, reads, lifecycle);
     backlog = new ApplyBacklog(raftNode, stateMachine, gate, reads, client);
-    nodeOptions = new RaftNodeOptions(options, storage, client, commitNotifier, raftNode.elections);
+    nodeOptions = new RaftNodeOptions(options, storage, client, commitNotifier, raftNode);
     nodeOptions.setFsm(stateMachine);
     server = new TransportServer(options.nodeId(), options.bindAddress(), tls, addressBook);
   }
@@ -163,9 +165,17 @@ public final class Replica implements ReplicatedLog {
     }
     server.start(new RaftRequestHandler(raftNode, gate, storage, lifecycle));
     gateThread.start();
-    var _ =
-        maintenance.scheduleWithFixedDelay(
-            this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    // Each has a thread, since the later two wait for locks that the library holds during disk I/O.
+    scheduleMaintenance(() -> {
+      client.expireCalls();
+      reads.expireReads();
+    });
+    scheduleMaintenance(this::checkProgress);
+    scheduleMaintenance(() -> {
+      if (!lifecycle.isStopped()) {
+        StalledReplicators.resumeReplicators(raftNode.node);
+      }
+    });
     lifecycle.setFatalErrorHandler(cause -> {
       LOG.error("the Raft replica of nodeId={} stops", options.nodeId(), cause);
       stopNode();
@@ -181,19 +191,26 @@ public final class Replica implements ReplicatedLog {
     }
   }
 
-  private void runMaintenance() {
-    try {
-      client.expireCalls();
-      reads.expireReads();
-      if (!lifecycle.isStopped()) {
-        startSnapshotIfDue();
-        backlog.checkBacklog();
-        raftNode.recordProgress(lag);
-        nodeOptions.electionTimeout.recordTerm(storage.term.getTerm(), System.nanoTime());
-        StalledReplicators.resumeReplicators(raftNode.node);
-      }
-    } catch (RuntimeException | Error e) {
-      lifecycle.reportFatalError(e);
+  private void scheduleMaintenance(Runnable task) {
+    Runnable reportingTask =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            lifecycle.reportFatalError(e);
+          }
+        };
+    var _ =
+        maintenance.scheduleWithFixedDelay(
+            reportingTask, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void checkProgress() {
+    if (!lifecycle.isStopped()) {
+      startSnapshotIfDue();
+      backlog.checkBacklog();
+      raftNode.recordProgress(lag);
+      nodeOptions.electionTimeout.recordTerm(storage.term.getTerm(), System.nanoTime());
     }
   }
 
@@ -271,6 +288,11 @@ public final class Replica implements ReplicatedLog {
   @Override
   public Optional<Duration> findClockSkew() {
     return gate.findClockSkew(storage.getMembership().voterIds());
+  }
+
+  @Override
+  public Optional<Instant> findLatestTime() {
+    return findMajorityTime().or(() -> gate.findLatestTime(storage.getMembership().voterIds()));
   }
 
   @Override

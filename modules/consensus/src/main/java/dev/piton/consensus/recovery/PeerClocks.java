@@ -2,11 +2,14 @@ package dev.piton.consensus.recovery;
 
 import dev.piton.consensus.LogStatus;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * The peers' wall clocks, from their responses to probes. Each sample advances with the monotonic
@@ -53,6 +56,21 @@ final class PeerClocks {
                 > voterIds.size() / 2)
         .findFirst()
         .map(skew -> Duration.ofMillis(isTolerated(skew) ? 0 : skew));
+  }
+
+  /** Returns the latest clock, if those of a majority are known. A sample of any age will do. */
+  Optional<Instant> findLatestTime(List<String> voterIds, long nowMillis, long nowNanos) {
+    List<Instant> times =
+        voterIds.stream()
+            .flatMap(id ->
+                Stream.ofNullable(
+                    id.equals(nodeId) ? new Sample(nowMillis, nowNanos) : samples.get(id)))
+            .map(sample ->
+                Instant.ofEpochMilli(sample.timeMillis()).plusNanos(nowNanos - sample.localNanos()))
+            .toList();
+    return times.size() > voterIds.size() / 2
+        ? Optional.of(Collections.max(times))
+        : Optional.empty();
   }
 
   private static boolean isTolerated(long skewMillis) {

@@ -4,6 +4,7 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.consensus.storage.RecordCodec;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
 
@@ -47,9 +48,16 @@ public record PeerState(
     });
   }
 
-  /** The fields after {@code timeMillis} are optional, so that stores can upgrade one at a time. */
   static PeerState decode(byte[] bytes) throws IOException {
-    var input = RecordCodec.openInput(bytes);
+    return readFrom(RecordCodec.openInput(bytes));
+  }
+
+  /**
+   * The fields after {@code timeMillis} are optional, so that stores can upgrade one at a time.
+   * {@link LossDeclarations} follow in a response, so a release after 0.3.0 must add its fields
+   * behind those.
+   */
+  static PeerState readFrom(DataInputStream input) throws IOException {
     long term = input.readLong();
     var lastPosition = new LogPosition(input.readLong(), input.readLong());
     long appliedIndex = input.readLong();

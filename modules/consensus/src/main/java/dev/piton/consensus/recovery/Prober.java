@@ -19,12 +19,16 @@ final class Prober {
   private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  private final String nodeId;
+  private final LossDeclarations declarations;
   private final TransportClient client;
   private final PeerClocks clocks;
   private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> releases = new ConcurrentHashMap<>();
 
-  Prober(TransportClient client, PeerClocks clocks) {
+  Prober(String nodeId, TransportClient client, PeerClocks clocks, LossDeclarations declarations) {
+    this.nodeId = nodeId;
+    this.declarations = declarations;
     this.clocks = clocks;
     this.client = client;
   }
@@ -34,7 +38,11 @@ final class Prober {
    */
   CompletableFuture<PeerState> probePeer(String peerId, Set<String> responderIds) {
     byte[] request =
-        RecordCodec.encode(output -> RecordCodec.writeList(output, responderIds, output::writeUTF));
+        RecordCodec.encode(output -> {
+          RecordCodec.writeList(output, responderIds, output::writeUTF);
+          output.writeUTF(nodeId);
+          declarations.writeTo(output);
+        });
     long startNanos = System.nanoTime();
     return client
         .callPeer(peerId, MessageType.PROBE, request, TIMEOUT)
@@ -46,7 +54,7 @@ final class Prober {
           }
         })
         .thenApply(response -> {
-          PeerState state = decodeResponse(response);
+          PeerState state = receiveResponse(peerId, response);
           clocks.recordSample(peerId, state.timeMillis(), startNanos, System.nanoTime());
           releases.put(peerId, state.release());
           return state;
@@ -58,14 +66,31 @@ final class Prober {
     return releases.getOrDefault(peerId, 0);
   }
 
-  static Set<String> decodeRequest(byte[] request) throws IOException {
+  /**
+   * Returns the request's {@code responderIds}. Those of releases before 0.3.0 have nothing else.
+   */
+  Set<String> receiveRequest(byte[] request) throws IOException {
     var input = RecordCodec.openInput(request);
-    return Set.copyOf(RecordCodec.readList(input, input::readUTF));
+    Set<String> responderIds = Set.copyOf(RecordCodec.readList(input, input::readUTF));
+    if (input.available() > 0) {
+      declarations.recordContact(input.readUTF(), input);
+    }
+    return responderIds;
   }
 
-  private static PeerState decodeResponse(byte[] response) {
+  byte[] encodeResponse(PeerState state) {
+    return RecordCodec.encode(output -> {
+      output.write(state.encode());
+      declarations.writeTo(output);
+    });
+  }
+
+  private PeerState receiveResponse(String peerId, byte[] response) {
     try {
-      return PeerState.decode(response);
+      var input = RecordCodec.openInput(response);
+      PeerState state = PeerState.readFrom(input);
+      declarations.recordContact(peerId, input);
+      return state;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

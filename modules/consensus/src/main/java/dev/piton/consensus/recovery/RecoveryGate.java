@@ -7,6 +7,7 @@ import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.transport.TransportClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ public final class RecoveryGate {
   private final List<String> initialVoterIds;
   private final GatedReplica replica;
   private final PeerClocks clocks;
+  private final LossDeclarations declarations;
   private final Prober prober;
   private final VoteFence fence = new VoteFence();
   private final Set<String> knownPeerIds = new TreeSet<>();
@@ -61,12 +63,15 @@ public final class RecoveryGate {
   private volatile boolean open;
   private volatile List<String> awaitedPeerIds = List.of();
 
-  public RecoveryGate(ReplicatedLogOptions options, GatedReplica replica, TransportClient client) {
+  public RecoveryGate(ReplicatedLogOptions options, GatedReplica replica, TransportClient client)
+      throws IOException {
     this.options = options;
     this.initialVoterIds = options.voters().stream().map(Voter::nodeId).toList();
     this.replica = replica;
     this.clocks = new PeerClocks(options.nodeId());
-    this.prober = new Prober(client, clocks);
+    this.declarations =
+        new LossDeclarations(options.dataDirectory().resolve("lost-stores"), options.lostPeerIds());
+    this.prober = new Prober(options.nodeId(), client, clocks, declarations);
   }
 
   /** Returns whether the replica may process Raft messages: the probing phase is over. */
@@ -95,11 +100,11 @@ public final class RecoveryGate {
 
   /** Responds to a peer's probe. The caller serializes it with the processing of votes. */
   public byte[] handleProbe(byte[] request) throws IOException {
-    Set<String> responderIds = Prober.decodeRequest(request);
+    Set<String> responderIds = prober.receiveRequest(request);
     if (!responderIds.isEmpty()) {
       fence.fenceAllExcept(responderIds);
     }
-    return replica.readState(open).encode();
+    return prober.encodeResponse(replica.readState(open));
   }
 
   /** Returns the state of {@code peerId}, without any effect on it. */
@@ -112,6 +117,10 @@ public final class RecoveryGate {
     return clocks.findSkew(voterIds, System.currentTimeMillis(), System.nanoTime());
   }
 
+  public Optional<Instant> findLatestTime(List<String> voterIds) {
+    return clocks.findLatestTime(voterIds, System.currentTimeMillis(), System.nanoTime());
+  }
+
   /** Returns the release that {@code nodeId} last reported, or 0 if it has not responded. */
   public int getRelease(String nodeId) {
     return nodeId.equals(options.nodeId())
@@ -121,8 +130,8 @@ public final class RecoveryGate {
 
   /** Opens the gate, then maintains the vote fence until {@link #stop}. */
   public void run() throws IOException, InterruptedException {
-    if (!options.lostPeerIds().isEmpty()) {
-      LOG.warn("the recovery gate does not wait for lostPeerIds={}", options.lostPeerIds());
+    if (!declarations.getLostPeerIds().isEmpty()) {
+      LOG.warn("the recovery gate does not wait for lostPeerIds={}", declarations.getLostPeerIds());
     }
     long intervalCount = 0;
     do {
@@ -223,7 +232,7 @@ public final class RecoveryGate {
   private ProbeRound createRound(Map<String, PeerState> peerStates) {
     Map<String, PeerState> states = new HashMap<>(peerStates);
     states.put(options.nodeId(), replica.readState(false));
-    return new ProbeRound(states, initialVoterIds, options.lostPeerIds());
+    return new ProbeRound(states, initialVoterIds, declarations.getLostPeerIds());
   }
 
   private boolean checkSufficient(ProbeRound round) {

@@ -16,11 +16,15 @@ import java.util.function.Consumer;
  *
  * <p>A record is a header and a payload. The header holds the payload's size (4 bytes), the index
  * (8), the first index of the same write (8), the payload's CRC-32C (4) and its own CRC-32C (4).
+ * Since format version 2, that last field is masked by the directory's salt and the record's
+ * location, so that no payload can contain a valid header.
  *
  * <p>One thread writes; any may read, without waiting for a sync. It uses {@link RandomAccessFile}
  * because an interrupt would close a channel for every thread.
  */
 final class LogSegment implements AutoCloseable {
+  static final long NO_SALT = 0;
+
   private static final int INDEX_OFFSET = 4;
   private static final int WRITE_INDEX_OFFSET = 12;
   private static final int PAYLOAD_CHECKSUM_OFFSET = 20;
@@ -37,7 +41,11 @@ final class LogSegment implements AutoCloseable {
 
   private int recordCount;
 
-  LogSegment(Path file) throws IOException {
+  /** {@link #NO_SALT} for the records of format version 1. Set before there is a reader. */
+  private long salt;
+
+  LogSegment(Path file, long salt) throws IOException {
+    this.salt = salt;
     this.file = file;
     firstIndex = IndexedFiles.parseIndex(file);
     writer = new RandomAccessFile(file.toFile(), "rw");
@@ -50,9 +58,12 @@ final class LogSegment implements AutoCloseable {
    */
   void recoverRecords(boolean lastSegment, Consumer<byte[]> payloadConsumer) throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    if (hasHeaderChecksum(bytes, 0, 0)) {
+      salt = NO_SALT;
+    }
     int offset = 0;
     int lastWriteOffset = 0;
-    while (isValidRecord(bytes, offset, getLastIndex() + 1)) {
+    while (isValidRecord(bytes, offset, offset, getLastIndex() + 1)) {
       if (bytes.getLong(offset + WRITE_INDEX_OFFSET) == getLastIndex() + 1) {
         lastWriteOffset = offset;
       }
@@ -75,23 +86,50 @@ final class LogSegment implements AutoCloseable {
 
   private boolean hasLaterWrite(ByteBuffer bytes, int damagedOffset) {
     long damagedIndex = getLastIndex() + 1;
-    for (int offset = damagedOffset; offset + HEADER_BYTES <= bytes.limit(); offset++) {
+    int offset = damagedOffset;
+    // An intact header gives the end of its payload, which may look like records.
+    for (long index = damagedIndex;
+        isValidHeader(bytes, offset, offset)
+            && bytes.getLong(offset + INDEX_OFFSET) == index
+            && bytes.getLong(offset + WRITE_INDEX_OFFSET) <= damagedIndex;
+        index++) {
+      offset += HEADER_BYTES + bytes.getInt(offset);
+    }
+    for (; offset + HEADER_BYTES <= bytes.limit(); offset++) {
       long distance = bytes.getLong(offset + WRITE_INDEX_OFFSET) - damagedIndex;
-      if (distance > 0 && distance < bytes.limit() && isValidHeader(bytes, offset)) {
+      if (distance > 0 && distance < bytes.limit() && isValidHeader(bytes, offset, offset)) {
         return true;
       }
     }
     return false;
   }
 
-  private static boolean isValidHeader(ByteBuffer bytes, int offset) {
-    return bytes.limit() - offset >= HEADER_BYTES
-        && bytes.getInt(offset + HEADER_CHECKSUM_OFFSET)
-            == RecordCodec.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET);
+  boolean hasSalt(long expectedSalt) {
+    return salt == expectedSalt;
   }
 
-  private static boolean isValidRecord(ByteBuffer bytes, int offset, long expectedIndex) {
-    if (!isValidHeader(bytes, offset) || bytes.getLong(offset + INDEX_OFFSET) != expectedIndex) {
+  /** A salted mask is never 0, so the first header tells the two versions apart. */
+  private int computeMask(int fileOffset) {
+    if (salt == NO_SALT) {
+      return 0;
+    }
+    long mixed = (salt ^ Long.rotateLeft(firstIndex, 32) ^ fileOffset) * 0x9e3779b97f4a7c15L;
+    return (int) (mixed >>> 32) | 1;
+  }
+
+  private boolean isValidHeader(ByteBuffer bytes, int offset, int fileOffset) {
+    return hasHeaderChecksum(bytes, offset, computeMask(fileOffset));
+  }
+
+  private static boolean hasHeaderChecksum(ByteBuffer bytes, int offset, int mask) {
+    return bytes.limit() - offset >= HEADER_BYTES
+        && bytes.getInt(offset + HEADER_CHECKSUM_OFFSET)
+            == (RecordCodec.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET) ^ mask);
+  }
+
+  private boolean isValidRecord(ByteBuffer bytes, int offset, int fileOffset, long expectedIndex) {
+    if (!isValidHeader(bytes, offset, fileOffset)
+        || bytes.getLong(offset + INDEX_OFFSET) != expectedIndex) {
       return false;
     }
     int sizeBytes = bytes.getInt(offset);
@@ -106,14 +144,17 @@ final class LogSegment implements AutoCloseable {
     ByteBuffer bytes =
         ByteBuffer.allocate(payloads.stream().mapToInt(p -> HEADER_BYTES + p.length).sum());
     long index = writeIndex;
+    int startOffset = getSizeBytes();
     for (byte[] payload : payloads) {
       int offset = bytes.position();
       bytes.putInt(payload.length).putLong(index++).putLong(writeIndex);
       bytes.putInt(RecordCodec.computeChecksum(ByteBuffer.wrap(payload), 0, payload.length));
-      bytes.putInt(RecordCodec.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET));
+      bytes.putInt(
+          RecordCodec.computeChecksum(bytes, offset, HEADER_CHECKSUM_OFFSET)
+              ^ computeMask(startOffset + offset));
       bytes.put(payload);
     }
-    writer.seek(getSizeBytes());
+    writer.seek(startOffset);
     writer.write(bytes.array());
     writer.getFD().sync();
     payloads.forEach(payload -> addRecord(HEADER_BYTES + payload.length));
@@ -129,16 +170,18 @@ final class LogSegment implements AutoCloseable {
 
   byte[] readPayload(long index) throws IOException {
     byte[] bytes;
+    int fileOffset;
     synchronized (this) {
       int position = Math.toIntExact(index - firstIndex);
       bytes = new byte[offsets[position + 1] - offsets[position]];
       if (reader.length() < offsets[position + 1]) {
         throw createCorruptionError(index);
       }
-      reader.seek(offsets[position]);
+      fileOffset = offsets[position];
+      reader.seek(fileOffset);
       reader.readFully(bytes);
     }
-    if (!isValidRecord(ByteBuffer.wrap(bytes), 0, index)) {
+    if (!isValidRecord(ByteBuffer.wrap(bytes), 0, fileOffset, index)) {
       throw createCorruptionError(index);
     }
     return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);

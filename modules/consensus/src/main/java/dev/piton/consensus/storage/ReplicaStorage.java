@@ -9,12 +9,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** A replica's data directory: its identity, term, log and snapshots. Thread-safe. */
 public final class ReplicaStorage implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final long MAX_SEGMENT_BYTES = 32 << 20;
 
   public final TermStorage term;
@@ -34,11 +35,17 @@ public final class ReplicaStorage implements AutoCloseable {
     FileOperations.createDirectory(directory);
     lockFile = lockDirectory(directory);
     try {
-      checkIdentity(directory, options.nodeId());
+      long salt = checkIdentity(directory, options.nodeId());
       term = new TermStorage(directory.resolve("term"), failureHandler);
       snapshots = new SnapshotStore(directory.resolve("snapshots"));
       long segmentBytes = Math.clamp(options.snapshotThresholdBytes() / 4, 1, MAX_SEGMENT_BYTES);
-      log = new SegmentedLog(directory.resolve("log"), segmentBytes, decoder, failureHandler);
+      Path logDirectory = directory.resolve("log");
+      if (salt == LogSegment.NO_SALT) {
+        // Version 1 decides what its last write left, before any record has a salt.
+        new SegmentedLog(logDirectory, segmentBytes, salt, decoder, failureHandler).close();
+        salt = writeIdentity(directory, options.nodeId());
+      }
+      log = new SegmentedLog(logDirectory, segmentBytes, salt, decoder, failureHandler);
     } catch (IOException e) {
       lockFile.close();
       throw e;
@@ -61,22 +68,31 @@ public final class ReplicaStorage implements AutoCloseable {
     return channel;
   }
 
-  private static void checkIdentity(Path directory, String nodeId) throws IOException {
+  /** Returns the new salt of the log's records. */
+  private static long writeIdentity(Path directory, String nodeId) throws IOException {
+    long salt = new SecureRandom().nextLong() | 1;
+    ChecksummedFile.write(
+        directory.resolve("identity"),
+        RecordCodec.encode(output -> {
+          output.writeInt(FORMAT_VERSION);
+          output.writeUTF(nodeId);
+          output.writeLong(salt);
+        }));
+    return salt;
+  }
+
+  /** Returns the salt of the log's records. */
+  private static long checkIdentity(Path directory, String nodeId) throws IOException {
     Path file = directory.resolve("identity");
     if (!Files.exists(file) && !Files.exists(directory.resolve("log"))) {
       TermStorage.createFile(directory.resolve("term"));
-      ChecksummedFile.write(
-          file,
-          RecordCodec.encode(output -> {
-            output.writeInt(FORMAT_VERSION);
-            output.writeUTF(nodeId);
-          }));
+      writeIdentity(directory, nodeId);
     }
     var input = RecordCodec.openInput(ChecksummedFile.read(file));
     int version = input.readInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
-          "dataDirectory=%s has formatVersion=%d; this release reads %d"
+          "dataDirectory=%s has formatVersion=%d; this release reads 1 to %d"
               .formatted(directory, version, FORMAT_VERSION));
     }
     String ownerId = input.readUTF();
@@ -84,6 +100,7 @@ public final class ReplicaStorage implements AutoCloseable {
       throw new IOException(
           "dataDirectory=%s belongs to nodeId=%s, not %s".formatted(directory, ownerId, nodeId));
     }
+    return version == 1 ? LogSegment.NO_SALT : input.readLong();
   }
 
   /** Starts an empty log from the existing state of {@code machine}. */

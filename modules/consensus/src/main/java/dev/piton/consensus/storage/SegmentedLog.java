@@ -29,6 +29,7 @@ public final class SegmentedLog implements AutoCloseable {
 
   private final Path directory;
   private final long segmentBytes;
+  private final long salt;
   private final StoredEntry.Decoder decoder;
   private final Consumer<Throwable> failureHandler;
   private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
@@ -43,11 +44,13 @@ public final class SegmentedLog implements AutoCloseable {
   SegmentedLog(
       Path directory,
       long segmentBytes,
+      long salt,
       StoredEntry.Decoder decoder,
       Consumer<Throwable> failureHandler)
       throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
+    this.salt = salt;
     this.decoder = decoder;
     this.failureHandler = failureHandler;
     FileOperations.createDirectory(directory);
@@ -63,7 +66,7 @@ public final class SegmentedLog implements AutoCloseable {
     List<Path> files = IndexedFiles.listIndexedFiles(directory);
     for (Path file : files) {
       long expectedIndex = getLastLogIndex() + 1;
-      var segment = new LogSegment(file);
+      var segment = new LogSegment(file, salt);
       segments.put(segment.firstIndex, segment);
       if (!file.equals(files.getFirst()) && segment.firstIndex != expectedIndex) {
         throw new CorruptLogException("file=" + file + " does not start at index=" + expectedIndex);
@@ -161,11 +164,11 @@ public final class SegmentedLog implements AutoCloseable {
       if (last.getLastIndex() + 1 != nextIndex) {
         throw new IOException("index=" + nextIndex + " does not follow " + last.getLastIndex());
       }
-      if (last.getSizeBytes() < segmentBytes) {
+      if (last.getSizeBytes() < segmentBytes && last.hasSalt(salt)) {
         return last;
       }
     }
-    var segment = new LogSegment(directory.resolve(IndexedFiles.formatIndex(nextIndex)));
+    var segment = new LogSegment(directory.resolve(IndexedFiles.formatIndex(nextIndex)), salt);
     segments.put(nextIndex, segment);
     FileOperations.syncPath(directory);
     return segment;

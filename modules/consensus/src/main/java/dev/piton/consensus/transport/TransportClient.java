@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Calls peers by node id, connecting on demand. Thread-safe, and never blocks.
@@ -14,18 +16,27 @@ import java.util.concurrent.CompletableFuture;
  * <p>The transport uses platform threads, so that busy virtual threads cannot delay heartbeats.
  */
 public final class TransportClient implements AutoCloseable {
+  private static final Set<MessageType> LEADERSHIP_TYPES =
+      Set.of(MessageType.HEARTBEAT, MessageType.APPEND_ENTRIES, MessageType.REQUEST_VOTE);
+
   private record Route(String peerId, MessageType.TrafficClass trafficClass) {}
 
   private final String nodeId;
   private final MutualTls tls;
   private final AddressBook addressBook;
   private final Map<Route, ClientConnection> connections = new HashMap<>();
+  private volatile BooleanSupplier isLeadershipSuspended = () -> false;
   private boolean closed;
 
   public TransportClient(String nodeId, MutualTls tls, AddressBook addressBook) {
     this.nodeId = nodeId;
     this.tls = tls;
     this.addressBook = addressBook;
+  }
+
+  /** While {@code condition} holds, no request is sent that keeps or wins leadership. */
+  public void suspendLeadershipWhile(BooleanSupplier condition) {
+    isLeadershipSuspended = condition;
   }
 
   /**
@@ -39,6 +50,9 @@ public final class TransportClient implements AutoCloseable {
       Duration timeout,
       CompletableFuture<byte[]> response)
       throws IOException {
+    if (LEADERSHIP_TYPES.contains(type) && isLeadershipSuspended.getAsBoolean()) {
+      throw new IOException("nodeId=" + nodeId + " has suspended its leadership");
+    }
     getConnection(new Route(peerId, type.trafficClass)).startCall(type, body, timeout, response);
   }
 

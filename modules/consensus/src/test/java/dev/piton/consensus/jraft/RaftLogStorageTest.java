@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.jraft.workaround.CompactionBarrier;
 import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.io.FileOperations;
 import java.io.IOException;
@@ -51,7 +52,7 @@ class RaftLogStorageTest {
     List<Throwable> failures = new ArrayList<>();
     var expectedTerms = new TreeMap<Long, Long>();
     try (var storage = new ReplicaStorage(options, RaftEntry::decode, failures::add)) {
-      var log = new RaftLogStorage(storage.log);
+      var log = new RaftLogStorage(storage.log, new ReadStalls(), new CompactionBarrier());
       for (long term = 1; term <= 12; term++) {
         int truncatedCount = 4 * random.nextInt(5);
         List<LogEntry> entries = new ArrayList<>();

@@ -3,9 +3,11 @@ package dev.piton.consensus.jraft;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.consensus.storage.ReplicaStorage;
+import dev.piton.consensus.storage.SegmentedLog;
 import dev.piton.consensus.storage.StoredEntry;
 import java.io.IOException;
 import java.util.List;
@@ -31,6 +33,10 @@ public final class TestLogs {
         storage.log.appendEntry(createConfiguration(storage.log.getLastLogIndex() + 1, membership));
       }
     }
+  }
+
+  public static SegmentedLog getLog(ReplicatedLog replica) {
+    return ((Replica) replica).storage.log;
   }
 
   private static void rethrowFailure(Throwable cause) {

@@ -3,6 +3,7 @@ package dev.piton.consensus.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +14,18 @@ class PeerClocksTest {
   private static final Duration SKEW = Duration.ofDays(40);
 
   private final PeerClocks clocks = new PeerClocks("b");
+
+  @Test
+  void latestTimeNeedsAMajorityOfClocksButNoAgreement() {
+    PeerClocks sampled = new PeerClocks("a");
+    List<String> voterIds = List.of("a", "b", "c");
+    assertThat(sampled.findLatestTime(voterIds, 1000, 0)).isEmpty();
+
+    sampled.recordSample("b", 900_000, 0, 0);
+
+    assertThat(sampled.findLatestTime(voterIds, 1000, 60_000_000_000L))
+        .contains(Instant.ofEpochMilli(960_000));
+  }
 
   @Test
   void localStepInEitherDirectionIsDetectedWithoutAnotherProbe() {

@@ -21,12 +21,18 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SegmentedLogTest {
   private final List<Throwable> failures = new ArrayList<>();
 
   private SegmentedLog openLog(Path directory, long segmentBytes) throws IOException {
-    return new SegmentedLog(directory, segmentBytes, TestEntry::decode, failures::add);
+    return openLog(directory, segmentBytes, 12345);
+  }
+
+  private SegmentedLog openLog(Path directory, long segmentBytes, long salt) throws IOException {
+    return new SegmentedLog(directory, segmentBytes, salt, TestEntry::decode, failures::add);
   }
 
   private static StoredEntry createEntry(long term, long index) {
@@ -61,7 +67,8 @@ class SegmentedLogTest {
     Path directory = Files.createTempDirectory("segmented-log");
     var expected = new TreeMap<Long, StoredEntry>();
     long firstIndex = 1;
-    SegmentedLog log = openLog(directory, 300);
+    // The first restart is an upgrade.
+    SegmentedLog log = openLog(directory, 300, LogSegment.NO_SALT);
     for (long term = 1; term <= 40; term++) {
       long nextIndex = firstIndex + expected.size();
       switch (random.nextInt(7)) {
@@ -126,6 +133,33 @@ class SegmentedLogTest {
           assertThat(log.appendEntry(createEntry(2, log.getLastLogIndex() + 1))).isTrue();
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "12345, false", "12345, true"})
+  void dropsATornWriteWhosePayloadIsAnotherLog(
+      long salt, boolean isHeaderLost, @TempDir Path directory) throws IOException {
+    Path file = directory.resolve(IndexedFiles.formatIndex(1));
+    try (SegmentedLog log = openLog(directory, 1 << 20, salt)) {
+      for (long index = 1; index <= 9; index++) {
+        log.appendEntry(createEntry(1, index));
+      }
+    }
+    byte[] otherLog = Files.readAllBytes(file);
+    Files.delete(file);
+    int tornOffset;
+    try (LogSegment segment = new LogSegment(file, salt)) {
+      segment.appendRecords(List.of(createEntry(1, 1).encode()));
+      tornOffset = segment.getSizeBytes();
+      segment.appendRecords(List.of(otherLog));
+    }
+    byte[] torn = Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1);
+    Arrays.fill(torn, tornOffset, tornOffset + (isHeaderLost ? 28 : 0), (byte) 0);
+    Files.write(file, torn);
+
+    try (SegmentedLog log = openLog(directory, 1 << 20, salt)) {
+      assertThat(log.getLastLogIndex()).isEqualTo(1);
     }
   }
 

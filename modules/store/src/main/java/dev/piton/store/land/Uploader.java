@@ -183,8 +183,7 @@ public final class Uploader {
       proposals.add(
           logClient
               .proposeEntry(
-                  new StoreCommand.Upload(logClient.readTime().toInstant().toEpochMilli(), objects),
-                  null)
+                  new StoreCommand.Upload(logClient.readUploadTime().toEpochMilli(), objects), null)
               .whenComplete((_, _) -> window.release(entryBytes)));
       objects = new ArrayList<>();
       sizeBytes = 0;

@@ -69,6 +69,18 @@ public final class LogClient {
     return findMajorityTime().orElseGet(Instant::now).atOffset(ZoneOffset.UTC);
   }
 
+  /** Returns the time for an upload. One that is too early would get it collected too soon. */
+  public Instant readUploadTime() {
+    Deadline deadline = Deadline.after(LEADER_TIMEOUT);
+    Optional<Instant> time = log.findLatestTime();
+    while (time.isEmpty() && !deadline.isExpired()) {
+      Deadline.after(RETRY_INTERVAL).sleepUntilExpired();
+      time = log.findLatestTime();
+    }
+    return time.orElseThrow(
+        () -> PitonException.unavailable("no majority of the stores has reported its clock"));
+  }
+
   /** Stops the node, whose write path cannot continue. */
   public void reportFatalError(Throwable cause) {
     machine.onFatalError(cause);
