@@ -961,6 +961,7 @@ components:
         sequence: {type: integer, description: The newest changeset that the node knows.}
         upstream_requests: {type: integer}
         upstream_objects: {type: integer}
+        configured_stores: {type: [array, 'null'], items: {type: string}, description: The names in a store's raft.stores.}
         raft:
           type: [object, 'null']
           description: A store's view of the replicated log.
