@@ -144,7 +144,7 @@ final class LogQueries {
         boolean isRename = sourceChange != null && sourceChange.isDeletion();
         steps.add(
             isRename
-                ? new Step(step.header, path, Selection.of(List.of(path, source.path())))
+                ? new Step(step.header, path, Selection.ofExactPaths(List.of(path, source.path())))
                 : step);
         return new Batch(
             steps,

@@ -66,6 +66,17 @@ class LogOptionsTest {
   }
 
   @Test
+  void followedRenameIntoItsOwnNameListsNoOtherFile() {
+    repository.landFiles(writeText("tool", "1"));
+    repository.landFiles(
+        deleteFile("tool"), copyFile("tool", "tool/main", "1"), writeText("tool/util", "2"));
+
+    assertThat(readLog(Revision.main(), toPaths("tool/main"), FOLLOW, 9))
+        .map(LogOptionsTest::formatEntry)
+        .containsExactly("2: renamed tool>tool/main", "1: added tool");
+  }
+
+  @Test
   void followNeedsOneFileAndItsOwnCursor() {
     repository.landFiles(writeText("a", "1"));
     repository.landFiles(writeText("a", "2"));

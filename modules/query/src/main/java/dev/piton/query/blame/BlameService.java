@@ -1,6 +1,7 @@
 package dev.piton.query.blame;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -18,10 +19,13 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.query.blame.BlameRecords.State;
 import dev.piton.query.blame.FileHistory.Write;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +37,11 @@ public final class BlameService {
   private static final int CACHE_BYTES = 16 << 20;
   private static final int ENTRY_BYTES = 256;
 
-  private record DraftFile(ChangesetId draft, RepositoryPath path) {}
+  /** The versions between two checkpoints of a walk. */
+  private static final int SEGMENT_VERSION_COUNT = 512;
+
+  private static final int MAX_INTERRUPTED_WALK_COUNT = 256;
+  private static final Duration CHECKPOINT_LIFETIME = Duration.ofHours(1);
 
   private final Repository repository;
   private final FileHistory history;
@@ -45,10 +53,13 @@ public final class BlameService {
           .<Long, Blame.Origin>weigher((sequence, origin) -> ENTRY_BYTES + origin.author().length())
           .executor(Runnable::run)
           .build();
-  private final Cache<DraftFile, Blame> draftBlames =
+  private final DraftBlames draftBlames = new DraftBlames(CACHE_BYTES);
+
+  /** By path and sequence, the versions at which a walk that ran out of time can continue. */
+  private final Cache<RepositoryPath, NavigableMap<Long, Write>> checkpoints =
       Caffeine.newBuilder()
-          .maximumWeight(CACHE_BYTES / ENTRY_BYTES)
-          .<DraftFile, Blame>weigher((file, blame) -> 1 + blame.ranges().size())
+          .expireAfterWrite(CHECKPOINT_LIFETIME)
+          .maximumSize(MAX_INTERRUPTED_WALK_COUNT)
           .executor(Runnable::run)
           .build();
 
@@ -139,10 +150,39 @@ public final class BlameService {
 
   /** Walks back to a stored version or the file's creation, then derives forward. */
   private State deriveState(Write target) {
+    NavigableMap<Long, Write> versions =
+        requireNonNullElseGet(checkpoints.asMap().remove(target.path()), TreeMap::new);
+    versions.put(target.getVersion().sequence(), target);
+    try {
+      while (true) {
+        Write oldest = versions.firstEntry().getValue();
+        State state = deriveSegment(oldest, versions);
+        if (state != null) {
+          versions.pollFirstEntry();
+          if (oldest.equals(target)) {
+            return state;
+          }
+        }
+      }
+    } catch (PitonException e) {
+      if (e.getCode().isTransient() && versions.size() > 1) {
+        checkpoints.put(target.path(), versions);
+      }
+      throw e;
+    }
+  }
+
+  /** Returns null after adding an earlier version to {@code versions}, if the walk is too long. */
+  private @Nullable State deriveSegment(Write target, NavigableMap<Long, Write> versions) {
     Deque<Write> pending = new ArrayDeque<>();
     Write previous = target;
     State state = null;
     while (previous != null && state == null) {
+      if (pending.size() == SEGMENT_VERSION_COUNT) {
+        versions.put(previous.getVersion().sequence(), previous);
+        return null;
+      }
+      RequestContext.getCurrent().checkDeadline();
       pending.push(previous);
       previous = history.findPredecessor(previous);
       state = previous == null ? null : records.readState(previous.getVersion());
@@ -174,9 +214,7 @@ public final class BlameService {
     Blame blame = null;
     while (previous != null) {
       blame =
-          previous.sequence() != null
-              ? readLandedBlame(previous)
-              : draftBlames.getIfPresent(new DraftFile(previous.changeset(), previous.path()));
+          previous.sequence() != null ? readLandedBlame(previous) : draftBlames.findBlame(previous);
       if (blame != null || previous.sequence() != null) {
         break;
       }
@@ -209,8 +247,7 @@ public final class BlameService {
                       return BlameDerivation.deriveBlame(
                           previousBlame, oldContent, content, readOrigin(write.changeset()));
                     }));
-    blame.ifPresent(
-        value -> draftBlames.put(new DraftFile(write.changeset(), write.path()), value));
+    blame.ifPresent(value -> draftBlames.addBlame(write, value));
     return blame.orElse(null);
   }
 

@@ -1,6 +1,5 @@
 package dev.piton.query.grep;
 
-import com.google.re2j.Pattern;
 import dev.piton.query.grep.Expression.Repetition;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,28 +34,8 @@ final class Automaton {
 
   private record Split(int first, int second) implements Instruction {}
 
-  /** Asks RE2/J, once for all the instructions that test one character against one class. */
-  private static final class ClassTester implements IntPredicate {
-    private final Pattern pattern;
-    private int lastCodePoint = END_OF_LINE;
-    private boolean lastResult;
-
-    ClassTester(String source) {
-      pattern = Pattern.compile(source);
-    }
-
-    @Override
-    public boolean test(int codePoint) {
-      if (codePoint != lastCodePoint) {
-        lastCodePoint = codePoint;
-        lastResult = pattern.matches(Character.toString(codePoint));
-      }
-      return lastResult;
-    }
-  }
-
   private final List<@Nullable Instruction> instructions = new ArrayList<>();
-  private final Map<String, ClassTester> classes = new HashMap<>();
+  private final Map<Expression.CharacterClass, ClassTester> classes = new HashMap<>();
   private final int startIndex;
   private final int[] stack;
 
@@ -74,7 +53,7 @@ final class Automaton {
     return switch (expression) {
       case Expression.Literal(int codePoint) ->
           addInstruction(new Consume(actual -> actual == codePoint, next));
-      case Expression.CharacterClass(String source) ->
+      case Expression.CharacterClass source ->
           addInstruction(new Consume(classes.computeIfAbsent(source, ClassTester::new), next));
       case Expression.Assertion assertion -> addInstruction(new Check(assertion, next));
       case Expression.Sequence(List<Expression> items) -> {

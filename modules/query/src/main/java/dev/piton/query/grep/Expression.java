@@ -14,8 +14,12 @@ sealed interface Expression {
   /** Matches exactly {@code codePoint}. */
   record Literal(int codePoint) implements Expression {}
 
-  /** Matches one character; {@code source} is a whole RE2 pattern, with its flags. */
-  record CharacterClass(String source) implements Expression {}
+  /** Matches one character that is in any of {@code items}, or if {@code isNegated} in none. */
+  record CharacterClass(List<ClassItem> items, boolean isNegated, boolean foldsCase)
+      implements Expression {}
+
+  /** {@code source} is an RE2 pattern for one character. Case is folded before it is negated. */
+  record ClassItem(String source, boolean isNegated) {}
 
   /** Matches the empty string at some positions. */
   enum Assertion implements Expression {

@@ -262,18 +262,18 @@ public final class GrepScan {
       return false;
     }
     String text = readLinePrefix(window);
-    boolean isTruncated = text.length() > MAX_TEXT_LENGTH;
+    boolean isTruncated = text.codePointCount(0, text.length()) > MAX_TEXT_LENGTH;
     if (isTruncated) {
-      text = text.substring(0, text.offsetByCodePoints(MAX_TEXT_LENGTH + 1, -1));
+      text = text.substring(0, text.offsetByCodePoints(0, MAX_TEXT_LENGTH));
     }
     matches.add(new GrepPage.Match(window.path, line, text, isTruncated));
     textLength += text.length();
     return true;
   }
 
-  /** Returns the current line, or more than {@link #MAX_TEXT_LENGTH} chars of it. */
+  /** Returns the current line, or more than {@link #MAX_TEXT_LENGTH} characters of it. */
   private String readLinePrefix(Window window) {
-    int maxBytes = MAX_CHARACTER_BYTES * MAX_TEXT_LENGTH;
+    int maxBytes = MAX_CHARACTER_BYTES * (MAX_TEXT_LENGTH + 1);
     long start = lineOffset - window.offset;
     if (start < 0 || (!window.isLast() && window.text.indexOf('\n', (int) start) < 0)) {
       byte[] content = BlobRanges.readRange(repository, window.blob, lineOffset, maxBytes);

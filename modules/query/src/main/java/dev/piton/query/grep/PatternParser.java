@@ -118,12 +118,14 @@ final class PatternParser {
     } else if (consumeMatch(ESCAPED_PUNCTUATION) != null) {
       return new Expression.Literal(pattern.charAt(position - 1));
     } else if (consumeText("[")) {
-      skipBracketExpression();
+      return parseBracketExpression();
     } else if (".\\".indexOf(pattern.charAt(position)) < 0) {
       return parseLiteral();
-    } else if (consumeMatch(NAMED_CLASS) == null) {
-      consumeMatch(CHARACTER);
+    } else if (consumeMatch(NAMED_CLASS) != null) {
+      return new Expression.CharacterClass(
+          List.of(createNamedItem(pattern.substring(start, position))), false, foldsCase);
     }
+    consumeMatch(CHARACTER);
     return createClass(pattern.substring(start, position));
   }
 
@@ -136,20 +138,49 @@ final class PatternParser {
   }
 
   private Expression createClass(String source) {
-    return new Expression.CharacterClass(foldsCase ? "(?i)" + source : source);
+    return new Expression.CharacterClass(
+        List.of(new Expression.ClassItem(source, false)), false, foldsCase);
   }
 
-  private void skipBracketExpression() {
-    consumeText("^");
+  /** Separates the negation from a match of {@link #NAMED_CLASS} or {@link #POSIX_CLASS}. */
+  private static Expression.ClassItem createNamedItem(String source) {
+    char letter = source.charAt(1);
+    String positive =
+        source.substring(0, 1)
+            + Character.toLowerCase(letter)
+            + source.substring(2).replace("^", "");
+    return new Expression.ClassItem(
+        letter == ':' ? "[" + positive + "]" : positive,
+        Character.isUpperCase(letter) != source.contains("^"));
+  }
+
+  private Expression parseBracketExpression() {
+    boolean isNegated = consumeText("^");
+    List<Expression.ClassItem> items = new ArrayList<>();
+    StringBuilder ranges = new StringBuilder();
     do {
-      if (consumeMatch(POSIX_CLASS) == null && consumeMatch(NAMED_CLASS) == null) {
-        consumeMatch(CHARACTER);
+      int start = position;
+      if (consumeMatch(POSIX_CLASS) != null || consumeMatch(NAMED_CLASS) != null) {
+        items.add(createNamedItem(pattern.substring(start, position)));
+      } else {
+        ranges.append(parseRangeBound());
         // The end of a range is one character, even if it looks like the start of a named class.
         if (!pattern.startsWith("-]", position) && consumeText("-")) {
-          consumeMatch(CHARACTER);
+          ranges.append('-').append(parseRangeBound());
         }
       }
     } while (position < pattern.length() && !consumeText("]"));
+    if (!ranges.isEmpty()) {
+      items.add(new Expression.ClassItem("[" + ranges + "]", false));
+    }
+    return new Expression.CharacterClass(items, isNegated, foldsCase);
+  }
+
+  /** Returns the next character in a form that means the same at any position in brackets. */
+  private String parseRangeBound() {
+    MatchResult character = consumeMatch(CHARACTER);
+    String text = character == null ? "" : character.group();
+    return text.length() == 1 && "^-[]".contains(text) ? "\\" + text : text;
   }
 
   private boolean consumeText(String text) {

@@ -58,13 +58,25 @@ public final class LogFiles {
     private final PathSelection files;
     private final NavigableSet<RepositoryPath> sortedPaths;
 
-    private Selection(List<RepositoryPath> paths) {
+    private final boolean isExact;
+
+    private Selection(List<RepositoryPath> paths, boolean isExact) {
+      this.isExact = isExact;
       files = PathSelection.of(paths);
       sortedPaths = new TreeSet<>(paths);
     }
 
     public static Selection of(List<RepositoryPath> paths) {
-      return new Selection(paths);
+      return new Selection(paths, false);
+    }
+
+    /** Selects no file under {@code paths}. */
+    public static Selection ofExactPaths(List<RepositoryPath> paths) {
+      return new Selection(paths, true);
+    }
+
+    private boolean containsFile(RepositoryPath path) {
+      return isExact ? sortedPaths.contains(path) : files.contains(path);
     }
 
     /** Returns whether a selected file can be greater than {@code after}, up to {@code last}. */
@@ -134,7 +146,7 @@ public final class LogFiles {
   /** Every file of {@code node} is greater than {@code after}. */
   private void collectChanges(BundledObjects pages, FileList node, RepositoryPath after) {
     for (FileChange file : node.files()) {
-      if (request.selection.files.contains(file.path())) {
+      if (request.selection.containsFile(file.path())) {
         if (weight >= MAX_WEIGHT) {
           isComplete = false;
           return;

@@ -12,10 +12,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Blame;
 import dev.piton.api.Change;
+import dev.piton.api.Deadline;
 import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -36,6 +38,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -70,6 +75,73 @@ class BlameServiceTest {
     assertThat(readSequences("f")).containsExactly(3L);
     assertThat(readSequences("g")).containsExactly(3L);
     assertThat(readSequences("empty")).isEmpty();
+  }
+
+  @Test
+  void walkThatRunsOutOfTimeResumes() {
+    for (int index = 0; index < 1500; index++) {
+      repository.landFiles(writeText("f", index + "\n"));
+    }
+
+    assertThat(readWithRetries(repository.readMain().changeset(), 1200).lastChange().sequence())
+        .isEqualTo(1500);
+  }
+
+  @Test
+  void stackWithManyRangesResumes() {
+    IntFunction<String> formatLine = index -> index + "\n";
+    repository.landFiles(
+        writeText(
+            "f",
+            IntStream.range(0, 35_000)
+                .map(index -> 2 * index)
+                .mapToObj(formatLine)
+                .collect(Collectors.joining())));
+    String content = IntStream.range(0, 70_000).mapToObj(formatLine).collect(Collectors.joining());
+    ChangesetId top = repository.landFiles(writeText("f", content)).changeset();
+    for (int index = 0; index < 6; index++) {
+      top =
+          repository.createDraft(
+              InMemoryRepository.ADMIN,
+              Change.of(
+                  top,
+                  InMemoryRepository.AUTHOR,
+                  "draft",
+                  List.of(writeText("f", content + index))));
+    }
+
+    assertThat(readWithRetries(top, 3).ranges().size()).isEqualTo(70_001);
+  }
+
+  /**
+   * Makes up to 10 requests, of which each expires after {@code checkCount} checks of its deadline.
+   */
+  private Blame readWithRetries(ChangesetId changeset, int checkCount) {
+    for (int attempt = 1; ; attempt++) {
+      AtomicInteger remainingCount = new AtomicInteger(checkCount);
+      RequestContext context =
+          new RequestContext() {
+            @Override
+            public Deadline getDeadline() {
+              return Deadline.after(TIMEOUT);
+            }
+
+            @Override
+            public void checkDeadline() {
+              if (remainingCount.decrementAndGet() < 0) {
+                throw PitonException.unavailable("expired");
+              }
+            }
+          };
+      try {
+        return ScopedValue.where(RequestContext.CURRENT, context)
+            .call(() -> service.readBlame(changeset, FILE));
+      } catch (PitonException e) {
+        if (attempt == 10) {
+          throw e;
+        }
+      }
+    }
   }
 
   @Test

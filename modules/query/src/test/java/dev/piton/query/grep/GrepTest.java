@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.query.GrepPage;
 import dev.piton.api.query.Queries;
@@ -18,6 +19,7 @@ import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import dev.piton.query.Fixtures;
 import dev.piton.query.RepositoryQueries;
@@ -34,6 +36,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GrepTest {
   private static final List<String> PATTERN_TOKENS =
@@ -291,6 +295,37 @@ class GrepTest {
     }
     assertThat(actual).as(source).isEqualTo(expected);
     assertThat(pageCount).isGreaterThanOrEqualTo(expected.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Cf, 2066", "Sc, 20bd", "So, 1f600", "Han, 9fea", "L, a7b5", "Yi, a000", "C, 2066"})
+  void unicodeClassesHaveRecentCharacters(String name, String hexCodePoint) {
+    byte[] line = Character.toString(Integer.parseInt(hexCodePoint, 16)).getBytes(UTF_8);
+    for (String format : List.of("\\p{%s}", "[x\\p{%s}]", "\\P{^%s}", "[^\\P{%s}]")) {
+      assertThat(matchesLine(new LinePattern(format.formatted(name)), line)).as(format).isTrue();
+    }
+    for (String format : List.of("\\P{%s}", "[^\\p{%s}]", "\\p{^%s}", "[x\\P{%s}]")) {
+      assertThat(matchesLine(new LinePattern(format.formatted(name)), line)).as(format).isFalse();
+    }
+  }
+
+  @Test
+  void foldsTheCaseOfRecentCharacters() {
+    byte[] line = Character.toString(0x1e922).getBytes(UTF_8);
+
+    assertThat(matchesLine(new LinePattern("(?i)\\x{1e900}"), line)).isTrue();
+    assertThat(matchesLine(new LinePattern("(?i)[^\\x{1e900}]"), line)).isFalse();
+  }
+
+  @Test
+  void truncatesByCharacters() {
+    String line = Character.toString(0x1f600).repeat(4096);
+    repository.landFiles(FileEdit.writeText("emoji", line + "\n" + line + "x\n"));
+
+    assertThat(findMatches(".", 10, "emoji"))
+        .containsExactly(
+            new GrepPage.Match(RepositoryPath.of("emoji"), 1, line, false),
+            new GrepPage.Match(RepositoryPath.of("emoji"), 2, line, true));
   }
 
   private static boolean matchesLine(LinePattern pattern, byte[] line) {
