@@ -26,6 +26,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** Parses a command line, runs it and reports its failure. Thread-safe. */
 public final class CommandRunner {
   private static final int MAX_IDLE_PARSERS_PER_COMMAND = 32;
+  private static final int MAX_RETAINED_ARGUMENT_COUNT = 32;
+  private static final int MAX_RETAINED_LENGTH = 4096;
 
   /** The JVM ignores SIGPIPE, which terminates the launcher when its reader has exited. */
   private static final int SIGPIPE_EXIT_CODE = 128 + 13;
@@ -76,7 +78,11 @@ public final class CommandRunner {
     try {
       runParser(parser, arguments, invocation);
     } finally {
-      parsers.offer(parser);
+      // A parser keeps the values of its last command.
+      if (arguments.size() <= MAX_RETAINED_ARGUMENT_COUNT
+          && arguments.stream().mapToLong(String::length).sum() <= MAX_RETAINED_LENGTH) {
+        parsers.offer(parser);
+      }
     }
   }
 

@@ -10,7 +10,7 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** The JSON of the HTTP API, extended for what only commands print. */
 public final class CommandJson {
-  static final JsonMapper MAPPER =
+  public static final JsonMapper MAPPER =
       dev.piton.client.protocol.Json.MAPPER
           .rebuild()
           .addModule(

@@ -6,6 +6,7 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.function.UnaryOperator;
 
 /**
  * Standard output or standard error of an invocation. Text is UTF-8. Unlike with a {@code
@@ -13,6 +14,8 @@ import java.io.UncheckedIOException;
  * output is buffered until {@link #flush} or the end of the command. Thread-safe.
  */
 public final class Output {
+  private static final int PART_LENGTH = 2048;
+
   private final OutputStream stream;
   private final boolean isTerminal;
   private final Runnable heartbeat;
@@ -50,13 +53,57 @@ public final class Output {
         : line;
   }
 
+  /**
+   * Prints {@code line} from {@code start} to {@code end}, escaped for a terminal and otherwise
+   * exact.
+   */
+  public void printFileLine(byte[] line, int start, int end) {
+    if (isTerminal) {
+      printUtf8(
+          line,
+          start,
+          end > start && line[end - 1] == '\r' ? end - 1 : end,
+          TerminalText::escapeLine);
+    } else {
+      printBytes(line, start, end);
+    }
+  }
+
+  /** As {@link #printEscaped}, for UTF-8 from {@code start} to {@code end}. */
+  public void printUtf8(byte[] text, int start, int end, UnaryOperator<String> escaper) {
+    for (int offset = start; offset < end; ) {
+      int partEnd = Math.min(end, offset + PART_LENGTH);
+      for (int count = 0; count < 3 && partEnd < end && (text[partEnd] & 0xc0) == 0x80; count++) {
+        partEnd++;
+      }
+      print(escaper.apply(new String(text, offset, partEnd - offset, UTF_8)));
+      offset = partEnd;
+    }
+  }
+
+  /** Escapes and prints a few whole characters at a time, since escapes multiply the size. */
+  public void printEscaped(String text, UnaryOperator<String> escaper) {
+    for (int index = 0; index < text.length(); ) {
+      int partEnd =
+          text.length() - index > PART_LENGTH
+              ? text.offsetByCodePoints(index + PART_LENGTH, -1)
+              : text.length();
+      print(escaper.apply(text.substring(index, partEnd)));
+      index = partEnd;
+    }
+  }
+
   public void print(String text) {
     printBytes(text.getBytes(UTF_8));
   }
 
-  public synchronized void printBytes(byte[] bytes) {
+  public void printBytes(byte[] bytes) {
+    printBytes(bytes, 0, bytes.length);
+  }
+
+  private synchronized void printBytes(byte[] bytes, int start, int end) {
     try {
-      stream.write(bytes);
+      stream.write(bytes, start, end - start);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

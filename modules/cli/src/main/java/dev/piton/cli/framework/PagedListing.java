@@ -5,6 +5,7 @@ import dev.piton.api.query.Continuable;
 import dev.piton.api.query.PageRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
@@ -30,9 +31,16 @@ public record PagedListing<P extends Continuable, T>(
 
   /** Prints the JSON of the HTTP API, with the items of every page and without {@code next}. */
   public void printJson(Output output) {
+    printJson(output, JsonGenerator::writePOJO);
+  }
+
+  public void printJson(Output output, BiConsumer<JsonGenerator, T> itemWriter) {
     // After a failure the generator is not closed, since that would complete a partial document.
     JsonGenerator generator = CommandJson.MAPPER.createGenerator(output.getStream());
-    visitItems(output, firstPage -> writeHeader(generator, firstPage), generator::writePOJO);
+    visitItems(
+        output,
+        firstPage -> writeHeader(generator, firstPage),
+        item -> itemWriter.accept(generator, item));
     generator.writeEndArray().writeEndObject().close();
     output.print("\n");
   }
@@ -60,7 +68,7 @@ public record PagedListing<P extends Continuable, T>(
     generator.writeArrayPropertyStart(itemsField);
   }
 
-  private void visitItems(Output output, Consumer<P> firstPageVisitor, Consumer<T> itemVisitor) {
+  public void visitItems(Output output, Consumer<P> firstPageVisitor, Consumer<T> itemVisitor) {
     long remainingCount = maxItemCount;
     String cursor = null;
     do {

@@ -2,6 +2,7 @@ package dev.piton.cli.read;
 
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.PageRequest;
 import dev.piton.cli.framework.Invocation;
@@ -64,9 +65,9 @@ public final class AbsentPaths {
   }
 
   private boolean hasHistory(Revision revision, List<RepositoryPath> selected) {
-    return !invocation
-        .getQueries()
-        .readLog(revision, selected, new PageRequest(1, null))
+    return !RequestContext.getCurrent()
+        .computeWithMemory(
+            () -> invocation.getQueries().readLog(revision, selected, new PageRequest(1, null)))
         .changesets()
         .isEmpty();
   }

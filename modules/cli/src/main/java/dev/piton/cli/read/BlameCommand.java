@@ -1,6 +1,6 @@
 package dev.piton.cli.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.FileContent;
 import dev.piton.api.MainRequest;
@@ -10,8 +10,9 @@ import dev.piton.api.query.BlameResult;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.TerminalText;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 
@@ -23,8 +24,7 @@ import picocli.CommandLine.Command;
 public final class BlameCommand extends FileCommand {
   private static final int MAX_AUTHOR_WIDTH = 24;
 
-  /** Heap bytes per content byte: two in a growing buffer, and two in the string. */
-  private static final int CONTENT_COPY_COUNT = 4;
+  private record BlamedFile(BlameResult blame, byte[] content) {}
 
   @Override
   public void run(Invocation invocation) {
@@ -32,22 +32,33 @@ public final class BlameCommand extends FileCommand {
         invocation.pinRevision(
             revision.getRevision(),
             () -> Revision.main().resolveId(invocation.getRepository(), createMainRequest()));
-    RequestContext context = RequestContext.getCurrent();
-    BlameResult blame =
-        context.computeWithMemory(() -> invocation.getQueries().blameFile(pinned, path));
+    BlamedFile file =
+        RequestContext.getCurrent().computeWithMemory(() -> readFile(invocation, pinned));
     if (json.isEnabled()) {
-      invocation.getStdout().printJson(blame);
-    } else if (!blame.ranges().isEmpty()) {
-      // The server blames at most Limits.MAX_BLAME_BYTES.
-      ByteArrayOutputStream content = new ByteArrayOutputStream();
+      invocation.getStdout().printJson(file.blame());
+    } else {
+      printLines(invocation.getStdout(), file.blame().ranges(), file.content());
+    }
+  }
+
+  /** Reads the content only if it will be printed. */
+  private BlamedFile readFile(Invocation invocation, Revision pinned) {
+    BlameResult blame = invocation.getQueries().blameFile(pinned, path);
+    AtomicReference<ByteBuffer> content = new AtomicReference<>(ByteBuffer.allocate(0));
+    if (!json.isEnabled() && !blame.ranges().isEmpty()) {
       FileContent.visitFile(
           invocation.getRepository(),
           blame.changeset(),
           path,
-          file -> context.holdMemory(CONTENT_COPY_COUNT * file.sizeBytes()),
-          content::writeBytes);
-      printLines(invocation.getStdout(), blame.ranges(), content.toString(UTF_8));
+          file -> {
+            // The content and its chunks; the server blames at most Limits.MAX_BLAME_BYTES.
+            RequestContext.getCurrent()
+                .holdMemory(2 * file.sizeBytes() + (long) Long.BYTES * blame.ranges().size());
+            content.set(ByteBuffer.allocate(Math.toIntExact(file.sizeBytes())));
+          },
+          chunk -> requireNonNull(content.get()).put(chunk));
     }
+    return new BlamedFile(blame, requireNonNull(content.get()).array());
   }
 
   /** The bundle brings the changeset and the content, so only the blame takes a further request. */
@@ -58,7 +69,7 @@ public final class BlameCommand extends FileCommand {
             new MainRequest.Read(MainRequest.Kind.BUNDLE, List.of(path), null)));
   }
 
-  private static void printLines(Output output, List<BlameResult.Range> ranges, String content) {
+  private static void printLines(Output output, List<BlameResult.Range> ranges, byte[] content) {
     int sequenceWidth =
         measureColumn(ranges, range -> ChangesetText.formatSequence(range.sequence()));
     int authorWidth =
@@ -75,15 +86,14 @@ public final class BlameCommand extends FileCommand {
               range.time().toLocalDate(),
               formatAuthorName(range));
       for (int index = 0; index < range.lineCount(); index++) {
-        int lineFeed = content.indexOf('\n', lineStart);
-        int lineEnd = lineFeed < 0 ? content.length() : lineFeed;
+        int lineEnd = lineStart;
+        while (lineEnd < content.length && content[lineEnd] != '\n') {
+          lineEnd++;
+        }
         String number = Integer.toString(range.startLine() + index);
-        output.printLine(
-            origin
-                + " ".repeat(numberWidth - number.length())
-                + number
-                + ") "
-                + output.escapeFileLine(content.substring(lineStart, lineEnd)));
+        output.print(origin + " ".repeat(numberWidth - number.length()) + number + ") ");
+        output.printFileLine(content, lineStart, lineEnd);
+        output.print("\n");
         lineStart = lineEnd + 1;
       }
     }

@@ -2,6 +2,7 @@ package dev.piton.cli.read;
 
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.LogEntry;
+import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.model.RepositoryPath;
 import java.time.format.DateTimeFormatter;
@@ -19,24 +20,31 @@ public final class ChangesetText {
     return sequence == null ? "draft" : sequence.toString();
   }
 
-  /** Returns the id, the sequence number and the message's first line. */
-  static String formatSummary(LogEntry entry) {
-    return entry.changeset()
-        + " "
-        + formatSequence(entry.sequence())
-        + " "
-        + TerminalText.escapeLine(entry.message().lines().findFirst().orElse(""));
+  /** Prints the id, the sequence number and the message's first line. */
+  static void printSummary(Output output, LogEntry entry) {
+    output.print(entry.changeset() + " " + formatSequence(entry.sequence()) + " ");
+    output.printEscaped(entry.message().lines().findFirst().orElse(""), TerminalText::escapeLine);
+    output.print("\n");
   }
 
-  /** Returns the header lines and the message, which is indented so that it cannot forge one. */
-  static String formatDetails(LogEntry entry, String extraFields) {
-    return formatField("changeset", entry.changeset())
-        + formatField("sequence", formatSequence(entry.sequence()))
-        + extraFields
-        + formatField("author", entry.author())
-        + formatField("time", TIME_FORMAT.format(entry.time()))
-        + "\n"
-        + TerminalText.escapeText(entry.message()).indent(4);
+  /** Prints the header lines and the message, which is indented so that it cannot forge one. */
+  static void printDetails(Output output, LogEntry entry, String extraFields) {
+    output.print(
+        formatField("changeset", entry.changeset())
+            + formatField("sequence", formatSequence(entry.sequence()))
+            + extraFields
+            + formatField("author", entry.author())
+            + formatField("time", TIME_FORMAT.format(entry.time()))
+            + "\n");
+    String message = entry.message().replace("\r\n", "\n");
+    for (int start = 0; start < message.length(); ) {
+      int lineFeed = message.indexOf('\n', start);
+      int end = lineFeed < 0 ? message.length() : lineFeed;
+      output.print("    ");
+      output.printEscaped(message.substring(start, end), TerminalText::escapeLine);
+      output.print("\n");
+      start = end + 1;
+    }
   }
 
   /** Returns the line of {@code --name-status}. */

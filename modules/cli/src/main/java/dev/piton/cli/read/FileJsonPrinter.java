@@ -19,6 +19,7 @@ final class FileJsonPrinter {
       ChangesetId changeset, RepositoryPath path, FileMode mode, BlobId id, long size) {}
 
   private static final int BASE64_GROUP_BYTES = 3;
+  private static final int BASE64_PART_BYTES = 12 << 10;
 
   private final Output output;
   private final ChangesetId changeset;
@@ -44,21 +45,35 @@ final class FileJsonPrinter {
   }
 
   void printChunk(byte[] chunk) {
-    if (chunk.length == sizeBytes) {
-      String text = new String(chunk, UTF_8);
-      if (Arrays.equals(text.getBytes(UTF_8), chunk)) {
-        output.print(",\"content\":" + CommandJson.formatValue(text));
-        return;
-      }
+    if (chunk.length == sizeBytes && isUtf8(chunk)) {
+      output.print(",\"content\":\"");
+      output.printUtf8(chunk, 0, chunk.length, FileJsonPrinter::escapeText);
+      output.print("\"");
+      return;
     }
     if (!isBase64) {
       isBase64 = true;
       output.print(",\"content_base64\":\"");
     }
+    for (int offset = 0; offset < chunk.length; offset += BASE64_PART_BYTES) {
+      printBase64(chunk, offset, Math.min(BASE64_PART_BYTES, chunk.length - offset));
+    }
+  }
+
+  private static boolean isUtf8(byte[] bytes) {
+    return Arrays.equals(new String(bytes, UTF_8).getBytes(UTF_8), bytes);
+  }
+
+  private static String escapeText(String text) {
+    String quoted = CommandJson.formatValue(text);
+    return quoted.substring(1, quoted.length() - 1);
+  }
+
+  private void printBase64(byte[] chunk, int offset, int length) {
     byte[] bytes =
-        ByteBuffer.allocate(pendingBytes.length + chunk.length)
+        ByteBuffer.allocate(pendingBytes.length + length)
             .put(pendingBytes)
-            .put(chunk)
+            .put(chunk, offset, length)
             .array();
     int groupedLength = bytes.length - bytes.length % BASE64_GROUP_BYTES;
     output.printBytes(Base64.getEncoder().encode(Arrays.copyOf(bytes, groupedLength)));

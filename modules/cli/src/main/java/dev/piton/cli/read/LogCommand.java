@@ -1,5 +1,8 @@
 package dev.piton.cli.read;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.RequestContext;
 import dev.piton.api.Revision;
 import dev.piton.api.query.DiffPage;
 import dev.piton.api.query.LogEntry;
@@ -8,19 +11,23 @@ import dev.piton.api.query.LogPage;
 import dev.piton.api.query.PageRequest;
 import dev.piton.api.query.Queries;
 import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.CommandJson;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.PagedListing;
 import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.RepositoryPath;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.core.JsonGenerator;
 
 @Command(name = "log", description = "List the changesets that touched some paths, newest first.")
 public final class LogCommand implements Subcommand {
@@ -73,44 +80,65 @@ public final class LogCommand implements Subcommand {
               return page;
             },
             "changesets",
-            page -> page.changesets().stream().map(entry -> completeFiles(queries, entry)).toList(),
+            LogPage::changesets,
             PageRequest.DEFAULT_LIMIT,
             maxCount);
     if (json.isEnabled()) {
-      listing.printJson(invocation.getStdout());
+      listing.printJson(
+          invocation.getStdout(), (generator, entry) -> writeEntry(invocation, generator, entry));
     } else {
-      listing.printText(invocation.getStdout(), this::formatEntry);
+      listing.visitItems(invocation.getStdout(), _ -> {}, entry -> printEntry(invocation, entry));
     }
     absentPaths.removePresentUpTo(pinned).printWarnings("at this revision or any before it");
   }
 
-  /** Reads the rest of a list of files that was too long for its page. */
-  private LogEntry completeFiles(Queries queries, LogEntry entry) {
-    if (entry.files() == null || entry.filesNext() == null) {
-      return entry;
-    }
-    List<DiffPage.File> files = new ArrayList<>(entry.files());
+  /** Also reads the rest of a list of files that was too long for its page, one page at a time. */
+  private void visitFiles(Invocation invocation, LogEntry entry, Consumer<DiffPage.File> visitor) {
+    requireNonNull(entry.files()).forEach(visitor);
     Revision ignored = new Revision.Id(entry.changeset()); // The cursor names both sides.
     for (String cursor = entry.filesNext(); cursor != null; ) {
+      invocation.getStdout().reportProgress();
+      PageRequest request = new PageRequest(PageRequest.MAX_LIMIT, cursor);
       DiffPage page =
-          queries.diffFiles(
-              ignored, ignored, paths, new PageRequest(PageRequest.MAX_LIMIT, cursor));
-      files.addAll(page.files());
+          RequestContext.getCurrent()
+              .computeWithMemory(
+                  () -> invocation.getQueries().diffFiles(ignored, ignored, paths, request));
+      page.files().forEach(visitor);
       cursor = page.next();
     }
-    return entry.withFiles(files, null);
   }
 
-  private String formatEntry(LogEntry entry) {
-    StringBuilder text =
-        new StringBuilder(
-            isOneLine
-                ? ChangesetText.formatSummary(entry)
-                : ChangesetText.formatDetails(entry, ""));
-    if (entry.files() != null && !entry.files().isEmpty()) {
-      entry.files().forEach(file -> text.append('\n').append(ChangesetText.formatFile(file)));
-      text.append(isOneLine ? "" : "\n");
+  private void writeEntry(Invocation invocation, JsonGenerator generator, LogEntry entry) {
+    if (entry.filesNext() == null) {
+      generator.writePOJO(entry);
+      return;
     }
-    return text.toString();
+    generator.writeStartObject();
+    CommandJson.MAPPER
+        .valueToTree(entry.withFiles(List.of(), null))
+        .forEachEntry((name, value) -> {
+          if (name.equals("files")) {
+            generator.writeArrayPropertyStart(name);
+            visitFiles(invocation, entry, generator::writePOJO);
+            generator.writeEndArray();
+          } else {
+            generator.writePOJOProperty(name, value);
+          }
+        });
+    generator.writeEndObject();
+  }
+
+  private void printEntry(Invocation invocation, LogEntry entry) {
+    Output output = invocation.getStdout();
+    if (isOneLine) {
+      ChangesetText.printSummary(output, entry);
+    } else {
+      ChangesetText.printDetails(output, entry, "");
+      output.print("\n");
+    }
+    if (entry.files() != null && !entry.files().isEmpty()) {
+      visitFiles(invocation, entry, file -> output.printLine(ChangesetText.formatFile(file)));
+      output.print(isOneLine ? "" : "\n");
+    }
   }
 }

@@ -6,6 +6,7 @@ import dev.piton.api.query.Queries;
 import dev.piton.api.query.ShowPage;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.PagedListing;
 import dev.piton.cli.framework.RevisionOption;
 import dev.piton.cli.framework.Subcommand;
@@ -30,18 +31,21 @@ public final class ShowCommand implements Subcommand {
     if (json.isEnabled()) {
       listing.printJson(invocation.getStdout());
     } else {
-      listing.printText(invocation.getStdout(), ShowCommand::formatHeader, ShowCommand::formatFile);
+      Output output = invocation.getStdout();
+      listing.visitItems(
+          output, page -> printHeader(output, page), file -> output.printLine(formatFile(file)));
     }
   }
 
-  private static String formatHeader(ShowPage page) {
+  private static void printHeader(Output output, ShowPage page) {
     LogEntry entry =
         new LogEntry(page.changeset(), page.sequence(), page.author(), page.time(), page.message());
     String extraFields =
         ChangesetText.formatField("parent", page.parent())
             + ChangesetText.formatField("draft", page.draft())
             + ChangesetText.formatField("git", page.gitCommit());
-    return ChangesetText.formatDetails(entry, extraFields) + (page.fileCount() > 0 ? "\n" : "");
+    ChangesetText.printDetails(output, entry, extraFields);
+    output.print(page.fileCount() > 0 ? "\n" : "");
   }
 
   private static String formatFile(ShowPage.File file) {

@@ -2,7 +2,6 @@ package dev.piton.cli.read;
 
 import dev.piton.api.Revision;
 import dev.piton.cli.framework.CommandException;
-import dev.piton.cli.framework.CommandJson;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
@@ -52,10 +51,11 @@ public final class WatchCommand implements Subcommand {
             startSequence,
             paths,
             entry -> {
-              output.printLine(
-                  json.isEnabled()
-                      ? CommandJson.formatValue(entry)
-                      : ChangesetText.formatSummary(entry));
+              if (json.isEnabled()) {
+                output.printJson(entry);
+              } else {
+                ChangesetText.printSummary(output, entry);
+              }
               output.flush();
             });
   }
