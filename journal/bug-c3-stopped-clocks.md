@@ -13,3 +13,5 @@
 **Cost.** From the runs in [local reads](local-reads.md): about 90 ms more for a remote read of main, 60 ms more for a remote checkout, and 160 ms less for a land. Default settings are unchanged.
 
 **Test.** `LocalReadsTest` and `LocalReadSimulationTest` keep their faults and their checks of the order of reads. Where they waited for local reads, they now require that there is none. `mainOnlyAdvancesAcrossSuspendsAndAsymmetricPaths` freezes a region, and then the stores' region, on paths of 172/30 and 30/172 ms.
+
+One rolling upgrade by hand, from 0.2.0 with the mode on and under load, had no stale read among 4,757. The mode went off while one store still ran 0.2.0.

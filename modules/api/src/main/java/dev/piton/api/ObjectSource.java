@@ -23,6 +23,25 @@ public interface ObjectSource extends TreeSource {
   void fetch(List<Want> wants, Consumer<StoredObject> sink);
 
   /**
+   * As {@link #fetch}, without the first {@code skipCount} objects, of which it reads no content.
+   * The default suits a local source.
+   */
+  default void resumeFetch(List<Want> wants, long skipCount, Consumer<StoredObject> sink) {
+    Walker walker = new Walker(wants, null, this::parseTree);
+    long index = 0;
+    for (WalkStep.Read step = walker.getNextStep(); step != null; step = walker.getNextStep()) {
+      if (index++ >= skipCount) {
+        walker.andThen(sink).accept(readObject(step.id()));
+      } else if (step instanceof WalkStep.Leaf) {
+        walker.skipStep();
+      } else {
+        RequestContext.getCurrent().checkDeadline();
+        walker.accept(readObject(step.id()));
+      }
+    }
+  }
+
+  /**
    * Returns the objects in the order of {@code ids}, in one round trip. The caller bounds their
    * total size.
    */

@@ -35,6 +35,21 @@ public interface RequestContext {
   default void beginUpstreamWork() {}
 
   /**
+   * Starts a wait for the upstream during which a miss holds no data. If the wait is long, another
+   * miss may take its capacity. The offer ends with {@link #reclaimSlot}, {@link
+   * #beginUpstreamWork} or the request.
+   */
+  default void offerSlot() {}
+
+  /** Ends {@link #offerSlot}, and waits for the capacity if it was taken. */
+  default void reclaimSlot() {}
+
+  /** Returns the subject among whom capacity is shared; empty outside a request. */
+  default String getSubject() {
+    return "";
+  }
+
+  /**
    * Reports a lower bound on the size of the response. A large response waits for capacity of its
    * own, so that small ones do not wait behind it.
    */

@@ -156,18 +156,23 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
   @Override
   public ChangesetId resolveSequence(long sequence) {
     return changesetsBySequence.getResult(
-        sequence, () -> upstream.beginRequest().resolveSequence(sequence));
+        sequence, () -> upstream.runLookup(source -> source.resolveSequence(sequence)));
   }
 
   @Override
   public ChangesetId resolveGitCommit(GitCommitId commit) {
     return changesetsByGitCommit.getResult(
-        commit, () -> upstream.beginRequest().resolveGitCommit(commit));
+        commit, () -> upstream.runLookup(source -> source.resolveGitCommit(commit)));
   }
 
   @Override
   public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
     fetcher.fetch(wants, sink);
+  }
+
+  @Override
+  public void resumeFetch(List<Want> wants, long skipCount, Consumer<StoredObject> sink) {
+    fetcher.resumeFetch(wants, skipCount, sink);
   }
 
   @Override
@@ -194,16 +199,16 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
 
   @Override
   public BlobRef findBlob(BlobId id) {
-    CachedObject cached = objects.findObject(id);
+    BlobRef cached = objects.findBlob(id);
     return cached != null
-        ? BlobRef.of(cached.object())
-        : blobRefs.getResult(id, () -> upstream.beginRequest().findBlob(id));
+        ? cached
+        : blobRefs.getResult(id, () -> upstream.runLookup(source -> source.findBlob(id)));
   }
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
     return histories.getResult(
-        query, () -> List.copyOf(upstream.beginRequest().readHistory(query)));
+        query, () -> List.copyOf(upstream.runLookup(source -> source.readHistory(query))));
   }
 
   @Override

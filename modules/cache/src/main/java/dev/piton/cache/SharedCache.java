@@ -76,7 +76,8 @@ public final class SharedCache extends CacheRepository {
     blameBytes = options.memoryBytes() / 4;
     blames = new BlameTracker(objects, upstream, history, tips, blameBytes);
 
-    warmer = new TipWarmer(fetcher, tips, options.getCapacityBytes());
+    warmer = new TipWarmer(fetcher, objects, tips, options.getCapacityBytes());
+    objects.setListeners(warmer::recordAdmission, () -> warmer.requestPath(RepositoryPath.ROOT));
   }
 
   /**

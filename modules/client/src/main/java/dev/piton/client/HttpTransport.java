@@ -3,6 +3,8 @@ package dev.piton.client;
 import dev.piton.client.routing.Router;
 import dev.piton.client.transport.Endpoint;
 import dev.piton.client.transport.HttpClients;
+import java.time.Instant;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ public final class HttpTransport implements AutoCloseable {
   }
 
   private final HttpClients clients;
+  private volatile Consumer<Instant> timeListener = _ -> {};
 
   /** {@code sslContext} may be null for the JDK's default trust and no client certificate. */
   public HttpTransport(@Nullable SSLContext sslContext) {
@@ -31,6 +34,13 @@ public final class HttpTransport implements AutoCloseable {
     clients = new HttpClients(sslContext, windows.streamBytes(), windows.connectionBytes());
   }
 
+  /**
+   * For a node: {@code listener} gets the stores' time from the probes of clients created later.
+   */
+  public void setTimeListener(Consumer<Instant> listener) {
+    timeListener = listener;
+  }
+
   Router createRouter(ClientOptions options) {
     Endpoint.Options endpointOptions =
         new Endpoint.Options(
@@ -38,7 +48,11 @@ public final class HttpTransport implements AutoCloseable {
     return new Router(
         options.urls(),
         new Router.Options(options.affinityKey(), options.policy(), options.timeout()),
-        url -> new Endpoint(url, endpointOptions, clients));
+        url -> {
+          Endpoint endpoint = new Endpoint(url, endpointOptions, clients);
+          endpoint.setTimeListener(timeListener);
+          return endpoint;
+        });
   }
 
   @Override

@@ -103,6 +103,14 @@ public final class DiskReads implements AutoCloseable {
       // The watchdog counts this read: the pool adds no spare while a hung worker looks active.
       return BlockingCalls.runCompensated(() -> trackRead(read, threadKind, true));
     }
+    return runOffloadedRead(read);
+  }
+
+  /**
+   * As {@link #runRead}, but always on another thread, so that the timeout applies to every caller.
+   */
+  public <T, E extends Exception> T runOffloadedRead(BlockingCalls.Call<T, E> read)
+      throws E, TimeoutException {
     BlockingCalls.Call<T, E> offloaded = () -> trackRead(read, ThreadKind.DEDICATED, true);
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     if (getStallTime().compareTo(timeout) >= 0 || !acquirePermit()) {
@@ -110,13 +118,25 @@ public final class DiskReads implements AutoCloseable {
     }
     CompletableFuture<T> result = BlockingCalls.startCall(offloaded);
     var _ = result.whenComplete((_, _) -> offloadPermits.release());
-    CompletableFuture<Boolean> isDone = result.handle((_, _) -> true);
-    if (!isDone
-        .completeOnTimeout(false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
-        .join()) {
+    if (!awaitUninterruptibly(result, deadlineNanos)) {
       throw new TimeoutException("a disk read has exceeded timeout=" + timeout);
     }
     return BlockingCalls.<T, E>awaitResult(result);
+  }
+
+  /** Unlike a join, this starts no spare thread in the common pool, which has a limit on those. */
+  private static boolean awaitUninterruptibly(CompletableFuture<?> result, long deadlineNanos) {
+    Thread waiter = Thread.currentThread();
+    var _ = result.whenComplete((_, _) -> LockSupport.unpark(waiter));
+    boolean isInterrupted = false;
+    while (!result.isDone() && deadlineNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+      isInterrupted |= Thread.interrupted();
+    }
+    if (isInterrupted) {
+      waiter.interrupt();
+    }
+    return result.isDone();
   }
 
   private boolean acquirePermit() {

@@ -14,6 +14,7 @@ import java.lang.invoke.MethodHandle;
  */
 public final class RawClock {
   private static final int CLOCK_MONOTONIC_RAW = 4;
+  private static final int CLOCK_BOOTTIME = 7;
 
   @SuppressWarnings("restricted")
   private static final MethodHandle CLOCK_GETTIME =
@@ -26,16 +27,24 @@ public final class RawClock {
   private RawClock() {}
 
   public static long readNanos() {
+    return readClock(CLOCK_MONOTONIC_RAW);
+  }
+
+  /** Reads {@code CLOCK_BOOTTIME} instead, which is slewed, never stepped, and counts a suspend. */
+  public static long readBootNanos() {
+    return readClock(CLOCK_BOOTTIME);
+  }
+
+  private static long readClock(int clockId) {
     long[] timespec = new long[2];
     int result;
     try {
-      result =
-          (int) CLOCK_GETTIME.invokeExact(CLOCK_MONOTONIC_RAW, MemorySegment.ofArray(timespec));
+      result = (int) CLOCK_GETTIME.invokeExact(clockId, MemorySegment.ofArray(timespec));
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call clock_gettime", e);
     }
     if (result != 0) {
-      throw new IllegalStateException("clock_gettime failed for CLOCK_MONOTONIC_RAW");
+      throw new IllegalStateException("clock_gettime failed for clockId=" + clockId);
     }
     return timespec[0] * 1_000_000_000 + timespec[1];
   }

@@ -75,7 +75,8 @@ final class ApiServer implements AutoCloseable {
             connections,
             () -> {
               NodeStatus status = backend.getStatus();
-              return new ApiHandler.Health(status.ready(), status.leader(), backend.isIsolated());
+              return new ApiHandler.Health(
+                  status.ready(), status.leader(), backend.isIsolated(), backend.findClusterTime());
             },
             new RequestObserver(registry));
     try {

@@ -31,6 +31,11 @@ interface Backend extends AutoCloseable {
     return Optional.of(Instant.now());
   }
 
+  /** Returns the time of a majority of the stores, for the downstream tier. */
+  default Optional<Instant> findClusterTime() {
+    return findTime();
+  }
+
   /** Returns the operations that only this role has. */
   default List<Route> getRoutes() {
     return List.of();

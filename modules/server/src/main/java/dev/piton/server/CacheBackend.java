@@ -20,20 +20,29 @@ import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import dev.piton.server.store.MembershipEndpoints;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A cache of any tier over the upstream nodes. */
 final class CacheBackend implements Backend {
+  private final ClusterClock clock;
+
   private final NodeConfig config;
   private final PitonClient upstream;
   private final CacheRepository cache;
   private final BooleanSupplier isWarmingUp;
 
   private CacheBackend(
-      NodeConfig config, PitonClient upstream, CacheRepository cache, BooleanSupplier isWarmingUp) {
+      NodeConfig config,
+      PitonClient upstream,
+      CacheRepository cache,
+      ClusterClock clock,
+      BooleanSupplier isWarmingUp) {
+    this.clock = clock;
     this.config = config;
     this.upstream = upstream;
     this.cache = cache;
@@ -51,6 +60,8 @@ final class CacheBackend implements Backend {
             stateDirectory,
             config.getCacheDiskBytes(),
             config.region());
+    ClusterClock clock = new ClusterClock();
+    transport.setTimeListener(clock::recordTime);
     PitonClient upstream = new PitonClient(createUpstreamOptions(config), transport);
     CacheRepository cache =
         switch (config.role()) {
@@ -58,7 +69,7 @@ final class CacheBackend implements Backend {
           case REGION -> SharedCache.openRegion(upstream, upstream, options);
           default -> HostCache.open(upstream, options);
         };
-    return new CacheBackend(config, upstream, cache, isWarmingUp);
+    return new CacheBackend(config, upstream, cache, clock, isWarmingUp);
   }
 
   private static ClientOptions createUpstreamOptions(NodeConfig config) {
@@ -104,6 +115,16 @@ final class CacheBackend implements Backend {
         status.upstreamRequests(),
         status.upstreamObjects(),
         null);
+  }
+
+  @Override
+  public Optional<Instant> findTime() {
+    return Optional.of(clock.correctTime(Instant.now()));
+  }
+
+  @Override
+  public Optional<Instant> findClusterTime() {
+    return clock.findClusterTime();
   }
 
   @Override

@@ -83,7 +83,8 @@ final class Feed {
     }
     long nextSequence =
         Math.min(tips.findNextTipSequence(sequence).orElse(tipSequence), tipSequence);
-    return new Range(sequence, Math.min(nextSequence, sequence + MAX_EVENT_CHANGESET_COUNT));
+    // An event always ends at a tip, since caches show its end. A cache skips what it omits.
+    return new Range(Math.max(sequence, nextSequence - MAX_EVENT_CHANGESET_COUNT), nextSequence);
   }
 
   private void sendHeartbeat(Consumer<FeedEvent> sink) {

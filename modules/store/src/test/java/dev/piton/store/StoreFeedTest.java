@@ -92,6 +92,22 @@ class StoreFeedTest extends ClusterTestBase {
   }
 
   @Test
+  void eventEndsOnlyAtTipOfMain() {
+    int commitCount = Feed.MAX_EVENT_CHANGESET_COUNT + 10;
+    store.land(
+        ADMIN,
+        new LandRequest.OfImport(
+            "key",
+            GENESIS,
+            Collections.nCopies(
+                commitCount, new ImportedCommit(Changeset.GENESIS.description(), FileList.EMPTY))));
+
+    assertThat(readEvents(0))
+        .map(event -> decodeLast(event).getLandedSequence())
+        .containsExactly((long) commitCount);
+  }
+
+  @Test
   void skipsAheadForReaderThatIsVeryFarBehind() {
     List<ImportedCommit> commits =
         Collections.nCopies(

@@ -16,7 +16,7 @@ import dev.piton.model.FileListId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
-import dev.piton.model.TreeValue;
+import dev.piton.model.TreeId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -147,6 +147,14 @@ public final class FeedApplier {
       admitObject(header);
       applyChangeset((ChangesetId) header.id(), Changeset.decode(header), pages);
     }
+    if (event.objects().stream()
+            .filter(object -> object.id() instanceof TreeId)
+            .mapToLong(object -> object.encoded().length)
+            .sum()
+        > FeedEvent.TARGET_BYTES / 4) {
+      // So wide a change may have split shards that lie on no touched path.
+      warmer.requestPath(RepositoryPath.ROOT);
+    }
     listener.acceptEvent(requireNonNull(position).sequence(), event);
   }
 
@@ -166,12 +174,8 @@ public final class FeedApplier {
     }
     history.addChangeset(new HistoryEntry(id, tip.sequence()), files);
     position = tip;
-    for (FileChange file : files) {
-      if (file.value() instanceof TreeValue.File value
-          && objects.peekObject(value.blob().getFirstObject()) == null) {
-        warmer.requestPath(file.path());
-      }
-    }
+    // An event omits the trees and blobs that exceed its size, and the disk may drop a write.
+    files.forEach(file -> warmer.requestPath(file.path()));
   }
 
   /** Returns false if the event lacks a page of {@code list}. */

@@ -2,6 +2,7 @@ package dev.piton.cache.feed;
 
 import dev.piton.api.Want;
 import dev.piton.cache.fetch.Fetcher;
+import dev.piton.cache.objects.ObjectCache;
 import dev.piton.cache.tip.TipTracker;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
@@ -11,13 +12,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the parts of the tip that the feed did not deliver, as far as the capacity allows. It has
- * one request upstream at a time, so a region that restarts cold does not flood the upstream. One
- * thread runs it; the rest is thread-safe.
+ * Loads the parts of the tip that the feed did not deliver or that are evicted, as far as the
+ * capacity allows. It has one request upstream at a time, so a region that restarts cold does not
+ * flood the upstream. One thread runs it; the rest is thread-safe.
  */
 public final class TipWarmer implements Runnable {
+  /** A tip near the capacity evicts part of itself in every walk. */
+  private static final int MAX_REPEAT_COUNT = 3;
+
   private static final int MAX_PATH_COUNT = 4096;
   private static final Duration MIN_PAUSE = Duration.ofMillis(100);
   private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
@@ -33,7 +38,21 @@ public final class TipWarmer implements Runnable {
   private final Set<RepositoryPath> requestedPaths = new HashSet<>();
   private volatile boolean hasWarmedTip;
 
-  public TipWarmer(Fetcher fetcher, TipTracker tips, long cacheBytes) {
+  private final ObjectCache objects;
+
+  /** Half a generation of the disk, so that a walk finds each object before it is evicted. */
+  private final long walkIntervalBytes;
+
+  private final AtomicLong admittedBytes = new AtomicLong();
+  private volatile @Nullable Thread thread;
+  private int repeatCount;
+
+  /** A tip that does not fit is walked less often, so that it loads no more than jobs do. */
+  private volatile boolean exceedsCapacity;
+
+  public TipWarmer(Fetcher fetcher, ObjectCache objects, TipTracker tips, long cacheBytes) {
+    this.objects = objects;
+    this.walkIntervalBytes = cacheBytes / 8;
     this.fetcher = fetcher;
     this.tips = tips;
     this.capacityBytes = cacheBytes * 3 / 4;
@@ -44,12 +63,23 @@ public final class TipWarmer implements Runnable {
     notifyAll();
   }
 
+  /** Counts a new object of the cache. The warmer's own do not count, or it would never rest. */
+  public void recordAdmission(int sizeBytes) {
+    if (!Thread.currentThread().equals(thread)
+        && admittedBytes.addAndGet(sizeBytes)
+            > (exceedsCapacity ? capacityBytes : walkIntervalBytes)) {
+      admittedBytes.set(0);
+      requestPath(RepositoryPath.ROOT);
+    }
+  }
+
   public boolean hasWarmedTip() {
     return hasWarmedTip;
   }
 
   @Override
   public void run() {
+    thread = Thread.currentThread();
     try {
       while (true) {
         awaitRequest();
@@ -83,6 +113,7 @@ public final class TipWarmer implements Runnable {
 
   private void warmPaths(List<RepositoryPath> paths) {
     AtomicLong sizeBytes = new AtomicLong();
+    long evictionCount = objects.getDiskEvictionCount();
     try {
       fetcher.fetch(
           List.of(
@@ -92,9 +123,22 @@ public final class TipWarmer implements Runnable {
             if (sizeBytes.addAndGet(object.encoded().length) > capacityBytes) {
               throw new CapacityReachedException();
             }
+            objects.retainObject(object);
           });
       hasWarmedTip = true;
+      if (paths.contains(RepositoryPath.ROOT)) {
+        exceedsCapacity = false;
+      }
+      // The walk's own writes may have evicted objects that it had passed.
+      repeatCount =
+          objects.getDiskEvictionCount() != evictionCount && repeatCount < MAX_REPEAT_COUNT
+              ? repeatCount + 1
+              : 0;
+      if (repeatCount > 0) {
+        requestPath(RepositoryPath.ROOT);
+      }
     } catch (CapacityReachedException _) {
+      exceedsCapacity = true;
       hasWarmedTip = true;
     } catch (PitonException _) {
       paths.forEach(this::requestPath);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchBuffer implements AutoCloseable {
   private static final long MIN_BYTES = 1 << 20;
+  private static final long MAX_IDLE_BYTES = 8 << 10;
 
   /**
    * A response sends no bytes while its buffer fills, nor do the requests that join its loads.
@@ -51,6 +52,11 @@ final class FetchBuffer implements AutoCloseable {
               cached.estimateHeapBytes(), cached.object().getSizeBytes() / MAX_COMPRESSION_RATIO);
     }
     return cached != null;
+  }
+
+  /** Returns whether the fetch holds too little to need its slot while it waits. */
+  boolean isNearlyEmpty() {
+    return sizeBytes <= MAX_IDLE_BYTES;
   }
 
   long getFreeBytes() {

@@ -2,6 +2,7 @@ package dev.piton.cache.fetch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.RequestContext;
 import dev.piton.api.WalkStep;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
@@ -12,6 +13,8 @@ import dev.piton.model.BlobId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.StoredObject;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fetcher {
   private static final long INITIAL_UNKNOWN_SIZE_BYTES = 4 << 10;
+  private static final int MAX_SCANNED_STEP_COUNT = 16_384;
   private static final long MIN_TRANSFER_BYTES = 32 << 20;
 
   private final ObjectCache objects;
@@ -49,11 +53,18 @@ public final class Fetcher {
     new Fetch(wants).streamResponse(sink);
   }
 
+  /** Omits the first {@code skipCount} objects, and loads no content for them. */
+  public void resumeFetch(List<Want> wants, long skipCount, Consumer<StoredObject> sink) {
+    Fetch fetch = new Fetch(wants);
+    fetch.skipObjects(skipCount);
+    fetch.streamResponse(sink);
+  }
+
   /** Loads the first buffer of {@code want}, which bounds the cost of a misprediction. */
   public void prefetch(Want want) {
     Fetch fetch = new Fetch(List.of(want));
     try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
-      fetch.fillBuffer(fetchBuffer);
+      fetch.fillBuffer(fetchBuffer, () -> {});
     }
   }
 
@@ -63,7 +74,7 @@ public final class Fetcher {
       return cached;
     }
     try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
-      return new Fetch(List.of(new Want.Single(id))).fillBuffer(fetchBuffer);
+      return new Fetch(List.of(new Want.Single(id))).fillBuffer(fetchBuffer, () -> {});
     }
   }
 
@@ -84,12 +95,76 @@ public final class Fetcher {
       streamObjects(objects::findObject, sink);
       while (walker.getNextId() != null) {
         try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
-          fillBuffer(fetchBuffer);
-          streamObjects(fetchBuffer::findObject, sink);
+          Runnable output = () -> streamObjects(fetchBuffer::findObject, sink);
+          fillBuffer(fetchBuffer, output);
+          output.run();
         }
         streamObjects(objects::findObject, sink);
       }
       policyState.recordCompletion();
+    }
+
+    void skipObjects(long skipCount) {
+      long remainingCount = skipPresentObjects(skipCount, objects::findObject);
+      while (remainingCount > 0 && walker.getNextId() != null) {
+        try (FetchBuffer fetchBuffer = new FetchBuffer(freeTransferBytes)) {
+          fillBuffer(fetchBuffer, listMetadataSteps(remainingCount), () -> {});
+          remainingCount = skipPresentObjects(remainingCount, fetchBuffer::findObject);
+        }
+        remainingCount = skipPresentObjects(remainingCount, objects::findObject);
+      }
+    }
+
+    /** Returns how many objects remain to be skipped when {@code source} lacks one. */
+    private long skipPresentObjects(
+        long skipCount, Function<ObjectId, @Nullable CachedObject> source) {
+      long remainingCount = skipCount;
+      for (WalkStep.Read step = walker.getNextStep();
+          step != null && remainingCount > 0;
+          step = walker.getNextStep()) {
+        if (step instanceof WalkStep.Leaf) {
+          walker.skipStep();
+        } else {
+          RequestContext.getCurrent().checkDeadline();
+          current = source.apply(step.id());
+          if (current == null) {
+            break;
+          }
+          walker.accept(current.object());
+        }
+        remainingCount--;
+      }
+      return remainingCount;
+    }
+
+    /** Returns the next steps of the walk, changed so that they read no content. */
+    private List<WalkStep> listMetadataSteps(long maxCount) {
+      List<WalkStep> steps = new ArrayList<>();
+      Iterator<WalkStep> pending = walker.iteratePendingSteps();
+      for (long count = 0;
+          count < Math.min(maxCount, MAX_SCANNED_STEP_COUNT) && pending.hasNext();
+          count++) {
+        switch (pending.next()) {
+          case WalkStep.Header step ->
+              steps.add(new WalkStep.Header(step.id(), step.paths(), omitContent(step.depth())));
+          case WalkStep.Directory step ->
+              steps.add(
+                  new WalkStep.Directory(
+                      step.id(),
+                      step.fileCount(),
+                      step.sizeBytes(),
+                      step.path(),
+                      step.paths(),
+                      omitContent(step.depth())));
+          case WalkStep.Chunks step -> steps.add(new WalkStep.Leaf(step.id(), -1));
+          default -> {}
+        }
+      }
+      return steps;
+    }
+
+    private static Want.Depth omitContent(Want.Depth depth) {
+      return depth == Want.Depth.CONTENT ? Want.Depth.TREES : depth;
     }
 
     /** Streams until the response ends or {@code source} lacks the next object. */
@@ -122,7 +197,13 @@ public final class Fetcher {
     }
 
     /** Returns the walk's next object, which the buffer then holds. */
-    CachedObject fillBuffer(FetchBuffer fetchBuffer) {
+    CachedObject fillBuffer(FetchBuffer fetchBuffer, Runnable output) {
+      return fillBuffer(fetchBuffer, walker::iteratePendingSteps, output);
+    }
+
+    /** {@code steps} start with the walk's next object. */
+    private CachedObject fillBuffer(
+        FetchBuffer fetchBuffer, Iterable<WalkStep> steps, Runnable output) {
       ObjectId nextId = requireNonNull(walker.getNextId());
       if (!(nextId instanceof BlobId)) {
         tips.awaitFeed();
@@ -134,8 +215,8 @@ public final class Fetcher {
       do {
         misses =
             new MissScanner(objects, fetchBuffer, coldPaths, unknownSizeBytes)
-                .scanSteps(walker.iteratePendingSteps());
-        loader.loadMisses(misses, fetchBuffer);
+                .scanSteps(steps.iterator());
+        loader.loadMisses(misses, fetchBuffer, output);
         unknownSizeBytes = fetchBuffer.getMeanObjectBytes(unknownSizeBytes);
       } while (!misses.isEmpty()
           && !(fetchBuffer.isFull() && fetchBuffer.findObject(nextId) != null));

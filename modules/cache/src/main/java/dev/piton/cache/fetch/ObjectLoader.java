@@ -1,6 +1,8 @@
 package dev.piton.cache.fetch;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Want;
 import dev.piton.cache.objects.CachedObject;
 import dev.piton.cache.objects.ObjectCache;
@@ -10,12 +12,14 @@ import dev.piton.model.BlobId;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.ObjectId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,11 @@ public final class ObjectLoader {
   /** An absent object, and the wants whose response starts with it. */
   record Miss(ObjectId id, List<Want> wants) {}
 
+  /** Called after each loaded object, with the loads that others may be waiting for. */
+  private interface ProgressListener {
+    void recordProgress(Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned);
+  }
+
   /** Ends an upstream response that exceeds its {@link FetchBuffer}. */
   private static final class BufferFullException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -36,6 +45,27 @@ public final class ObjectLoader {
       super(null, null, false, false);
     }
   }
+
+  /** Carries a failure of the caller's own output past the handling of upstream failures. */
+  private static final class OutputException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final RuntimeException failure;
+
+    OutputException(RuntimeException failure) {
+      super(null, null, false, false);
+      this.failure = failure;
+    }
+  }
+
+  /** After this, a load passes on each object as it arrives. */
+  private static final Duration SLOW_LOAD_TIME = Duration.ofSeconds(1);
+
+  /** How long the output of a load's owner may delay those who joined it. */
+  private static final Duration MAX_OUTPUT_TIME = Duration.ofSeconds(1);
+
+  /** A request with more misses holds too much to wait without its slot. */
+  private static final int MAX_IDLE_MISS_COUNT = 32;
 
   public final LongAdder missCount = new LongAdder();
   private final Upstream upstream;
@@ -51,12 +81,60 @@ public final class ObjectLoader {
   /**
    * Adds {@code misses}, whose ids are distinct, to {@code fetchBuffer}: the first, and the others
    * while it has capacity. A miss whose load another request cancelled is left for the next call.
+   *
+   * @param output sends what the buffer holds. A slow load calls it after each object, since only
+   *     output restarts the request's deadline
    */
-  void loadMisses(List<Miss> misses, FetchBuffer fetchBuffer) {
+  void loadMisses(List<Miss> misses, FetchBuffer fetchBuffer, Runnable output) {
     if (misses.isEmpty()) {
       return;
     }
-    Deadline deadline = SharedLoads.beginLoad();
+    RequestContext context = RequestContext.getCurrent();
+    context.beginUpstreamWork();
+    Deadline slowTime = Deadline.after(SLOW_LOAD_TIME);
+    try {
+      shareLoads(
+          misses,
+          fetchBuffer,
+          owned -> {
+            if (slowTime.isExpired()) {
+              runOutput(output, owned);
+              // Gives a query's next wait its own timeout.
+              context.beginUpstreamWork();
+            }
+          });
+    } catch (OutputException e) {
+      throw e.failure;
+    }
+  }
+
+  /**
+   * Cancels the {@code owned} loads if {@code output} blocks, so that another request claims them.
+   */
+  private void runOutput(
+      Runnable output, Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
+    CompletableFuture<Boolean> isBlocked = new CompletableFuture<>();
+    var _ =
+        isBlocked
+            .completeOnTimeout(true, MAX_OUTPUT_TIME.toNanos(), TimeUnit.NANOSECONDS)
+            .thenAccept(hasTimedOut -> {
+              if (hasTimedOut) {
+                owned.forEach((id, load) -> {
+                  loads.remove(id, load);
+                  load.cancel(false);
+                });
+              }
+            });
+    try {
+      output.run();
+    } catch (RuntimeException e) {
+      throw new OutputException(e);
+    } finally {
+      isBlocked.complete(false);
+    }
+  }
+
+  private void shareLoads(List<Miss> misses, FetchBuffer fetchBuffer, ProgressListener listener) {
     Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned = new HashMap<>();
     Map<ObjectId, CompletableFuture<@Nullable CachedObject>> joined = new HashMap<>();
     List<Miss> ownMisses = new ArrayList<>();
@@ -70,7 +148,7 @@ public final class ObjectLoader {
           ownMisses.add(miss);
         }
       }
-      fetchMisses(ownMisses, fetchBuffer, owned);
+      fetchMisses(ownMisses, fetchBuffer, owned, listener);
     } catch (RuntimeException e) {
       owned.values().forEach(load -> SharedLoads.shareFailure(load, e));
       throw e;
@@ -85,34 +163,42 @@ public final class ObjectLoader {
       CompletableFuture<@Nullable CachedObject> load = joined.get(miss.id());
       if (load != null
           && (!fetchBuffer.isFull() || miss.equals(misses.getFirst()))
-          && !fetchBuffer.addIfPresent(SharedLoads.joinLoad(load, deadline, "an upstream fetch"))
+          && !fetchBuffer.addIfPresent(
+              SharedLoads.joinLoad(
+                  load,
+                  RequestContext.getCurrent().getDeadline(),
+                  "an upstream fetch",
+                  isIdle(misses, fetchBuffer)))
           && !load.isCancelled()) {
         unresolved.add(miss);
       }
+      listener.recordProgress(Map.of());
     }
-    fetchMisses(unresolved, fetchBuffer, Map.of());
+    fetchMisses(unresolved, fetchBuffer, Map.of(), listener);
   }
 
   private void fetchMisses(
       List<Miss> misses,
       FetchBuffer fetchBuffer,
-      Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
+      Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned,
+      ProgressListener listener) {
     if (misses.isEmpty()) {
       return;
     }
     missCount.add(misses.size());
     try {
-      fetchOnce(misses, fetchBuffer, owned);
+      fetchOnce(misses, fetchBuffer, owned, listener);
     } catch (CorruptDataException _) {
       // The upstream verified its copy, so the damage was in transit or in memory.
-      fetchOnce(misses, fetchBuffer, owned);
+      fetchOnce(misses, fetchBuffer, owned, listener);
     }
   }
 
   private void fetchOnce(
       List<Miss> misses,
       FetchBuffer fetchBuffer,
-      Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
+      Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned,
+      ProgressListener listener) {
     List<Want> wants = new ArrayList<>(misses.size());
 
     for (Miss miss : misses) {
@@ -120,27 +206,32 @@ public final class ObjectLoader {
     }
 
     List<CachedObject> received = new ArrayList<>();
+    Repository source = upstream.beginRequest();
+    RequestContext context = RequestContext.getCurrent();
+    if (isIdle(misses, fetchBuffer)) {
+      context.offerSlot();
+    }
     try {
-      upstream
-          .beginRequest()
-          .fetch(
-              wants,
-              object -> {
-                upstream.recordObject(object);
-                CachedObject cached = objects.verifyObject(object);
-                received.add(cached);
-                fetchBuffer.addIfPresent(cached);
-                // Those who wait for the start of a walk wake at its end, so that they do not
-                // request the rest again.
-                CompletableFuture<@Nullable CachedObject> load =
-                    object.id() instanceof BlobId ? owned.get(object.id()) : null;
-                if (load != null) {
-                  load.complete(cached);
-                }
-                if (fetchBuffer.isOverflowing()) {
-                  throw new BufferFullException();
-                }
-              });
+      source.fetch(
+          wants,
+          object -> {
+            context.reclaimSlot();
+            upstream.recordObject(object);
+            CachedObject cached = objects.verifyObject(object);
+            received.add(cached);
+            fetchBuffer.addIfPresent(cached);
+            // Those who wait for the start of a walk wake at its end, so that they do not
+            // request the rest again.
+            CompletableFuture<@Nullable CachedObject> load =
+                object.id() instanceof BlobId ? owned.get(object.id()) : null;
+            if (load != null) {
+              load.complete(cached);
+            }
+            if (fetchBuffer.isOverflowing()) {
+              throw new BufferFullException();
+            }
+            listener.recordProgress(owned);
+          });
     } catch (BufferFullException _) {
       // The next buffer requests the rest.
     } finally {
@@ -151,5 +242,9 @@ public final class ObjectLoader {
     Decoder.check(
         fetchBuffer.findObject(misses.getFirst().id()) != null,
         "an upstream response lacks its first object");
+  }
+
+  private static boolean isIdle(List<Miss> misses, FetchBuffer fetchBuffer) {
+    return misses.size() <= MAX_IDLE_MISS_COUNT && fetchBuffer.isNearlyEmpty();
   }
 }

@@ -8,13 +8,16 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -30,15 +33,31 @@ import org.slf4j.LoggerFactory;
 final class DiskCache implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCache.class);
   private static final long MAX_QUEUED_BYTES = 32 << 20;
-  private static final int QUEUE_OVERHEAD_BYTES = 128;
+  private static final int QUEUE_OVERHEAD_BYTES = 200;
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(200);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RESET_INTERVAL = Duration.ofSeconds(30);
 
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(5);
+
+  private record Write(byte[] key, byte[] value) {
+    long getSizeBytes() {
+      return (long) QUEUE_OVERHEAD_BYTES + value.length;
+    }
+  }
+
   private final DiskReads reads = new DiskReads(READ_TIMEOUT);
   private final Path directory;
   private final long capacityBytes;
-  private final Queue<StoredObject> queue = new ConcurrentLinkedQueue<>();
+  private final Queue<Write> queue = new ConcurrentLinkedQueue<>();
+  private final Set<ByteBuffer> queuedKeys = ConcurrentHashMap.newKeySet();
+
+  /** Whether objects were deleted or could not be retained, since the last call of the listener. */
+  private final AtomicBoolean hasLostObjects = new AtomicBoolean();
+
+  private volatile Runnable lossListener = () -> {};
+  private volatile long lastWriteNanos = System.nanoTime();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Thread writer;
   private volatile @Nullable DiskGenerations generations;
@@ -54,37 +73,93 @@ final class DiskCache implements AutoCloseable {
   }
 
   @Nullable CachedObject readObject(ObjectId id) {
-    DiskGenerations current = generations;
-    if (current == null || isDamaged || (reads.isOffloading() && current.isKnownAbsent(id))) {
-      return null;
-    }
+    byte[] encoded = readRecord(id.toKey());
     try {
-      DiskGenerations.Hit hit =
-          reads.runRead(() -> Optional.ofNullable(current.readObject(id))).orElse(null);
-      if (hit == null) {
-        return null;
-      }
-      CachedObject cached = CachedObject.verify(new StoredObject(id, hit.encoded()));
-      if (hit.isOldest()) {
-        writeObject(cached.object());
-      }
-      return cached;
-    } catch (TimeoutException _) {
-      return null;
-    } catch (RocksDBException | CorruptDataException e) {
+      return encoded == null ? null : CachedObject.verify(new StoredObject(id, encoded));
+    } catch (CorruptDataException e) {
       reportDamage(e);
       return null;
     }
   }
 
-  void writeObject(StoredObject object) {
-    if (queuedBytes.get() < MAX_QUEUED_BYTES) {
-      boolean isFilling = queuedBytes.addAndGet(getQueuedBytes(object)) > MAX_QUEUED_BYTES / 8;
-      queue.add(object);
+  /** Returns the unverified value, and writes it again if it is next to be evicted. */
+  byte @Nullable [] readRecord(byte[] key) {
+    DiskGenerations.Lookup lookup = findRecord(key);
+    DiskGenerations.Hit hit = lookup == null ? null : lookup.hit();
+    if (hit != null && hit.isOldest()) {
+      writeRecord(key, hit.encoded());
+    }
+    return hit == null ? null : hit.encoded();
+  }
+
+  /** Returns null if the disk has failed or does not respond. */
+  private DiskGenerations.@Nullable Lookup findRecord(byte[] key) {
+    DiskGenerations current = generations;
+    if (current == null || isDamaged) {
+      return null;
+    }
+    try {
+      DiskGenerations.Lookup lookup = current.findInMemory(key);
+      return lookup != null
+          ? lookup
+          : reads.runOffloadedRead(() -> new DiskGenerations.Lookup(current.readRecord(key)));
+    } catch (TimeoutException _) {
+      return null;
+    } catch (RocksDBException e) {
+      reportDamage(e);
+      return null;
+    }
+  }
+
+  /**
+   * Writes the record if it is absent or next to be evicted. It waits while the queue is half full.
+   */
+  void retainRecord(byte[] key, byte[] value) {
+    if (queuedKeys.contains(ByteBuffer.wrap(key))) {
+      return;
+    }
+    DiskGenerations.Lookup lookup = findRecord(key);
+    DiskGenerations.Hit hit = lookup == null ? null : lookup.hit();
+    if (hit != null && !hit.isOldest()) {
+      return;
+    }
+    while (queuedBytes.get() > MAX_QUEUED_BYTES / 2
+        && System.nanoTime() - lastWriteNanos < WRITE_TIMEOUT.toNanos()) {
+      Deadline.after(QUEUE_POLL_INTERVAL).sleepUntilExpired();
+    }
+    if (lookup == null || !writeRecord(key, value)) {
+      hasLostObjects.set(true);
+    }
+  }
+
+  /**
+   * {@code listener} runs once the disk works again, after it was deleted or failed to retain a
+   * record.
+   */
+  void setLossListener(Runnable listener) {
+    lossListener = listener;
+  }
+
+  /** Returns a number that changes with each eviction. */
+  long getEvictionCount() {
+    DiskGenerations current = generations;
+    return current == null ? 0 : current.getDropCount();
+  }
+
+  /** Returns false if the queue is full. */
+  boolean writeRecord(byte[] key, byte[] value) {
+    if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
+      return false;
+    }
+    if (queuedKeys.add(ByteBuffer.wrap(key))) {
+      Write write = new Write(key, value);
+      boolean isFilling = queuedBytes.addAndGet(write.getSizeBytes()) > MAX_QUEUED_BYTES / 8;
+      queue.add(write);
       if (isFilling) {
         LockSupport.unpark(writer);
       }
     }
+    return true;
   }
 
   /**
@@ -100,6 +175,10 @@ final class DiskCache implements AutoCloseable {
       }
       LockSupport.parkNanos(WRITE_INTERVAL.toNanos());
       drainQueue();
+      lastWriteNanos = System.nanoTime();
+      if (!isDamaged && reads.getStallTime().isZero() && hasLostObjects.getAndSet(false)) {
+        lossListener.run();
+      }
     }
     drainQueue();
     closeGenerations();
@@ -110,22 +189,25 @@ final class DiskCache implements AutoCloseable {
   }
 
   private void drainQueue() {
-    for (StoredObject object = queue.poll(); object != null; object = queue.poll()) {
-      queuedBytes.addAndGet(-getQueuedBytes(object));
+    for (Write write = queue.poll(); write != null; write = queue.poll()) {
+      queuedBytes.addAndGet(-write.getSizeBytes());
       DiskGenerations current = generations;
       try {
         if (current != null && !isDamaged) {
-          current.writeObject(object);
+          current.writeRecord(write.key(), write.value());
         }
       } catch (RocksDBException e) {
         reportDamage(e);
       }
+      queuedKeys.remove(ByteBuffer.wrap(write.key()));
+      lastWriteNanos = System.nanoTime();
     }
   }
 
   private void resetGenerations() {
     closeGenerations();
     deleteFiles();
+    hasLostObjects.set(true);
     isDamaged = false;
     openGenerations();
   }
@@ -160,10 +242,6 @@ final class DiskCache implements AutoCloseable {
       isDamaged = true;
       LOGGER.warn("dropping the disk cache in directory={}: {}", directory, cause.toString());
     }
-  }
-
-  private static long getQueuedBytes(StoredObject object) {
-    return (long) QUEUE_OVERHEAD_BYTES + object.encoded().length;
   }
 
   @Override

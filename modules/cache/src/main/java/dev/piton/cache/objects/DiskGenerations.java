@@ -2,14 +2,13 @@ package dev.piton.cache.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piton.model.ObjectId;
-import dev.piton.model.StoredObject;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
@@ -44,6 +43,8 @@ final class DiskGenerations implements AutoCloseable {
    */
   record Hit(byte[] encoded, boolean isOldest) {}
 
+  record Lookup(@Nullable Hit hit) {}
+
   private final long generationBytes;
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final ColumnFamilyOptions familyOptions;
@@ -60,6 +61,7 @@ final class DiskGenerations implements AutoCloseable {
 
   private long newestNumber;
   private long newestBytes;
+  private final AtomicLong dropCount = new AtomicLong();
 
   DiskGenerations(Path directory, long capacityBytes) throws RocksDBException {
     RocksDB.loadLibrary();
@@ -117,33 +119,35 @@ final class DiskGenerations implements AutoCloseable {
     }
   }
 
-  @Nullable Hit readObject(ObjectId id) throws RocksDBException {
+  @Nullable Hit readRecord(byte[] key) throws RocksDBException {
     lock.readLock().lock();
     try {
-      return searchGenerations(id, diskReadOptions);
+      return searchGenerations(key, diskReadOptions);
     } finally {
       lock.readLock().unlock();
     }
   }
 
-  /** Returns true if the filters in memory exclude {@code id}. It never waits for the disk. */
-  boolean isKnownAbsent(ObjectId id) {
+  /**
+   * Returns null unless memory decides the result of {@link #readRecord}. It never waits for the
+   * disk.
+   */
+  @Nullable Lookup findInMemory(byte[] key) {
     // A rotation may be waiting for a stalled read, and tryLock does not queue behind it.
     if (!lock.readLock().tryLock()) {
-      return false;
+      return null;
     }
     try {
-      return searchGenerations(id, memoryReadOptions) == null;
+      return new Lookup(searchGenerations(key, memoryReadOptions));
     } catch (RocksDBException _) {
-      return false; // Incomplete, or damage that readObject reports.
+      return null; // Incomplete, or damage that readRecord reports.
     } finally {
       lock.readLock().unlock();
     }
   }
 
-  private @Nullable Hit searchGenerations(ObjectId id, ReadOptions options)
-      throws RocksDBException {
-    byte[] key = id.toKey();
+  private @Nullable Hit searchGenerations(byte[] key, ReadOptions options) throws RocksDBException {
+
     int age = 0;
     for (ColumnFamilyHandle generation : generations) {
       byte[] encoded = database.get(generation, options, key);
@@ -155,12 +159,16 @@ final class DiskGenerations implements AutoCloseable {
     return null;
   }
 
-  void writeObject(StoredObject object) throws RocksDBException {
+  void writeRecord(byte[] key, byte[] value) throws RocksDBException {
     if (newestBytes >= generationBytes) {
       rotateGenerations();
     }
-    database.put(generations.getFirst(), writeOptions, object.id().toKey(), object.encoded());
-    newestBytes += RECORD_OVERHEAD_BYTES + object.encoded().length;
+    database.put(generations.getFirst(), writeOptions, key, value);
+    newestBytes += RECORD_OVERHEAD_BYTES + value.length;
+  }
+
+  long getDropCount() {
+    return dropCount.get();
   }
 
   private void rotateGenerations() throws RocksDBException {
@@ -178,6 +186,7 @@ final class DiskGenerations implements AutoCloseable {
       lock.writeLock().unlock();
     }
     if (oldest != null) {
+      dropCount.incrementAndGet();
       database.dropColumnFamily(oldest);
       database.destroyColumnFamilyHandle(oldest);
     }

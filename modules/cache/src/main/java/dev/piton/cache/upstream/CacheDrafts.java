@@ -11,19 +11,26 @@ import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.RequestContext;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Passes the draft index through. Watchers at the same event id with the same paths share one long
  * poll, so the upstream sees a watch once per cache. Thread-safe.
  */
 public final class CacheDrafts implements DraftService {
+  /** Half the streams of the connection, which also carries reads of main and lands. */
+  static final int MAX_POLL_COUNT = 8192;
+
+  static final int MAX_SUBJECT_POLL_COUNT = MAX_POLL_COUNT * 3 / 4;
+
+  private final Map<String, Integer> pollCountsBySubject = new HashMap<>();
+
   private final Upstream upstream;
-  private final Map<DraftEvents.Query, CompletableFuture<DraftEvents>> polls =
-      new ConcurrentHashMap<>();
+  private final Map<DraftEvents.Query, CompletableFuture<DraftEvents>> polls = new HashMap<>();
 
   public CacheDrafts(Upstream upstream) {
     this.upstream = upstream;
@@ -45,23 +52,43 @@ public final class CacheDrafts implements DraftService {
       query.holdMemory();
       return beginRequest().readEvents(query);
     }
-    CompletableFuture<DraftEvents> own = new CompletableFuture<>();
-    CompletableFuture<DraftEvents> running = polls.putIfAbsent(query, own);
-    if (running == null) {
-      // On a thread of its own, so that the first watcher's disconnect does not fail the others.
-      Thread.startVirtualThread(() -> runPoll(query, own));
-    }
+    String subject = RequestContext.getCurrent().getSubject();
     return Deadline.after(RequestContext.TIMEOUT)
-        .awaitResult(running == null ? own : running, "draft events");
+        .awaitResult(joinOrStartPoll(query, subject), "draft events");
   }
 
-  private void runPoll(DraftEvents.Query query, CompletableFuture<DraftEvents> poll) {
+  private synchronized CompletableFuture<DraftEvents> joinOrStartPoll(
+      DraftEvents.Query query, String subject) {
+    CompletableFuture<DraftEvents> running = polls.get(query);
+    if (running != null) {
+      return running;
+    }
+    if (polls.size() >= MAX_POLL_COUNT
+        || pollCountsBySubject.getOrDefault(subject, 0) >= MAX_SUBJECT_POLL_COUNT) {
+      throw PitonException.overloaded(
+          "the cache already serves watch_count=" + polls.size() + " distinct watches of drafts");
+    }
+    CompletableFuture<DraftEvents> poll = new CompletableFuture<>();
+    polls.put(query, poll);
+    pollCountsBySubject.merge(subject, 1, Integer::sum);
+    // On a thread of its own, so that the first watcher's disconnect does not fail the others.
+    Thread.startVirtualThread(() -> runPoll(query, subject, poll));
+    return poll;
+  }
+
+  private synchronized void removePoll(DraftEvents.Query query, String subject) {
+    polls.remove(query);
+    pollCountsBySubject.computeIfPresent(subject, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  private void runPoll(
+      DraftEvents.Query query, String subject, CompletableFuture<DraftEvents> poll) {
     try {
       DraftEvents events = beginRequest().readEvents(query);
-      polls.remove(query);
+      removePoll(query, subject);
       poll.complete(events);
     } catch (RuntimeException e) {
-      polls.remove(query);
+      removePoll(query, subject);
       poll.completeExceptionally(e);
     }
   }

@@ -2,14 +2,20 @@ package dev.piton.cache.upstream;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
+import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** How the outcome of a load passes from the request that runs it to those that joined it. */
 public final class SharedLoads {
+  /** Each tier gives the next up to 500 ms less, so the caller's own timeout arrives this early. */
+  private static final long TIMEOUT_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
+
   private SharedLoads() {}
 
   /** Precedes claiming or joining a load, and returns the deadline for it. */
@@ -25,8 +31,15 @@ public final class SharedLoads {
    * before what this one names was created.
    */
   public static <T> @Nullable T joinLoad(Future<T> load, Deadline deadline, String subject) {
+    return joinLoad(load, deadline, subject, true);
+  }
+
+  /** {@code mayLendSlot} is false while the request holds objects. */
+  public static <T> @Nullable T joinLoad(
+      Future<T> load, Deadline deadline, String subject, boolean mayLendSlot) {
     try {
-      return deadline.awaitResult(load, subject);
+      return runLendingSlot(
+          mayLendSlot && !load.isDone(), () -> deadline.awaitResult(load, subject));
     } catch (CancellationException _) {
       return null;
     } catch (PitonException e) {
@@ -37,17 +50,37 @@ public final class SharedLoads {
     }
   }
 
+  /** Runs {@code wait} as in {@link RequestContext#offerSlot}, if {@code mayLendSlot}. */
+  static <T> T runLendingSlot(boolean mayLendSlot, Supplier<T> wait) {
+    RequestContext context = RequestContext.getCurrent();
+    if (mayLendSlot) {
+      context.offerSlot();
+    }
+    T result = wait.get();
+    context.reclaimSlot();
+    return result;
+  }
+
   /**
-   * Passes the failure of the calling thread's load to those who joined it. If the caller was
-   * interrupted or reached its own deadline, the load is cancelled instead, and one of them claims
-   * it again.
+   * Passes the failure of the calling thread's load to those who joined it. If it concerns only the
+   * caller, the load is cancelled instead, and one of them claims it again.
    */
   public static void shareFailure(CompletableFuture<?> load, RuntimeException failure) {
-    if (Thread.currentThread().isInterrupted()
-        || RequestContext.getCurrent().getDeadline().isExpired()) {
+    if (failure instanceof MemoryLimitException || isCallerEnding()) {
       load.cancel(false);
     } else if (failure instanceof PitonException) {
       load.completeExceptionally(failure);
     }
+  }
+
+  private static boolean isCallerEnding() {
+    RequestContext context = RequestContext.getCurrent();
+    try {
+      context.checkDeadline();
+    } catch (PitonException _) {
+      return true;
+    }
+    return Thread.currentThread().isInterrupted()
+        || context.getDeadline().getRemainingNanos() < TIMEOUT_MARGIN_NANOS;
   }
 }

@@ -8,6 +8,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 
 /** The upstream, with counts of the traffic to it. Thread-safe. */
 public final class Upstream {
@@ -38,7 +39,13 @@ public final class Upstream {
 
   public Blame readBlame(ChangesetId changeset, RepositoryPath path) {
     blameCount.increment();
-    return beginRequest().readBlame(changeset, path);
+    return runLookup(upstream -> upstream.readBlame(changeset, path));
+  }
+
+  /** Counts and makes one request, during which the caller holds no data. */
+  public <T> T runLookup(Function<Repository, T> lookup) {
+    Repository upstream = beginRequest();
+    return SharedLoads.runLendingSlot(true, () -> lookup.apply(upstream));
   }
 
   /** Counts one request that warms blames, which no job waits for. */

@@ -67,10 +67,10 @@ class DiskCacheTest {
         byte[] content = new byte[64 << 10];
         random.nextBytes(content);
         objects.add(StoredObject.create(ObjectKind.BLOB, content));
-        disk.writeObject(objects.getLast());
+        disk.writeRecord(objects.getLast().id().toKey(), objects.getLast().encoded());
       }
-      assertThat(disk.readObject(objects.getFirst().id())).isNull();
-      assertThat(disk.readObject(objects.get(850).id()).encoded())
+      assertThat(disk.readRecord(objects.getFirst().id().toKey())).isNull();
+      assertThat(disk.readRecord(objects.get(850).id().toKey()).encoded())
           .isEqualTo(objects.get(850).encoded());
     }
     assertThat(listFiles().stream().mapToLong(file -> file.toFile().length()).sum())

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,24 +54,25 @@ public final class FetchProtocol {
     RequestContext context = RequestContext.getCurrent();
     byte[] header = new byte[FRAME_HEADER_BYTES];
     try {
-      repository.fetch(
-          request.wants(),
+      Consumer<StoredObject> sink =
           object -> {
-            if (objectCount.get() == request.skipCount()) {
+            if (objectCount.get() == 0) {
               // A response of one object has no other reservation.
               context.holdMemory(object.encoded().length);
             }
-            if (objectCount.incrementAndGet() > request.skipCount()) {
-              writeObject(object, header, output);
-            } else {
-              context.checkDeadline();
-            }
-          });
+            objectCount.incrementAndGet();
+            writeObject(object, header, output);
+          };
+      if (request.skipCount() == 0) {
+        repository.fetch(request.wants(), sink);
+      } else {
+        repository.resumeFetch(request.wants(), request.skipCount(), sink);
+      }
       output.write(END_TAG);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (PitonException e) {
-      if (objectCount.get() <= request.skipCount()) {
+      if (objectCount.get() == 0) {
         throw e;
       }
       output.write(ERROR_TAG);

@@ -35,5 +35,8 @@ public final class Headers {
    */
   public static final ScopedValue<String> CURRENT_REQUEST_ID = ScopedValue.newInstance();
 
+  /** On a probe's response to a node: the stores' time, in milliseconds since the Unix epoch. */
+  public static final String TIME = "Piton-Time";
+
   private Headers() {}
 }

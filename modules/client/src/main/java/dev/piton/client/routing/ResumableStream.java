@@ -2,6 +2,7 @@ package dev.piton.client.routing;
 
 import dev.piton.client.transport.Attempt;
 import dev.piton.client.transport.Call;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +26,8 @@ public final class ResumableStream {
     long getProgress();
   }
 
+  private static final int MAX_RESUME_ATTEMPT_COUNT = 3;
+
   private ResumableStream() {}
 
   /**
@@ -36,7 +39,7 @@ public final class ResumableStream {
     int failureCount = 0;
     while (true) {
       long progress = reader.getProgress();
-      Attempt attempt = router.openStream(reader.createCall());
+      Attempt attempt = openResponse(router, reader);
       try (attempt) {
         attempt.setReadTimeout(
             router.getEndpointCount() > 1 && failureCount == 0 ? stallTimeout : options.timeout());
@@ -56,6 +59,26 @@ public final class ResumableStream {
                   + " failed in mid-stream: "
                   + e.getMessage(),
               e);
+        }
+      }
+    }
+  }
+
+  /**
+   * A cold cache may need several requests for the trees that a resumed fetch skips. It keeps them.
+   */
+  private static Attempt openResponse(Router router, Reader reader) {
+    Call call = reader.createCall();
+    boolean isResumedFetch = call.kind() == Call.Kind.FETCH && reader.getProgress() > 0;
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return router.openStream(call);
+      } catch (PitonException e) {
+        if (!isResumedFetch
+            || e.getCode() != ErrorCode.UNAVAILABLE
+            || attemptCount == MAX_RESUME_ATTEMPT_COUNT
+            || Thread.currentThread().isInterrupted()) {
+          throw e;
         }
       }
     }

@@ -6,6 +6,7 @@ import dev.piton.api.RequestContext;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Rpc;
 import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -14,6 +15,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class Attempt extends InputStream {
   private static final int UPLOAD_BUFFER_BYTES = 64 << 10;
   private static final int MAX_UNCHARGED_RESPONSE_BYTES = 16 << 10;
+  private static final Duration MAX_UPLOAD_PAUSE = Duration.ofMinutes(2);
   private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofSeconds(20);
 
   private static final long IDLE_CHECK_NANOS = Duration.ofMillis(25).toNanos();
@@ -40,6 +43,7 @@ public final class Attempt extends InputStream {
   private final Endpoint endpoint;
   private final ConnectionPool pool;
   private final Request request;
+  private final Call.Kind kind;
   private final AtomicBoolean isReported = new AtomicBoolean();
   private final CountDownLatch connectedOrFailed = new CountDownLatch(1);
   private final Semaphore contentSignal = new Semaphore(0);
@@ -55,20 +59,32 @@ public final class Attempt extends InputStream {
   public static Attempt start(
       Endpoint endpoint, Call call, Duration timeout, Queue<Attempt> completions)
       throws InterruptedException {
+    return start(endpoint, call, timeout, UPLOAD_IDLE_TIMEOUT, completions);
+  }
+
+  static Attempt start(
+      Endpoint endpoint,
+      Call call,
+      Duration timeout,
+      Duration writeTimeout,
+      Queue<Attempt> completions)
+      throws InterruptedException {
     Attempt attempt =
         new Attempt(
             endpoint,
             endpoint.getPool(call.kind().trafficClass),
-            endpoint.createRequest(call, timeout));
+            endpoint.createRequest(call, timeout),
+            call.kind());
     if (call.bodyStream() == null) {
       attempt.sendRequest(completions);
     } else {
-      attempt.sendStream(call.bodyStream(), completions);
+      attempt.sendStream(call.bodyStream(), writeTimeout, completions);
     }
     return attempt;
   }
 
-  private Attempt(Endpoint endpoint, ConnectionPool pool, Request request) {
+  private Attempt(Endpoint endpoint, ConnectionPool pool, Request request, Call.Kind kind) {
+    this.kind = kind;
     this.endpoint = endpoint;
     this.pool = pool;
     this.request = request;
@@ -79,6 +95,7 @@ public final class Attempt extends InputStream {
   }
 
   private void sendRequest(Queue<Attempt> completions) {
+    Runnable endRequest = pool.trackRequest(request, endpoint.needsStallCheck(kind));
     request
         .onRequestBegin(_ -> {
           hasBegun = true;
@@ -96,6 +113,7 @@ public final class Attempt extends InputStream {
           reportOnce(completions);
           connectedOrFailed.countDown();
           contentSignal.release();
+          endRequest.run();
         });
   }
 
@@ -109,10 +127,11 @@ public final class Attempt extends InputStream {
    * Reads {@code body} only once connected, so that a refused connection leaves it intact for
    * another node.
    */
-  private void sendStream(InputStream body, Queue<Attempt> completions)
+  private void sendStream(InputStream body, Duration writeTimeout, Queue<Attempt> completions)
       throws InterruptedException {
     OutputStreamRequestContent content = new OutputStreamRequestContent(Headers.BINARY_TYPE);
-    request.body(content).idleTimeout(UPLOAD_IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    // Only the writes time the node. A read of the body may take as long as its source permits.
+    request.body(content).idleTimeout(MAX_UPLOAD_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
     sendRequest(completions);
     boolean isComplete = false;
     try {
@@ -121,7 +140,7 @@ public final class Attempt extends InputStream {
       int byteCount = 1;
       while (byteCount > 0 && !isReported.get()) {
         byteCount = body.readNBytes(buffer, 0, buffer.length);
-        writeChunk(content, buffer, byteCount);
+        writeChunk(content, buffer, byteCount, writeTimeout);
       }
       isComplete = true;
     } catch (IOException e) {
@@ -133,7 +152,16 @@ public final class Attempt extends InputStream {
     }
   }
 
-  private void writeChunk(OutputStreamRequestContent content, byte[] buffer, int byteCount) {
+  private void writeChunk(
+      OutputStreamRequestContent content, byte[] buffer, int byteCount, Duration timeout) {
+    CompletableFuture<Boolean> write = new CompletableFuture<>();
+    var _ =
+        write
+            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+            .exceptionallyCompose(_ ->
+                request.abort(
+                    new SocketTimeoutException(
+                        "the node accepted no data for " + timeout.toSeconds() + " s")));
     try {
       if (byteCount == 0) {
         content.close();
@@ -145,6 +173,8 @@ public final class Attempt extends InputStream {
       if (source == null) {
         var _ = request.abort(e);
       }
+    } finally {
+      write.complete(true);
     }
   }
 
@@ -246,13 +276,29 @@ public final class Attempt extends InputStream {
     long waitStartNanos = System.nanoTime();
     long intervalNanos = isReplaceable == null ? Long.MAX_VALUE : IDLE_CHECK_NANOS;
     while (!contentSignal.tryAcquire(
-        Math.min(readTimeoutNanos, intervalNanos), TimeUnit.NANOSECONDS)) {
+        Math.min(Math.min(readTimeoutNanos, intervalNanos), requireRequestNanos()),
+        TimeUnit.NANOSECONDS)) {
       long waitedNanos = System.nanoTime() - waitStartNanos;
       if (waitedNanos >= readTimeoutNanos
           || (isReplaceable != null && isReplaceable.getAsBoolean())) {
         throw new SocketTimeoutException("no data for " + waitedNanos / 1_000_000 + " ms");
       }
     }
+  }
+
+  /**
+   * Returns the time that a node's request has left for a read. Arriving bytes do not extend it.
+   */
+  private long requireRequestNanos() {
+    if (kind.trafficClass != Call.TrafficClass.FETCH || !RequestContext.CURRENT.isBound()) {
+      return Long.MAX_VALUE;
+    }
+    long remainingNanos = RequestContext.CURRENT.get().getDeadline().getRemainingNanos();
+    if (remainingNanos <= 0) {
+      throw PitonException.unavailable(
+          "the response from " + endpoint + " did not arrive before the request's deadline");
+    }
+    return remainingNanos;
   }
 
   /** Aborts the exchange unless its response was read to the end. */

@@ -3,6 +3,9 @@ package dev.piton.client.transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -15,11 +18,17 @@ import org.eclipse.jetty.client.Result;
 public final class ConnectionPool {
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Duration STALL_CHECK_DELAY = Duration.ofSeconds(1);
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
   /** Jetty keeps one connection pool per distinct tag. */
-  private record PoolTag(ConnectionPool pool, long generation) {}
+  private record PoolTag(ConnectionPool pool, long generation, AtomicInteger requestCount) {
+    PoolTag(ConnectionPool pool, long generation) {
+      this(pool, generation, new AtomicInteger());
+    }
+  }
 
+  private final AtomicBoolean isCheckingStall = new AtomicBoolean();
   private final HttpClient client;
   private final Function<String, Request> requestFactory;
   private long generationCount;
@@ -38,6 +47,57 @@ public final class ConnectionPool {
 
   Request createRequest(String target) {
     return requestFactory.apply(target).tag(currentTag);
+  }
+
+  /**
+   * Counts {@code request} on its connection, and returns the action that ends it. With {@code
+   * checksStall}, a connection that then stays silent, also to a probe, gets no further requests.
+   * It is closed after its last one, so that a slow upload survives.
+   */
+  Runnable trackRequest(Request request, boolean checksStall) {
+    PoolTag tag = (PoolTag) request.getTag();
+    tag.requestCount().incrementAndGet();
+    if (checksStall && isCheckingStall.compareAndSet(false, true)) {
+      long startNanos = System.nanoTime();
+      client.getScheduler().schedule(() -> checkStall(tag, startNanos), STALL_CHECK_DELAY);
+    }
+    return () -> {
+      tag.requestCount().decrementAndGet();
+      closeIfRetired(tag);
+    };
+  }
+
+  private void checkStall(PoolTag tag, long sinceNanos) {
+    if (!isStalled(tag, sinceNanos)) {
+      isCheckingStall.set(false);
+      return;
+    }
+    createProbe(tag)
+        .onResponseBegin(_ -> recordData())
+        .send(result -> {
+          if (result.getFailure() instanceof TimeoutException) {
+            retireIfStalled(tag, sinceNanos);
+            closeIfRetired(tag);
+          }
+          isCheckingStall.set(false);
+        });
+  }
+
+  private boolean isStalled(PoolTag tag, long sinceNanos) {
+    return tag.equals(currentTag) && lastDataNanos - sinceNanos < 0 && resetNanos - sinceNanos < 0;
+  }
+
+  private synchronized void retireIfStalled(PoolTag tag, long sinceNanos) {
+    if (isStalled(tag, sinceNanos) && isPastHandshake()) {
+      resetNanos = System.nanoTime();
+      currentTag = new PoolTag(this, ++generationCount);
+    }
+  }
+
+  private void closeIfRetired(PoolTag tag) {
+    if (!tag.equals(currentTag) && tag.requestCount().get() == 0) {
+      Thread.startVirtualThread(() -> closePools(tag::equals));
+    }
   }
 
   void recordData() {
@@ -124,14 +184,18 @@ public final class ConnectionPool {
    * fleet starts, handshakes queue, and starting them again only lengthens that queue.
    */
   void closeIdleConnections() {
-    long ageNanos = System.nanoTime() - resetNanos;
-    if (lastDataNanos - resetNanos > 0 || ageNanos > HANDSHAKE_TIMEOUT.toNanos()) {
-      resetNanos = System.nanoTime();
+    if (isPastHandshake()) {
       closeConnections();
     }
   }
 
+  private boolean isPastHandshake() {
+    return lastDataNanos - resetNanos > 0
+        || System.nanoTime() - resetNanos > HANDSHAKE_TIMEOUT.toNanos();
+  }
+
   void closeConnections() {
+    resetNanos = System.nanoTime();
     closePools(tag -> tag.pool().equals(this));
   }
 

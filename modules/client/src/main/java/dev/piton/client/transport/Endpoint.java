@@ -8,6 +8,7 @@ import dev.piton.model.PitonException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,9 @@ public final class Endpoint {
   /** The node times out this much sooner than its caller, so that its own error arrives. */
   private static final long ERROR_MARGIN_MILLIS = 500;
 
+  /** Bounds the error of a reported time, also if this process was paused during the probe. */
+  private static final long MAX_TIME_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
   /**
    * @param token the bearer token of a call that has none of its own
    * @param isMonitored whether the owner calls {@link #repairConnections} periodically
@@ -62,6 +66,7 @@ public final class Endpoint {
   private final List<Call.TrafficClass> dataPools;
 
   private volatile boolean hasLostConnection;
+  private volatile Consumer<Instant> timeListener = _ -> {};
 
   public Endpoint(String url, Options options, HttpClients clients) {
     this.dataPools =
@@ -141,10 +146,31 @@ public final class Endpoint {
     return requireNonNull(pools.get(trafficClass));
   }
 
+  /**
+   * Returns false where {@link #repairConnections} replaces a dead connection, or silence is
+   * normal.
+   */
+  boolean needsStallCheck(Call.Kind kind) {
+    return kind.trafficClass == Call.TrafficClass.BULK
+        || (!options.isMonitored() && kind != Call.Kind.LONG_POLL);
+  }
+
+  /** {@code listener} gets the time that each prompt probe reports. It must not block. */
+  public void setTimeListener(Consumer<Instant> listener) {
+    timeListener = listener;
+  }
+
   /** {@code listener} may run on a thread of the transport, and must not block. */
   public void sendProbe(Consumer<ProbeResult> listener) {
+    long startNanos = System.nanoTime();
     getPool(Call.TrafficClass.CONTROL)
         .sendProbe(result -> {
+          String time = result.getResponse().getHeaders().get(Headers.TIME);
+          if (time != null
+              && time.matches("[0-9]{1,15}")
+              && System.nanoTime() - startNanos < MAX_TIME_DELAY_NANOS) {
+            timeListener.accept(Instant.ofEpochMilli(Long.parseLong(time)));
+          }
           if (result.isSucceeded() && hasLostConnection) {
             client.getExecutor().execute(this::openDataConnections);
           }

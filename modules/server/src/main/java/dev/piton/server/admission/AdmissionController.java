@@ -7,6 +7,7 @@ import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class AdmissionController implements AutoCloseable {
   private final MemoryBudget compressorMemory;
   private final List<MemoryBudget> budgets;
   private final IdleRequests idleRequests;
+  private final OfferedSlots offeredSlots;
   private final Map<RequestClass, ClassQueue> queues = new EnumMap<>(RequestClass.class);
   private final LongAdder abortedCount = new LongAdder();
 
@@ -117,6 +119,8 @@ public final class AdmissionController implements AutoCloseable {
             eventMemory,
             compressorMemory);
     idleRequests = new IdleRequests(limits.maxQueued());
+    // A miss also holds its upstream request.
+    offeredSlots = new OfferedSlots(limits.maxQueued() / 2, this::releaseSlot);
     for (RequestClass requestClass : RequestClass.values()) {
       queues.put(requestClass, new ClassQueue(requestClass, limits));
     }
@@ -180,6 +184,7 @@ public final class AdmissionController implements AutoCloseable {
   }
 
   void releaseSlot(Ticket ticket) {
+    getResponseMemory(ticket.getRequestClass()).releaseBytes(ticket);
     updateAndDispatch(() -> getQueue(ticket.getRequestClass()).markFinished(ticket));
   }
 
@@ -228,6 +233,10 @@ public final class AdmissionController implements AutoCloseable {
 
   AdmissionLimits getLimits() {
     return limits;
+  }
+
+  OfferedSlots getOfferedSlots() {
+    return offeredSlots;
   }
 
   IdleRequests getIdleRequests() {
@@ -376,6 +385,7 @@ public final class AdmissionController implements AutoCloseable {
 
   /** Rejects expired requests, and aborts stalled ones that hold what others are waiting for. */
   private void sweepRequests() {
+    offeredSlots.takeOverdueSlots();
     List<Ticket> expired = new ArrayList<>();
     Set<Ticket> contended = new HashSet<>();
     boolean isPoolContended = budgets.stream().anyMatch(MemoryBudget::isWaitingForPool);
@@ -391,6 +401,10 @@ public final class AdmissionController implements AutoCloseable {
     }
     expired.forEach(request -> rejectRequest(request, "did not advance in time"));
     contended.addAll(preempted);
+    abortStalledRequests(contended);
+  }
+
+  void abortStalledRequests(Collection<Ticket> contended) {
     for (Ticket request : contended) {
       // A preempted query that waits for its client would not notice.
       long timeoutNanos =

@@ -125,6 +125,10 @@ final class MemoryBudget {
     return true;
   }
 
+  synchronized List<Ticket> listHolders() {
+    return List.copyOf(holders.keySet());
+  }
+
   String describeShortage() {
     return "the %s memory of capacity_bytes=%d is in use".formatted(name, capacityBytes);
   }

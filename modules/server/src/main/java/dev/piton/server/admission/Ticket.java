@@ -56,6 +56,7 @@ public final class Ticket implements RequestContext {
   private long parsedBytes;
   private long excessBytes;
   private boolean isComparing;
+  private boolean hasOfferedSlot;
   private boolean hasCompressor;
   private boolean hasUpload;
   private @Nullable TimeSlices timeSlices;
@@ -116,6 +117,7 @@ public final class Ticket implements RequestContext {
    */
   @Override
   public void beginUpstreamWork() {
+    reclaimSlot();
     switch (requestClass) {
       case READ -> moveToClass(RequestClass.READ_MISS);
       case BULK -> moveToClass(RequestClass.BULK_MISS);
@@ -143,6 +145,29 @@ public final class Ticket implements RequestContext {
     return result;
   }
 
+  @Override
+  public void offerSlot() {
+    if (requestClass.isMiss() && hasSlot && !hasOfferedSlot) {
+      hasOfferedSlot = true;
+      controller.getOfferedSlots().addOffer(this, Deadline.after(IDLE_GRACE_PERIOD));
+    }
+  }
+
+  @Override
+  public void reclaimSlot() {
+    if (withdrawOffer()) {
+      acquireSlot();
+    }
+  }
+
+  /** Returns whether the slot was offered and has been taken. */
+  private boolean withdrawOffer() {
+    boolean isTaken = hasOfferedSlot && controller.getOfferedSlots().removeOffer(this);
+    hasOfferedSlot = false;
+    hasSlot &= !isTaken;
+    return isTaken;
+  }
+
   /** Waits for memory that the request holds until it ends. Call it at most once. */
   public void reserveRequestMemory(long sizeBytes) {
     controller.getRequestMemory().reserveBytes(this, sizeBytes);
@@ -158,6 +183,7 @@ public final class Ticket implements RequestContext {
       long reservedBytes = sizeBytes + sizeBytes / 8;
       MemoryBudget budget = controller.getRequestMemory();
       if (!budget.tryGrow(this, reservedBytes)) {
+        controller.abortStalledRequests(budget.listHolders());
         throw new MemoryLimitException(ErrorCode.OVERLOADED, budget.describeShortage());
       }
       requestMemoryBytes = reservedBytes;
@@ -208,6 +234,7 @@ public final class Ticket implements RequestContext {
 
   /** Waits for the memory to stream a response. Call it at most once. */
   public void reserveResponseMemory(long sizeBytes) {
+    reclaimSlot();
     responseMemoryBytes = sizeBytes;
     controller.getResponseMemory(requestClass).reserveBytes(this, sizeBytes);
   }
@@ -315,7 +342,8 @@ public final class Ticket implements RequestContext {
     return request;
   }
 
-  String getSubject() {
+  @Override
+  public String getSubject() {
     return request.getSubject();
   }
 
@@ -340,9 +368,9 @@ public final class Ticket implements RequestContext {
   }
 
   void releaseSlot() {
+    withdrawOffer();
     if (hasSlot) {
       hasSlot = false;
-      controller.getResponseMemory(requestClass).releaseBytes(this);
       controller.releaseSlot(this);
     }
   }

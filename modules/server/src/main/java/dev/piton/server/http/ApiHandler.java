@@ -19,8 +19,10 @@ import dev.piton.server.http.ConnectionAccount.Peer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,7 +50,8 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(UTF_8);
 
   /** What {@code /healthz} reports. */
-  public record Health(boolean isReady, boolean isLeader, boolean isIsolated) {}
+  public record Health(
+      boolean isReady, boolean isLeader, boolean isIsolated, Optional<Instant> clusterTime) {}
 
   private final RouteTable router;
   private final Authenticator authenticator;
@@ -108,7 +111,12 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   }
 
   private void reportHealth(Request request, Response response, Callback callback) {
-    Health current = isDraining ? new Health(false, false, false) : health.get();
+    Health current = isDraining ? new Health(false, false, false, Optional.empty()) : health.get();
+    if (Authenticator.findCertificate(request) != null) {
+      current
+          .clusterTime()
+          .ifPresent(time -> response.getHeaders().put(Headers.TIME, time.toEpochMilli()));
+    }
     if (current.isReady()) {
       if (current.isLeader() && Authenticator.findCertificate(request) != null) {
         response.getHeaders().put(Headers.LEADER, "true");
