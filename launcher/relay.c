@@ -13,7 +13,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-enum { FRAME_STARTED = 'S', FRAME_STDOUT = 'O', FRAME_STDERR = 'E', FRAME_EXIT = 'X' };
+enum { FRAME_STARTED = 'S', FRAME_STDOUT = 'O', FRAME_STDERR = 'E', FRAME_ACKNOWLEDGE = 'A', FRAME_EXIT = 'X' };
 
 enum {
   BUFFER_SIZE = 64 * 1024,
@@ -95,11 +95,13 @@ static int relay_frames(int connection, int lost_exit_code) {
     if (frame.type == FRAME_EXIT) return (int)value;
     if (value > BUFFER_SIZE || !receive_bytes(connection, buffer, value)) {
       break;
+    } else if (frame.type == FRAME_ACKNOWLEDGE) {
+      if (!received_signal) send_bytes(connection, "A", 1);
     } else if (frame.type == FRAME_STDERR) {
       write_output(STDERR_FILENO, buffer, value);
     } else if (!write_output(STDOUT_FILENO, buffer, value)) {
       fprintf(stderr, "piton: cannot write to standard output: %m\n");
-      return 1;
+      return lost_exit_code == EXIT_UNAVAILABLE ? EXIT_ERROR : lost_exit_code;
     }
   }
   if (!received_signal) fputs("piton: the daemon exited before the command finished\n", stderr);

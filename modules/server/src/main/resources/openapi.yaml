@@ -986,6 +986,7 @@ components:
               type: string
               description: On every error of a land. After unknown, send the request again with the same key.
               enum: ['no', unknown]
+            settled: {type: boolean, description: On the leader's rejection of a land. No other attempt of the request can land either.}
             paths:
               type: array
               description: Every conflicting path.

@@ -1,6 +1,7 @@
 package dev.piton.api;
 
 import dev.piton.model.ErrorCode;
+import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 
 /**
@@ -12,10 +13,23 @@ public final class LandRejections {
 
   /**
    * Returns whether nothing has landed or can land. An attempt is unsettled if a node may have
-   * received it and has not rejected it. An invalid request is invalid in every attempt.
+   * received it and has not rejected it. Even a 400 may be about bytes that only this attempt had.
    */
   public static boolean isFinal(PitonException rejection, boolean hasUnsettledAttempt) {
-    return !hasUnsettledAttempt || rejection.getCode() == ErrorCode.INVALID_REQUEST;
+    return !hasUnsettledAttempt || rejection instanceof SettledLandException;
+  }
+
+  /**
+   * Marks a rejection that the leader found in current state, after its lookup of the key. Another
+   * attempt may have another token, or find a blob that was uploaded since, so a 403 or a 404 gets
+   * no mark.
+   */
+  public static PitonException markIfSettled(PitonException rejection) {
+    return rejection.getCode() == ErrorCode.INVALID_REQUEST
+            || (rejection.getCode() == ErrorCode.TOO_LARGE
+                && !(rejection instanceof MemoryLimitException))
+        ? new SettledLandException(rejection.getCode(), String.valueOf(rejection.getMessage()))
+        : rejection;
   }
 
   /** Throws {@code rejection} if it is final, and otherwise returns the unknown outcome. */

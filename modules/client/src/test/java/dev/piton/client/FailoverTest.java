@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.SettledLandException;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
@@ -19,6 +21,7 @@ import dev.piton.model.Changeset;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
@@ -37,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -103,6 +107,53 @@ class FailoverTest {
 
     assertErrorCode(client::readMain, ErrorCode.UNAVAILABLE);
     assertThat(client.land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
+  }
+
+  @Test
+  void errorOfALandThatDoesNotDenyItLeavesTheOutcomeUnknown() throws IOException {
+    PitonClient client =
+        connect(
+            Duration.ofMillis(500), startNode(rejectWith(ErrorCode.UNAVAILABLE, null)).getUrl());
+    List<RepositoryPath> paths =
+        IntStream.range(0, 2000)
+            .mapToObj(index -> RepositoryPath.of(index + "x".repeat(200)))
+            .toList();
+
+    assertThat(client.land(CALLER, LAND)).isInstanceOf(LandResult.Unknown.class);
+    assertThat(client.land(CALLER, new LandRequest.OfDraft("large", Changeset.GENESIS_ID, paths)))
+        .isInstanceOf(LandResult.Unknown.class);
+  }
+
+  @Test
+  void onlyTheLeadersRejectionSettlesAnAttemptWithoutAResponse() throws IOException {
+    MockNode.Handler settled =
+        (_, exchange) ->
+            MockNode.sendResponse(
+                exchange,
+                400,
+                ErrorBody.of(new SettledLandException(ErrorCode.INVALID_REQUEST, "invalid"), "no")
+                    .toBytes());
+
+    assertThat(
+            connect(
+                    startNode(DISCONNECT).getUrl(),
+                    startNode(rejectWith(ErrorCode.INVALID_REQUEST, "no")).getUrl())
+                .land(CALLER, LAND))
+        .isInstanceOf(LandResult.Unknown.class);
+    PitonClient client = connect(startNode(DISCONNECT).getUrl(), startNode(settled).getUrl());
+    assertErrorCode(() -> client.land(CALLER, LAND), ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void overloadDoesNotDenyADraftThatAnotherAttemptMayHaveCreated() throws IOException {
+    PitonClient client =
+        connect(
+            startNode(DISCONNECT).getUrl(),
+            startNode(rejectWith(ErrorCode.OVERLOADED, null)).getUrl());
+    Change change =
+        Change.of(Changeset.GENESIS_ID, "author", "message", List.of(FileEdit.writeText("a", "1")));
+
+    assertErrorCode(() -> client.createDraft(CALLER, change), ErrorCode.UNAVAILABLE);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,7 @@ public final class ReloadingFile<T> {
   private final Path file;
   private final Function<Path, T> parser;
   private Map<String, Object> fileVersion;
+  private @Nullable Map<String, Object> rejectedVersion;
   private volatile T value;
   private volatile long nextCheckNanos;
 
@@ -42,12 +44,16 @@ public final class ReloadingFile<T> {
     nextCheckNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
     Map<String, Object> currentVersion = readVersion(file);
     if (!currentVersion.equals(fileVersion)) {
-      fileVersion = currentVersion;
       try {
         value = parser.apply(file);
+        fileVersion = currentVersion;
         LOG.info("Reloaded file={}", file);
       } catch (ConfigException e) {
-        LOG.warn("Keeping the previous content of {}", e.getMessage());
+        // The cause may be transient, so the next check reads the file again.
+        if (!currentVersion.equals(rejectedVersion)) {
+          LOG.warn("Keeping the previous content of {}", e.getMessage());
+        }
+        rejectedVersion = currentVersion;
       }
     }
     return value;

@@ -86,6 +86,14 @@ class StalledReplicationTest {
         cluster.commitValue("value");
       }
 
+      // An unapplied entry stays in memory, so the heartbeats to the other follower need no read.
+      var permission = new CompletableFuture<Void>();
+      leader.machine.applyPermission = permission;
+      var _ = leader.proposeValue("unapplied");
+      waitUntil(
+          "the commit",
+          () -> cluster.listOthers(leader).getLast().machine.getValues().contains("unapplied"));
+
       // Each read of the log holds its monitor.
       synchronized (TestLogs.getLog(leader.log)) {
         cluster.healPartitions();
@@ -93,7 +101,8 @@ class StalledReplicationTest {
         assertThat(RaftTestCluster.isSuccessful(successor.proposeValue("last"))).isTrue();
       }
 
-      assertThat(readValues(leader)).containsExactly("value", "last");
+      permission.complete(null);
+      assertThat(readValues(leader)).containsExactly("value", "unapplied", "last");
     }
   }
 

@@ -28,10 +28,7 @@ final class CommandSession {
 
   void runCommand(LauncherRequest request, CommandRunner runner, Executor executor)
       throws IOException {
-    ExitCode lostExitCode =
-        request.arguments().getFirst().equals("land")
-            ? ExitCode.LAND_OUTCOME_UNKNOWN
-            : ExitCode.UNAVAILABLE;
+    ExitCode lostExitCode = isLand(request) ? ExitCode.LAND_OUTCOME_UNKNOWN : ExitCode.UNAVAILABLE;
     connection.sendStarted(lostExitCode.getValue());
     executor.execute(() -> {
       connection.awaitCancellation();
@@ -46,12 +43,18 @@ final class CommandSession {
     connection.sendExit(exitCode);
   }
 
+  private static boolean isLand(LauncherRequest request) {
+    return request.arguments().getFirst().equals("land");
+  }
+
   private Invocation createInvocation(LauncherRequest request) {
     return new Invocation(
         request.workingDirectory(),
         request.environment(),
         new Output(
-            new BufferedOutputStream(connection.openStdout(), LauncherConnection.MAX_FRAME_BYTES),
+            new BufferedOutputStream(
+                isLand(request) ? connection.openAcknowledgedStdout() : connection.openStdout(),
+                LauncherConnection.MAX_FRAME_BYTES),
             request.isStdoutTerminal()),
         new Output(connection.openStderr(), request.isStderrTerminal()),
         home,

@@ -2,10 +2,13 @@ package dev.piton.cli.daemon;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * The daemon's side of the protocol with {@code launcher/relay.c}. Both come from one build, so the
@@ -18,6 +21,7 @@ import java.util.Objects;
  * <ul>
  *   <li>{@code S}: the command starts. The value is the exit code if the connection is lost.
  *   <li>{@code O}, {@code E}: that many bytes of standard output or standard error follow.
+ *   <li>{@code A}: the launcher responds with one byte, once it has written the earlier frames.
  *   <li>{@code X}: the exit code.
  * </ul>
  *
@@ -35,6 +39,9 @@ final class LauncherConnection {
 
   private final SocketChannel channel;
 
+  /** True for each acknowledgement, and false at the end of the stream. */
+  private final BlockingQueue<Boolean> acknowledgements = new LinkedBlockingQueue<>();
+
   LauncherConnection(SocketChannel channel) {
     this.channel = channel;
   }
@@ -51,9 +58,24 @@ final class LauncherConnection {
   /** Returns when the launcher cancels or the channel is closed. */
   void awaitCancellation() {
     try {
-      readFully(1, 1);
+      while (readFully(1, 1).get() == 'A') {
+        acknowledgements.add(true);
+      }
     } catch (IOException _) {
       // The end of the stream is the cancellation.
+    }
+    acknowledgements.add(false);
+  }
+
+  private void awaitDelivery() throws IOException {
+    sendFrame('A', 0, ByteBuffer.allocate(0));
+    try {
+      if (!acknowledgements.take()) {
+        throw new EOFException("the launcher closed the connection");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
     }
   }
 
@@ -67,6 +89,22 @@ final class LauncherConnection {
 
   OutputStream openStdout() {
     return new FrameOutputStream('O');
+  }
+
+  /**
+   * Its flush returns once the launcher has written the output. Another thread must be in {@link
+   * #awaitCancellation}.
+   */
+  OutputStream openAcknowledgedStdout() {
+    return new FrameOutputStream('O') {
+      @Override
+      public void flush() throws IOException {
+        if (hasUnflushedFrame) {
+          hasUnflushedFrame = false;
+          awaitDelivery();
+        }
+      }
+    };
   }
 
   OutputStream openStderr() {
@@ -95,8 +133,9 @@ final class LauncherConnection {
     return buffer.flip();
   }
 
-  private final class FrameOutputStream extends OutputStream {
+  private class FrameOutputStream extends OutputStream {
     private final char frameType;
+    boolean hasUnflushedFrame;
 
     FrameOutputStream(char frameType) {
       this.frameType = frameType;
@@ -114,6 +153,7 @@ final class LauncherConnection {
         int count = Math.min(length - sent, MAX_FRAME_BYTES);
         sendFrame(frameType, count, ByteBuffer.wrap(bytes, offset + sent, count));
         sent += count;
+        hasUnflushedFrame = true;
       }
     }
   }

@@ -6,20 +6,24 @@ import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
+import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.CommitRequest;
+import dev.piton.workspace.commit.EarlierLands;
 import dev.piton.workspace.commit.LandOutcome;
 import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
 
 @Command(
     name = "land",
@@ -45,25 +49,20 @@ public final class LandCommand implements Subcommand {
             ExitCode.USAGE,
             "--draft lands a draft as it is, and takes only --require-unchanged and --json");
       }
-      printResult(
-          invocation,
-          invocation
-              .getRepository()
-              .land(
-                  invocation.getCaller(),
-                  new LandRequest.OfDraft(
-                      WorkspaceLander.createDraftRequest(draft).idempotencyKey(),
-                      draft,
-                      options.getRequireUnchanged())),
-          draft);
+      landDraft(invocation, draft);
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       CommitRequest request = options.createRequest(invocation, workspace);
       Workspaces.createRebases(invocation, workspace).finishRebase(request);
       Base base = workspace.getState().base();
-      LandOutcome outcome = WorkspaceLander.landChanges(workspace, request);
-      printResult(invocation, outcome.result(), base.isDraft() ? base.changeset() : null);
+      LandOutcome outcome =
+          WorkspaceLander.landChanges(
+              workspace,
+              request,
+              reported ->
+                  printResult(
+                      invocation, reported.result(), base.isDraft() ? base.changeset() : null));
       if (outcome.warning() != null) {
         invocation.printWarning(outcome.warning());
       }
@@ -72,21 +71,55 @@ public final class LandCommand implements Subcommand {
     }
   }
 
+  private void landDraft(Invocation invocation, ChangesetId id) {
+    LandRequest request = WorkspaceLander.createDraftRequest(id, options.getRequireUnchanged());
+    LandResult result = invocation.getRepository().land(invocation.getCaller(), request);
+    try {
+      printResult(invocation, result, id);
+    } catch (CommandException e) {
+      LandResult.Landed earlier =
+          result instanceof LandResult.Conflict
+              ? EarlierLands.findLand(invocation.getRepository(), request)
+              : null;
+      throw earlier == null
+          ? e
+          : new CommandException(
+              ExitCode.CONFLICT,
+              "draft %s has already landed as %s, by another request"
+                  .formatted(id, earlier.changeset()),
+              e);
+    }
+  }
+
+  private void printLanded(Output output, LandResult.Landed landed) {
+    record Report(ChangesetId changeset, long sequence, boolean replayed) {}
+    try {
+      if (json.isEnabled()) {
+        output.printJson(new Report(landed.changeset(), landed.sequence(), landed.isReplayed()));
+      } else {
+        output.printLine(landed.changeset().toString());
+      }
+      output.flush();
+    } catch (UncheckedIOException | JacksonException e) {
+      throw new CommandException(
+          ExitCode.LAND_OUTCOME_UNKNOWN,
+          "the change landed as "
+              + landed.changeset()
+              + ", but standard output failed; run the same command again",
+          e);
+    }
+  }
+
   private void printResult(
       Invocation invocation, LandResult result, @Nullable ChangesetId landedDraft) {
-    record Report(ChangesetId changeset, long sequence, boolean replayed) {}
     record Conflicts(List<RepositoryPath> conflicts) {}
     switch (result) {
-      case LandResult.Landed(ChangesetId changeset, long sequence, boolean isReplayed) -> {
-        if (json.isEnabled()) {
-          invocation.getStdout().printJson(new Report(changeset, sequence, isReplayed));
-        } else {
-          invocation.getStdout().printLine(changeset.toString());
-        }
-        if (isReplayed) {
+      case LandResult.Landed landed -> {
+        printLanded(invocation.getStdout(), landed);
+        if (landed.isReplayed()) {
           invocation.printWarning(
               "replayed: this change already landed at sequence "
-                  + sequence
+                  + landed.sequence()
                   + ", and was not applied again"
                   + (landedDraft == null
                       ? ""

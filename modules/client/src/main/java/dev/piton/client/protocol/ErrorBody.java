@@ -2,6 +2,7 @@ package dev.piton.client.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.MainUnavailableException;
+import dev.piton.api.SettledLandException;
 import dev.piton.api.query.ConflictException;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -18,6 +19,7 @@ import tools.jackson.core.JacksonException;
 public record ErrorBody(Detail error) {
   /**
    * @param landed on an error of a land: "no" or "unknown"
+   * @param settled true if no other attempt of the land can succeed either
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Detail(
@@ -27,7 +29,8 @@ public record ErrorBody(Detail error) {
       @Nullable List<RepositoryPath> paths,
       @Nullable List<ConflictException.Conflict> conflicts,
       @Nullable ChangesetId onto,
-      @Nullable ChangesetId lastKnown) {}
+      @Nullable ChangesetId lastKnown,
+      @Nullable Boolean settled) {}
 
   public static ErrorBody of(PitonException error, @Nullable String landed) {
     ConflictException conflict = error instanceof ConflictException exception ? exception : null;
@@ -41,7 +44,8 @@ public record ErrorBody(Detail error) {
             conflict == null ? null : conflict.getOnto(),
             error instanceof MainUnavailableException unavailable
                 ? unavailable.getLastKnown()
-                : null));
+                : null,
+            error instanceof SettledLandException ? true : null));
   }
 
   public static int getStatus(ErrorCode code) {
@@ -66,6 +70,11 @@ public record ErrorBody(Detail error) {
    * outcome unknown.
    */
   public static @Nullable PitonException parseRejection(byte[] body) {
+    return parseRejection(body, false);
+  }
+
+  /** An error of a land is a rejection only if it says so. A gateway's does not. */
+  public static @Nullable PitonException parseRejection(byte[] body, boolean isLand) {
     Detail detail;
     try {
       detail =
@@ -75,7 +84,9 @@ public record ErrorBody(Detail error) {
     } catch (JacksonException _) {
       return null;
     }
-    if (detail == null || Objects.equals(detail.landed(), "unknown")) {
+    if (detail == null
+        || Objects.equals(detail.landed(), "unknown")
+        || (isLand && !Objects.equals(detail.landed(), "no"))) {
       return null;
     }
     if (detail.lastKnown() != null) {
@@ -89,7 +100,10 @@ public record ErrorBody(Detail error) {
     return Stream.of(ErrorCode.values())
         .filter(code -> code.getWireName().equals(detail.code()))
         .findFirst()
-        .map(code -> new PitonException(code, detail.message()))
+        .map(code ->
+            Objects.equals(detail.settled(), true)
+                ? new SettledLandException(code, detail.message())
+                : new PitonException(code, detail.message()))
         .orElse(null);
   }
 }

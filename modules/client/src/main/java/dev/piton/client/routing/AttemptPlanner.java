@@ -71,6 +71,7 @@ final class AttemptPlanner<E> {
   private long nextAttemptNanos;
   private long hedgeNanos;
   private boolean hasAttemptWithoutResponse;
+  private boolean hasUnavailableResponse;
   private @Nullable PitonException lastError;
   private @Nullable PitonException finalRejection;
 
@@ -193,6 +194,7 @@ final class AttemptPlanner<E> {
   void recordRejection(E endpoint, PitonException rejection) {
     endAttempt(endpoint);
     selector.recordResponse(endpoint);
+    hasUnavailableResponse |= rejection.getCode() == ErrorCode.UNAVAILABLE;
     // Each node verifies a token with its own clock and key set, so one other node is asked.
     boolean isTokenRechecked =
         rejection.getCode() == ErrorCode.UNAUTHENTICATED
@@ -265,6 +267,11 @@ final class AttemptPlanner<E> {
    */
   boolean hasAttemptWithoutResponse() {
     return hasAttemptWithoutResponse;
+  }
+
+  /** Returns whether an attempt may take effect. Except for a land, a 503 does not deny that. */
+  boolean hasUnsettledAttempt() {
+    return hasAttemptWithoutResponse || hasUnavailableResponse || !pending.isEmpty();
   }
 
   /** Returns whether a node other than {@code endpoint} could still serve the call. */

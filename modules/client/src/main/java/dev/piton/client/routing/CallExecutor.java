@@ -2,16 +2,19 @@ package dev.piton.client.routing;
 
 import dev.piton.api.RequestContext;
 import dev.piton.client.protocol.ErrorBody;
+import dev.piton.client.protocol.Rpc;
 import dev.piton.client.routing.RoutingPolicy.Retry;
 import dev.piton.client.transport.Attempt;
 import dev.piton.client.transport.Call;
 import dev.piton.client.transport.Endpoint;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +31,9 @@ public final class CallExecutor {
 
   /** A body, and the blame or the history that is decoded from it. */
   private static final int DECODED_SIZE_FACTOR = 5;
+
+  private static final Set<String> DRAFT_WRITE_TARGETS =
+      Set.of(Rpc.CREATE_DRAFT.path(), Rpc.UPDATE_DRAFTS.path(), "/v1/rebase", "/v1/revert");
 
   /** Consumes a successful response. An IOException counts as a failed attempt. */
   private interface ResponseReader<T> {
@@ -104,6 +110,15 @@ public final class CallExecutor {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw PitonException.unavailable("interrupted while waiting for " + router, e);
+    } catch (PitonException e) {
+      // These two mean that nothing happened, but depend on the node that responded.
+      boolean isNodeSpecific =
+          e.getCode() == ErrorCode.OVERLOADED || e.getCode() == ErrorCode.UNAUTHENTICATED;
+      throw isNodeSpecific
+              && DRAFT_WRITE_TARGETS.contains(call.target())
+              && planner.hasUnsettledAttempt()
+          ? PitonException.unavailable("another attempt may have succeeded: " + e.getMessage(), e)
+          : e;
     } finally {
       planner.endCall();
       pending.forEach(Attempt::close);
@@ -136,7 +151,8 @@ public final class CallExecutor {
     try {
       int status = attempt.getStatus();
       if (status / 100 != 2) {
-        PitonException rejection = ErrorBody.parseRejection(readBody(attempt));
+        PitonException rejection =
+            ErrorBody.parseRejection(readBody(attempt), call.target().equals(Rpc.LAND.path()));
         if (rejection == null) {
           throw new IOException("unexpected response with status=" + status);
         }

@@ -60,9 +60,12 @@ public final class ChangeParser {
     if (parser.draft == null) {
       return new LandRequest.OfChange(key, parser.finishChange());
     }
-    if (parser.base != null || parser.files != null) {
+    if (parser.base != null
+        || parser.files != null
+        || parser.author != null
+        || parser.message != null) {
       throw PitonException.invalidRequest(
-          "draft=" + parser.draft + " cannot be combined with base or files");
+          "draft=" + parser.draft + " cannot be combined with base, files, author or message");
     }
     return new LandRequest.OfDraft(key, parser.draft, parser.requireUnchanged);
   }

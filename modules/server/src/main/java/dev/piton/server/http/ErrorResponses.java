@@ -98,6 +98,7 @@ final class ErrorResponses {
               paths,
               null,
               null,
+              null,
               null));
     }
     return ErrorBody.of(error, isLand ? "no" : null);

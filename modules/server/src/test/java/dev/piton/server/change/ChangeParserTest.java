@@ -35,6 +35,7 @@ import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeParserTest {
   private static final String HEAD =
@@ -86,6 +87,21 @@ class ChangeParserTest {
                 RepositoryPath.of("b/old")),
             FileEdit.deleteFile("b/old"));
     assertThat(change.requireUnchanged()).containsExactly(RepositoryPath.of("libs/api"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"author", "message"})
+  void rejectsADescriptionBesideADraft(String field) {
+    String body =
+        "{\"idempotency_key\":\"k\",\"draft\":\"%s\",\"%s\":\"a\"}"
+            .formatted(Changeset.GENESIS_ID, field);
+
+    assertThatThrownBy(() ->
+            ChangeParser.parseLand(
+                new ByteArrayInputStream(body.getBytes(UTF_8)),
+                repository,
+                InMemoryRepository.ADMIN))
+        .hasMessageContaining(field);
   }
 
   @ParameterizedTest

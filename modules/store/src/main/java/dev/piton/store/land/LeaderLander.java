@@ -2,6 +2,7 @@ package dev.piton.store.land;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Deadline;
+import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
@@ -116,7 +117,7 @@ final class LeaderLander implements AutoCloseable {
         }
       } catch (PitonException e) {
         if (isStateCurrent || e.getCode().isTransient()) {
-          throw e;
+          throw LandRejections.markIfSettled(e);
         }
       }
       if (land != null) {

@@ -29,13 +29,19 @@ public final class LeaderRouter {
   public <T> T routeRepeatable(
       Supplier<T> localWrite, Function<Repository, T> remoteWrite, Deadline deadline) {
     Deadline retryDeadline = Deadline.after(LogClient.LEADER_TIMEOUT);
+    int attemptCount = 0;
     while (true) {
       try {
         String leaderId = awaitLeader(retryDeadline);
+        attemptCount++;
         return leaderId.equals(nodeId)
             ? localWrite.get()
             : forwardWrite(leaderId, remoteWrite, deadline);
       } catch (PitonException e) {
+        if (attemptCount > 1 && e.getCode() == ErrorCode.OVERLOADED) {
+          throw PitonException.unavailable(
+              "an earlier attempt was not confirmed: " + e.getMessage(), e);
+        }
         if (e.getCode() != ErrorCode.UNAVAILABLE
             || retryDeadline.isExpired()
             || !logClient.isParticipating()) {

@@ -24,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class CheckedLoad implements AutoCloseable {
   private static final String TARGET = "/v1/file?path=load";
-  private static final int SAMPLE_COUNT = 20;
+
   private static final Duration PAUSE = Duration.ofMillis(20);
 
   private final TestCluster cluster;
@@ -116,18 +116,15 @@ final class CheckedLoad implements AutoCloseable {
     Polling.waitUntil("more lands", () -> isStopped || changesets.size() >= expectedCount);
   }
 
-  /**
-   * Stops the load, and reads the last version and a sample of earlier ones from every store. A
-   * changeset id covers its ancestors, so the last one shows that no acknowledged land is missing.
-   */
+  /** Stops the load, and checks that every store has every acknowledged version. */
   @Override
   public void close() {
     isStopped = true;
     clients.join();
     for (TestNode store : cluster.getNodes("store")) {
       cluster.waitUntilReady(store);
-      int stride = 1 + changesets.size() / SAMPLE_COUNT;
-      for (int version = changesets.size() - 1; version >= 0; version -= stride) {
+
+      for (int version = changesets.size() - 1; version >= 0; version--) {
         String target = TARGET + "&rev=" + changesets.get(version);
         assertThat(
                 parseVersion(sendUntilSettled(cluster.getApi(store), "GET", target, new byte[0])))

@@ -47,7 +47,7 @@ class CrashTest {
   void stagedChangeLandsWholeAndOnceAfterTheLeaderDies() {
     try (var _ = new CheckedLoad(CLUSTER)) {
       List<RandomFile> files =
-          IntStream.range(0, 80).mapToObj(i -> new RandomFile("staged/" + i, 400_000)).toList();
+          IntStream.range(0, 400).mapToObj(i -> new RandomFile("staged/" + i, 100_000)).toList();
       Map<String, Object> change =
           Changes.createChange(base, files.stream().map(CrashTest::toInlineEntry).toList());
 

@@ -1,9 +1,17 @@
 package dev.piton.workspace.commit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.piton.api.Caller;
+import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.state.WorkspaceException;
+import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +28,9 @@ public record CommitRequest(
     List<RepositoryPath> requireUnchanged,
     boolean isResolved,
     List<RepositoryPath> paths) {
+  private static final Pattern JWT =
+      Pattern.compile("[^.]+\\.((?:[\\w-]{4})*+(?:[\\w-]{2,3})?)\\.[^.]+");
+
   public CommitRequest {
     paths = paths.isEmpty() ? List.of(RepositoryPath.ROOT) : List.copyOf(paths);
   }
@@ -32,6 +43,27 @@ public record CommitRequest(
       List<RepositoryPath> requireUnchanged,
       boolean isResolved) {
     this(caller, author, message, requireUnchanged, isResolved, List.of());
+  }
+
+  /** Equal for a command and its rerun. */
+  String computeCommandDigest() {
+    Encoder encoder =
+        new Encoder().writeString(author).writeString(requireNonNullElse(message, ""));
+    for (List<RepositoryPath> list : List.of(paths, requireUnchanged)) {
+      encoder.writeList(
+          list.stream().sorted().distinct().toList(), (path, output) -> output.writePath(path));
+    }
+    return Digest.compute(encoder.toByteArray()).toString();
+  }
+
+  /** Equal only for tokens with one subject and scope, whatever their expiry. */
+  String computeClaimsDigest() {
+    Matcher jwt = JWT.matcher(caller.token());
+    String claims =
+        jwt.matches()
+            ? new String(Base64.getUrlDecoder().decode(jwt.group(1)), UTF_8)
+            : caller.token();
+    return Digest.compute(claims.replaceFirst("\"exp\":[0-9]+", "").getBytes(UTF_8)).toString();
   }
 
   boolean isPartial() {

@@ -9,6 +9,9 @@ import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -26,19 +29,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lands a workspace's drafts and local changes exactly once.
  *
- * <p>The whole request is durable in the state before it is sent, and leaves the state in the same
- * rename that moves the workspace to the landed changeset. Any command that finds it there sends it
- * again, whatever has happened to the files since.
+ * <p>The whole request is durable in the state before it is sent, and stays there until its result
+ * has been reported. Any command that finds it there sends it again, whatever has happened to the
+ * files since.
  */
 public final class WorkspaceLander {
   private final Workspace workspace;
   private final CommitRequest request;
+
+  /** Whether the recorded land has succeeded, and another run could do no more for it. */
+  private boolean isComplete;
 
   private WorkspaceLander(Workspace workspace, CommitRequest request) {
     this.workspace = workspace;
@@ -47,39 +54,134 @@ public final class WorkspaceLander {
 
   /** Throws only if nothing of {@code request} landed. */
   public static LandOutcome landChanges(Workspace workspace, CommitRequest request) {
-    return new WorkspaceLander(workspace, request).land();
+    return landChanges(workspace, request, _ -> {});
+  }
+
+  /** Unless {@code reporter} returns, the next run of the command has the same result. */
+  public static LandOutcome landChanges(
+      Workspace workspace, CommitRequest request, Consumer<LandOutcome> reporter) {
+    WorkspaceLander lander = new WorkspaceLander(workspace, request);
+    LandOutcome outcome = lander.land();
+    reporter.accept(outcome);
+    if (lander.isComplete) {
+      try {
+        lander.dropRecord();
+      } catch (SystemCallException | WorkspaceException _) {
+        // The land stands. The next command names the record, and a land drops it.
+      }
+    }
+    return outcome;
   }
 
   /**
    * Returns the request for {@code draft}. Its key makes any repetition by one subject harmless.
    */
   public static LandRequest createDraftRequest(ChangesetId draft) {
-    return new LandRequest.OfDraft("draft-" + draft, draft);
+    return createDraftRequest(draft, List.of());
+  }
+
+  /** A key names one request, so it covers {@code requireUnchanged}. */
+  public static LandRequest createDraftRequest(
+      ChangesetId draft, List<RepositoryPath> requireUnchanged) {
+    byte[] paths =
+        new Encoder()
+            .writeList(
+                requireUnchanged.stream().sorted().distinct().toList(),
+                (path, output) -> output.writePath(path))
+            .toByteArray();
+    return new LandRequest.OfDraft(
+        "draft-" + draft + (requireUnchanged.isEmpty() ? "" : "-" + Digest.compute(paths)),
+        draft,
+        requireUnchanged);
   }
 
   private LandOutcome land() {
     workspace.checkNoPendingRebase();
-    String message = Objects.requireNonNullElse(request.message(), "");
     LandRecord pending = workspace.getState().pendingLand();
-    if (pending != null) {
+    if (pending == null) {
+      return landRequest();
+    }
+    if (isRerunOf(pending.command()) || (request.message() == null && !request.isPartial())) {
       LandOutcome outcome = sendRecord(pending, true);
-      if (!(outcome.result() instanceof LandResult.Landed landed)) {
-        return outcome;
-      }
-      if (message.isEmpty() || message.equals(pending.message())) {
-        return outcome.warning() != null
-                || workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
-            ? outcome
-            : new LandOutcome(landed, "edits made since the first attempt are not landed");
+      return outcome.result() instanceof LandResult.Landed
+              && outcome.warning() == null
+              && !workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
+          ? new LandOutcome(outcome.result(), "edits made since the first attempt are not landed")
+          : outcome;
+    }
+    LandResult earlier = settleEarlierLand(pending);
+    if (earlier instanceof LandResult.Unknown) {
+      return new LandOutcome(earlier, null);
+    }
+    if (!(earlier instanceof LandResult.Landed landed)) {
+      return landRequest();
+    }
+    String notice = "an earlier command's change landed as " + landed.changeset();
+    try {
+      LandOutcome outcome = landRequest();
+      return new LandOutcome(
+          outcome.result(), outcome.warning() == null ? notice : notice + "; " + outcome.warning());
+    } catch (WorkspaceException e) {
+      throw new WorkspaceException(e.getMessage() + "; " + notice);
+    }
+  }
+
+  /** Before release 0.3.0, only a command's message was recorded. */
+  private boolean isRerunOf(@Nullable String command) {
+    if (!Objects.requireNonNullElse(request.message(), "").equals(command)) {
+      return request.computeCommandDigest().equals(command);
+    }
+    workspace.checkPathsExist(request.paths(), workspace.getStatusOf(request.paths()).scan());
+    return true;
+  }
+
+  /**
+   * Drops the record of another command, unless its outcome is unknown. Returns null if it was
+   * rejected.
+   */
+  private @Nullable LandResult settleEarlierLand(LandRecord pending) {
+    LandOutcome outcome;
+    try {
+      outcome = sendRecord(pending, true);
+    } catch (PitonException _) {
+      return null;
+    }
+    if (outcome.result() instanceof LandResult.Landed landed) {
+      if (isComplete) {
+        dropRecord();
       }
       if (outcome.warning() != null) {
         throw new WorkspaceException(
             "an earlier attempt landed as " + landed.changeset() + ", but " + outcome.warning());
       }
-      if (workspace.getStatusOf(request.paths()).scan().changes().isEmpty()) {
-        return outcome;
-      }
     }
+    return outcome.result();
+  }
+
+  private void dropRecord() {
+    workspace.writeState(workspace.getState().withPendingLand(null));
+    isComplete = false;
+  }
+
+  /** A restore may have removed the changeset from main, while a cache still holds it. */
+  private LandResult confirmLanded(ChangesetId changeset, long sequence) {
+    Repository repository = workspace.getRepository();
+    try {
+      if (sequence <= repository.readMain().sequence()
+          && repository.resolveSequence(sequence).equals(changeset)) {
+        return new LandResult.Landed(changeset, sequence, true);
+      }
+    } catch (PitonException e) {
+      return new LandResult.Unknown(String.valueOf(e.getMessage()));
+    }
+    throw new WorkspaceException(
+        "changeset "
+            + changeset
+            + " is no longer on main, as after a restore; its files are only in this workspace");
+  }
+
+  private LandOutcome landRequest() {
+    String message = Objects.requireNonNullElse(request.message(), "");
     WorkspaceStatus status = workspace.getStatusOf(request.paths());
     Base base = workspace.getState().base();
     if (!status.scan().changes().isEmpty()) {
@@ -96,9 +198,8 @@ public final class WorkspaceLander {
       checkRequireUnchanged(base.changeset());
       return sendNew(createDraftRequest(base.changeset()), message);
     }
-    if (base.sequence() != null && message.equals(workspace.getState().landedMessage())) {
-      // The previous run may have been killed after its work and before its output.
-      return new LandOutcome(new LandResult.Landed(base.changeset(), base.sequence(), true), null);
+    if (base.sequence() != null && isRerunOf(workspace.getState().landedMessage())) {
+      return new LandOutcome(confirmLanded(base.changeset(), base.sequence()), null);
     }
     workspace.checkPathsExist(request.paths(), status.scan());
     throw new WorkspaceException(request.describeScope() + " has no changes to land");
@@ -133,7 +234,9 @@ public final class WorkspaceLander {
   }
 
   private LandOutcome sendNew(LandRequest landRequest, String message) {
-    LandRecord record = new LandRecord(landRequest, message);
+    LandRecord record =
+        new LandRecord(
+            landRequest, message, request.computeCommandDigest(), request.computeClaimsDigest());
     // The landed paths stay unresolved until they have landed; the other selected ones are
     // unchanged.
     PathSelection selection = PathSelection.of(request.paths());
@@ -147,22 +250,49 @@ public final class WorkspaceLander {
     return sendRecord(record, false);
   }
 
+  /** Throws only a rejection that settles the land. */
   private LandOutcome sendRecord(LandRecord record, boolean isRetry) {
+    boolean hasSameClaims = record.claims().equals(request.computeClaimsDigest());
+    if (!hasSameClaims && !record.claims().isEmpty()) {
+      workspace.writeState(workspace.getState().withPendingLand(record.withoutClaims()));
+    }
     LandResult result;
     try {
       result = workspace.getRepository().land(request.caller(), record.request());
-    } catch (PitonException e) {
-      boolean hasUnsettledAttempt = isRetry || Thread.currentThread().isInterrupted();
-      if (LandRejections.isFinal(e, hasUnsettledAttempt)) {
-        workspace.writeState(workspace.getState().withPendingLand(null));
+      if (result instanceof LandResult.Conflict && !hasSameClaims) {
+        result = Objects.requireNonNullElse(findEarlierLand(record), result);
       }
-      result = LandRejections.resolveRejection(e, hasUnsettledAttempt);
+    } catch (PitonException e) {
+      // The record names only ids that existed, and a land would have kept them.
+      boolean isFinal =
+          LandRejections.isFinal(e, isRetry || Thread.currentThread().isInterrupted())
+              || e.getCode() == ErrorCode.NOT_FOUND
+              || (e.getCode() == ErrorCode.FORBIDDEN && hasSameClaims);
+      result = hasSameClaims || e.getCode().isTransient() ? null : findEarlierLand(record);
+      if (result == null && isFinal) {
+        dropRecord();
+        throw e;
+      }
+      String advice =
+          e.getCode() == ErrorCode.FORBIDDEN
+              ? "; any token that may land these paths settles it"
+              : "";
+      result = Objects.requireNonNullElse(result, new LandResult.Unknown(e.getMessage() + advice));
     }
     if (result instanceof LandResult.Conflict) {
-      workspace.writeState(workspace.getState().withPendingLand(null));
+      dropRecord();
     }
     return new LandOutcome(
         result, result instanceof LandResult.Landed landed ? moveToLanded(record, landed) : null);
+  }
+
+  /** A key belongs to one subject, so another subject's rejection does not cover it. */
+  private @Nullable LandResult findEarlierLand(LandRecord record) {
+    try {
+      return EarlierLands.findLand(workspace.getRepository(), record.request());
+    } catch (PitonException e) {
+      return new LandResult.Unknown(String.valueOf(e.getMessage()));
+    }
   }
 
   private static Set<RepositoryPath> collectPaths(LandRequest landRequest) {
@@ -173,27 +303,40 @@ public final class WorkspaceLander {
 
   /** Returns a warning, or null. The land stands whatever happens here. */
   private @Nullable String moveToLanded(LandRecord record, LandResult.Landed landed) {
+    isComplete = true;
+    if (workspace.getState().base().changeset().equals(landed.changeset())) {
+      return null;
+    }
     Set<RepositoryPath> landedPaths = collectPaths(record.request());
     try {
       if (landed.isReplayed()
           && record.request() instanceof LandRequest.OfDraft land
           && new DraftRewriter(workspace.getRepository())
               .isReverted(request.caller(), land.draft())) {
-        workspace.writeState(workspace.getState().withPendingLand(null));
         return "main has reverted the draft, so the workspace stays at it; piton rebase applies it again";
       }
       workspace.writeState(workspace.getState().withoutUnresolvedPaths(landedPaths::contains));
+      LandRecord pending = workspace.getState().pendingLand();
       UpdateResult update =
           workspace.moveBase(
               new UpdateRequest(
                   new Revision.Id(landed.changeset()), List.of(), true, landedPaths::contains),
-              state -> state.withLandedMessage(record.message()));
+              state -> state.withPendingLand(pending).withLandedMessage(record.command()));
       return update.conflictPaths().isEmpty()
           ? null
           : "local edits conflict with main at "
               + WorkspaceException.describePaths(update.conflictPaths());
     } catch (PitonException | SystemCallException | WorkspaceException e) {
-      return "the workspace was not moved to it (" + e.getMessage() + "); run piton land again";
+      isComplete =
+          e instanceof PitonException failure
+              && (failure.getCode() == ErrorCode.TOO_LARGE
+                  || failure.getCode() == ErrorCode.NOT_FOUND);
+      return "the workspace was not moved to it ("
+          + e.getMessage()
+          + "); "
+          + (isComplete
+              ? "it stays at its base, and still has the landed edits"
+              : "run piton land again");
     }
   }
 }

@@ -14,8 +14,20 @@ import dev.piton.model.RepositoryPath;
 /**
  * A land that a workspace sent. It is durable before it is sent, so that a later command can send
  * exactly the same request again.
+ *
+ * @param command the digest of the command's arguments; before release 0.3.0, its message
+ * @param claims the digest of the token's claims in every attempt so far; empty if they differed or
+ *     are unknown
  */
-public record LandRecord(LandRequest request, String message) {
+public record LandRecord(LandRequest request, String message, String command, String claims) {
+  public LandRecord(LandRequest request, String message) {
+    this(request, message, message, "");
+  }
+
+  public LandRecord withoutClaims() {
+    return new LandRecord(request, message, command, "");
+  }
+
   void writeTo(Encoder encoder) {
     encoder.writeString(message).writeString(request.idempotencyKey());
     switch (request) {
@@ -31,9 +43,16 @@ public record LandRecord(LandRequest request, String message) {
       case LandRequest.OfImport _ ->
           throw new IllegalArgumentException("a workspace does not import");
     }
+    encoder.writeString(command).writeString(claims);
   }
 
   static LandRecord readFrom(Decoder decoder) {
+    LandRecord record = readVersion1(decoder);
+    return new LandRecord(
+        record.request, record.message, decoder.readString(), decoder.readString());
+  }
+
+  static LandRecord readVersion1(Decoder decoder) {
     String message = decoder.readString();
     String key = decoder.readString();
     return new LandRecord(

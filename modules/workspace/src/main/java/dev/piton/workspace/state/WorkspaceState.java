@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param generation identifies the index that lists {@code paths} at {@code base}
  * @param bootId the boot in which the files were written or last verified
  * @param unresolvedPaths local changes that need review before they are committed
- * @param pendingLand a land whose outcome the workspace does not reflect yet
- * @param landedMessage present if {@code base} is the result of this workspace's last land
+ * @param pendingLand a land whose outcome has not been reported yet
+ * @param landedMessage the {@link LandRecord#command} of this workspace's last land, if {@code
+ *     base} is its result
  */
 public record WorkspaceState(
     Base base,
@@ -27,6 +28,9 @@ public record WorkspaceState(
     @Nullable LandRecord pendingLand,
     @Nullable String landedMessage) {
   private static final int VERSION = 1;
+
+  /** Written only with a pending land, since a host also writes this file for older clients. */
+  private static final int PENDING_LAND_VERSION = 2;
 
   public static WorkspaceState of(Base base, List<RepositoryPath> paths, long generation) {
     return new WorkspaceState(base, paths, generation, BootId.getCurrent(), List.of(), null, null);
@@ -65,7 +69,7 @@ public record WorkspaceState(
   public byte[] encode() {
     byte[] payload =
         new Encoder()
-            .writeByte(VERSION)
+            .writeByte(pendingLand == null ? VERSION : PENDING_LAND_VERSION)
             .writeDigest(base.changeset().digest())
             .writeOptional(base.sequence(), (sequence, output) -> output.writeVarint(sequence))
             .writeList(paths, (path, output) -> output.writePath(path))
@@ -95,14 +99,15 @@ public record WorkspaceState(
     return Decoder.decodeAll(
         payload,
         decoder -> {
-          decoder.readVersion("workspace state", VERSION);
+          boolean isVersion1 = payload.length > 0 && payload[0] == VERSION;
+          decoder.readVersion("workspace state", isVersion1 ? VERSION : PENDING_LAND_VERSION);
           return new WorkspaceState(
               new Base(decoder.readChangesetId(), decoder.readOptional(Decoder::readVarint)),
               decoder.readList(Decoder::readPath),
               decoder.readVarint(),
               new BootId(decoder.readString()),
               decoder.readList(Decoder::readPath),
-              decoder.readOptional(LandRecord::readFrom),
+              decoder.readOptional(isVersion1 ? LandRecord::readVersion1 : LandRecord::readFrom),
               decoder.readOptional(Decoder::readString));
         });
   }

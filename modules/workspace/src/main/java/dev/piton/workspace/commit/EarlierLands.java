@@ -1,0 +1,99 @@
+package dev.piton.workspace.commit;
+
+import dev.piton.api.Blobs;
+import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
+import dev.piton.api.HistoryQuery;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
+import dev.piton.api.Repository;
+import dev.piton.model.BlobId;
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds on main a land whose key cannot be repeated, because it belongs to another subject. */
+public final class EarlierLands {
+  private EarlierLands() {}
+
+  /** Returns the changeset as which {@code request} has landed, as a replay, or null. */
+  public static LandResult.@Nullable Landed findLand(Repository repository, LandRequest request) {
+    try {
+      return switch (request) {
+        case LandRequest.OfDraft land -> findDraft(repository, land.draft());
+        case LandRequest.OfChange land -> findChange(repository, land.change());
+        case LandRequest.OfImport _ -> null;
+      };
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return null; // A restore has lost its base.
+    }
+  }
+
+  private static LandResult.@Nullable Landed findDraft(Repository repository, ChangesetId draft) {
+    return repository.getDrafts().readStatuses(List.of(draft)).stream()
+        .flatMap(status -> status.landings().stream())
+        .filter(landing -> landing.draft().equals(draft))
+        .map(landing -> new LandResult.Landed(landing.changeset(), landing.sequence(), true))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * By the conflict rule, only the first changeset after the base that touches a file can be it.
+   */
+  private static LandResult.@Nullable Landed findChange(Repository repository, Change change) {
+    long baseSequence = repository.readChangeset(change.base()).getLandedSequence();
+    long tipSequence = repository.readMain().sequence();
+    if (tipSequence <= baseSequence) {
+      return null;
+    }
+    HistoryQuery query =
+        new HistoryQuery(
+            List.of(change.files().getFirst().path()), baseSequence, tipSequence, false, 1);
+    return repository.readHistory(query).stream()
+        .filter(
+            entry -> isSameChange(repository, repository.readChangeset(entry.changeset()), change))
+        .map(entry -> new LandResult.Landed(entry.changeset(), entry.sequence(), true))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isSameChange(Repository repository, Changeset changeset, Change change) {
+    if (!changeset.description().author().equals(change.author())
+        || changeset.files().getFileCount() != change.files().size()
+        || !Blobs.readText(repository, changeset.description().message())
+            .equals(change.message())) {
+      return false;
+    }
+    Set<FileEdit> edits =
+        change.files().stream()
+            .map(EarlierLands::normalizeEdit)
+            .collect(Collectors.toCollection(HashSet::new));
+    changeset
+        .files()
+        .iterateFiles(repository::readObject)
+        .forEachRemaining(file -> edits.remove(FileEdit.of(file.path(), file.value(), null)));
+    return edits.isEmpty();
+  }
+
+  private static FileEdit normalizeEdit(FileEdit edit) {
+    if (!(edit instanceof FileEdit.Write write)) {
+      return edit;
+    }
+    FileEdit.Content content =
+        write.content() instanceof FileEdit.Inline inline
+            ? new FileEdit.Uploaded(new BlobId(Digest.compute(inline.bytes())))
+            : write.content();
+    return new FileEdit.Write(write.path(), content, write.mode(), null);
+  }
+}
