@@ -11,6 +11,10 @@ The record was dropped only by a successful update.
 
 After a 413 or a 404 of the update, the record is dropped, and the warning says that the workspace stays at its base.
 
+## Failed and rejected attempts
+
+Dropping the record alone passed the script, but a rerun then said "nothing landed". The state now remembers the command, so that its conflict is searched on main as for D14.
+
 ## Cost
 
 None.

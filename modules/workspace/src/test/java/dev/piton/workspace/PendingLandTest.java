@@ -124,10 +124,13 @@ class PendingLandTest extends WorkspaceFixture {
 
   @Test
   void landIsSettledEvenIfTheWorkspaceCannotMoveToIt() {
-    repository.interceptNextLand(_ -> new LandResult.Landed(ChangesetId.parse("1".repeat(64)), 2));
+    repository.interceptNextLand(land ->
+        new LandResult.Landed(
+            ChangesetId.parse("1".repeat(64)), ((LandResult.Landed) land.get()).sequence()));
 
     assertThat(land(createCommit("m")).warning()).contains("stays at its base");
     assertThat(hasPendingLand()).isFalse();
+    assertThat(land(createCommit("m")).result()).isEqualTo(createReplay());
   }
 
   @Test

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * files since.
  */
 public final class WorkspaceLander {
+  /** Marks the last command if it has landed, but the workspace could not move to its changeset. */
+  private static final String UNMOVED_PREFIX = "unmoved:";
+
   private final Workspace workspace;
   private final CommitRequest request;
 
@@ -259,7 +262,10 @@ public final class WorkspaceLander {
     LandResult result;
     try {
       result = workspace.getRepository().land(request.caller(), record.request());
-      if (result instanceof LandResult.Conflict && !hasSameClaims) {
+      if (result instanceof LandResult.Conflict
+          && (!hasSameClaims
+              || (UNMOVED_PREFIX + record.command())
+                  .equals(workspace.getState().landedMessage()))) {
         result = Objects.requireNonNullElse(findEarlierLand(record), result);
       }
     } catch (PitonException e) {
@@ -331,6 +337,10 @@ public final class WorkspaceLander {
           e instanceof PitonException failure
               && (failure.getCode() == ErrorCode.TOO_LARGE
                   || failure.getCode() == ErrorCode.NOT_FOUND);
+      if (isComplete) {
+        workspace.writeState(
+            workspace.getState().withLandedMessage(UNMOVED_PREFIX + record.command()));
+      }
       return "the workspace was not moved to it ("
           + e.getMessage()
           + "); "

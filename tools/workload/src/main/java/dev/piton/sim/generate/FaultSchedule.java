@@ -50,10 +50,10 @@ final class FaultSchedule {
             second * 1_000_000L,
             action,
             drawTarget(action),
-            // A leader hands over only after its disk has hung for seconds. The report measures 5 s
-            // more, which must end before the next fault.
+            // A leader hands over only after its disk has hung for seconds. Some hangs outlast a
+            // request.
             action == FaultAction.HANG_DISK
-                ? random.nextInt(3000, 7000)
+                ? random.nextInt(3000, 9000)
                 : random.nextInt(1000, 5000),
             action == FaultAction.PARTITION
                 ? pickUniform(List.of(Direction.values()))
