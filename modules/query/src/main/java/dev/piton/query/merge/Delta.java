@@ -10,73 +10,43 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeId;
 import dev.piton.query.read.FileLists;
-import dev.piton.query.read.TreeScanner;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/**
- * The change that a merge applies: from the base to their side.
- *
- * @param recordedRenames new paths by old path
- * @param copySources old paths by new path, for copies to preserve
- */
-record Delta(
-    TreeId baseRoot,
-    NavigableMap<RepositoryPath, Difference> changes,
-    Map<RepositoryPath, RepositoryPath> recordedRenames,
-    Map<RepositoryPath, RepositoryPath> copySources) {
-  static Delta of(
-      TreeId baseRoot,
-      List<Difference> differences,
-      Map<RepositoryPath, RepositoryPath> recordedRenames,
-      Map<RepositoryPath, RepositoryPath> copySources) {
+/** The change that a merge applies: from the base to their side. */
+record Delta(NavigableMap<RepositoryPath, Difference> changes, RecordedRenames records) {
+  static Delta of(List<Difference> differences, RecordedRenames records) {
     NavigableMap<RepositoryPath, Difference> changes = new TreeMap<>();
     differences.forEach(difference -> changes.put(difference.path(), difference));
-    return new Delta(baseRoot, changes, recordedRenames, copySources);
+    return new Delta(changes, records);
   }
 
-  /** Returns the combined change of consecutive {@code changesets}, oldest first. */
-  static Delta readChange(Repository repository, List<Changeset> changesets) {
-    Map<RepositoryPath, RepositoryPath> origins = new HashMap<>();
-    Map<RepositoryPath, RepositoryPath> copySources = new HashMap<>();
-    for (Changeset changeset : changesets) {
-      List<FileChange> files = readFiles(repository, changeset);
-      RenameFinder.findRecordedRenames(repository, changeset, files)
-          .forEach((source, target) -> {
-            RepositoryPath origin = origins.remove(source);
-            origins.put(target, origin == null ? source : origin);
-          });
-      for (FileChange file : files) {
-        if (file.isDeletion()) {
-          origins.remove(file.path());
-        } else if (file.copySource() != null) {
-          copySources.put(file.path(), file.copySource().path());
-        }
-      }
-    }
-    TreeId baseRoot = readParentRoot(repository, changesets.getFirst());
+  /** Reads the old values in one walk, so its round trips do not grow with the depth. */
+  static Delta readChange(Repository repository, Changeset changeset) {
+    List<FileChange> files = readFiles(repository, changeset);
+    PathValues parent = new PathValues(repository, readParentRoot(repository, changeset));
+    parent.loadPaths(files.stream().map(FileChange::path).toList());
     return of(
-        baseRoot,
-        readDifferences(repository, baseRoot, changesets.getLast().root()),
-        invertPaths(origins),
-        copySources);
+        files.stream()
+            .map(file -> new Difference(file.path(), parent.getFile(file.path()), file.value()))
+            .toList(),
+        RecordedRenames.readAllRecords(repository, changeset));
   }
 
-  /** Returns the change that undoes consecutive {@code changesets}, oldest first. */
-  static Delta readInverse(Repository repository, List<Changeset> changesets) {
-    Delta delta = readChange(repository, changesets);
-    List<Difference> differences = new ArrayList<>();
-    delta.changes.forEach((path, change) ->
-        differences.add(new Difference(path, change.newValue(), change.oldValue())));
+  /** Returns the change that undoes this one. */
+  Delta invertChange() {
     return of(
-        changesets.getLast().root(), differences, invertPaths(delta.recordedRenames), Map.of());
+        changes.values().stream()
+            .map(change -> new Difference(change.path(), change.newValue(), change.oldValue()))
+            .toList(),
+        records.invertRenames());
   }
 
+  /** Throws TOO_LARGE past {@link TreeMerge#MAX_FILE_COUNT}. */
   static List<FileChange> readFiles(Repository repository, Changeset changeset) {
+    Limits.checkLimit(
+        "merged files count", changeset.files().getFileCount(), TreeMerge.MAX_FILE_COUNT);
     return FileLists.readFiles(
         repository, changeset.files(), RepositoryPath.ROOT, TreeMerge.MAX_FILE_COUNT);
   }
@@ -101,22 +71,5 @@ record Delta(
         .takeWhile(change -> change.path().isBelow(directory))
         .mapToLong(change -> change.oldValue() == null ? 1 : change.newValue() == null ? -1 : 0)
         .sum();
-  }
-
-  private static List<Difference> readDifferences(
-      Repository repository, TreeId oldRoot, TreeId newRoot) {
-    List<Difference> differences =
-        TreeScanner.compareRoots(
-                repository, oldRoot, newRoot, List.of(RepositoryPath.ROOT), RepositoryPath.ROOT)
-            .readDifferences(TreeMerge.MAX_FILE_COUNT + 1);
-    Limits.checkLimit("merged files count", differences.size(), TreeMerge.MAX_FILE_COUNT);
-    return differences;
-  }
-
-  private static Map<RepositoryPath, RepositoryPath> invertPaths(
-      Map<RepositoryPath, RepositoryPath> paths) {
-    Map<RepositoryPath, RepositoryPath> inverse = new HashMap<>();
-    paths.forEach((key, value) -> inverse.put(value, key));
-    return inverse;
   }
 }

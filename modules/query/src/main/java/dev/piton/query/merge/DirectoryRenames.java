@@ -1,10 +1,14 @@
 package dev.piton.query.merge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Repository;
+import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
+import dev.piton.model.TreeValue;
+import dev.piton.query.merge.TrackedFile.Version;
 import dev.piton.query.read.TreeScanner;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,90 +17,157 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds files that one side adds to a directory that the other side moved away. Leaving such a file
- * behind is rarely what its author meant, so it is a conflict, as in Git. Not thread-safe.
+ * behind is rarely what its author meant, so it is a conflict, as in Git. A directory has moved if
+ * it is gone, and one of its files was or may have been renamed. Not thread-safe.
  */
 final class DirectoryRenames {
-  private static final int SAMPLE_FILE_COUNT = 32;
-
-  private final Repository repository;
   private final PathValues base;
   private final PathValues ours;
+  private final Delta delta;
+  private final DeferredFiles deferred;
 
-  /** By directory that our side lacks: some of its files in the base, and their additions to it. */
-  private final Map<RepositoryPath, List<RepositoryPath>> samples = new HashMap<>();
+  /** By directory that our side lacks: their additions to it. */
+  private final Map<RepositoryPath, List<RepositoryPath>> additions = new TreeMap<>();
 
-  private final Map<RepositoryPath, List<Difference>> additions = new HashMap<>();
+  /** The files in the base of each of those directories, unless they exceed the budget. */
+  private final Map<RepositoryPath, List<RepositoryPath>> vacatedFiles = new HashMap<>();
+
+  private final Map<RepositoryPath, Boolean> emptiedDirectories = new HashMap<>();
 
   DirectoryRenames(
-      Repository repository, PathValues base, PathValues ours, List<Difference> changes) {
-    this.repository = repository;
+      Repository repository,
+      PathValues base,
+      PathValues ours,
+      Delta delta,
+      DeferredFiles deferred) {
     this.base = base;
     this.ours = ours;
-    for (Difference change : changes) {
-      RepositoryPath directory = findBaseDirectory(change.path());
-      if (change.oldValue() == null && ours.getDirectory(directory) == null) {
-        additions.computeIfAbsent(directory, _ -> new ArrayList<>()).add(change);
-        samples.computeIfAbsent(directory, this::sampleFiles);
+    this.delta = delta;
+    this.deferred = deferred;
+    for (RepositoryPath path : delta.changes().keySet()) {
+      RepositoryPath directory =
+          delta.isAdded(path) ? findHighestDirectory(path, this::isAbsentFromOurs) : null;
+      if (directory != null && base.getDirectory(directory) != null) {
+        additions.computeIfAbsent(directory, _ -> new ArrayList<>()).add(path);
+      }
+    }
+    int remainingCount = TreeMerge.MAX_FILE_COUNT;
+    for (RepositoryPath directory : additions.keySet()) {
+      List<Difference> files =
+          TreeScanner.listRoot(
+                  repository, base.getRoot(), List.of(directory), RepositoryPath.ROOT, true)
+              .readDifferences(remainingCount + 1);
+      if (files.size() > remainingCount) {
+        break;
+      }
+      remainingCount -= files.size();
+      vacatedFiles.put(directory, files.stream().map(Difference::path).toList());
+    }
+  }
+
+  /** Returns the files whose locations on our side {@link #checkTheirAdditions} needs. */
+  List<RepositoryPath> listVacatedFiles() {
+    return vacatedFiles.values().stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Returns whether our side changed the parent of a deleted file, or a directory that it empties.
+   */
+  boolean isInChangedDirectory(RepositoryPath path) {
+    return isChanged(
+        requireNonNullElse(findHighestDirectory(path, this::isEmptied), path.getParent()));
+  }
+
+  void checkTheirAdditions(FileLocations ourLocations, List<TrackedFile> files) {
+    Set<RepositoryPath> conflictPaths = new HashSet<>();
+    additions.forEach((directory, paths) -> {
+      List<RepositoryPath> sources = vacatedFiles.get(directory);
+      if (sources == null || sources.stream().anyMatch(path -> mayHaveMoved(path, ourLocations))) {
+        conflictPaths.addAll(paths);
+      }
+    });
+    for (TrackedFile file : files) {
+      if (file.theirs != null && conflictPaths.contains(file.theirs.path())) {
+        file.pathInMovedDirectory = file.theirs.path();
       }
     }
   }
 
-  /** Returns the files whose renames on our side {@link #checkTheirAdditions} needs. */
-  List<RepositoryPath> getSampledFiles() {
-    return samples.values().stream().flatMap(List::stream).toList();
+  private boolean mayHaveMoved(RepositoryPath path, FileLocations ourLocations) {
+    TrackedFile file = deferred.findByTheirPath(path);
+    if (file == null) {
+      return ourLocations.paths().containsKey(path) || ourLocations.unknownPaths().contains(path);
+    }
+    return path.equals(file.pathInMovedDirectory)
+        || (file.base != null
+            && file.base.path().equals(path)
+            && (file.ours != null || file.isLocationUnknown));
   }
 
-  void checkTheirAdditions(Map<RepositoryPath, RepositoryPath> ourRenames, MergeResult result) {
-    additions.forEach((directory, files) -> {
-      if (requireNonNull(samples.get(directory)).stream().anyMatch(ourRenames::containsKey)) {
-        files.forEach(
-            file -> result.addLocationConflict(file.path(), ConflictReason.DIRECTORY_RENAME));
-      }
-    });
-  }
-
-  void checkOurAdditions(Set<RepositoryPath> theirSources, Delta delta, MergeResult result) {
-    Set<RepositoryPath> directories = new HashSet<>();
-    theirSources.forEach(source -> directories.add(source.getParent()));
-    directories.removeIf(
-        directory -> Objects.equals(base.getDirectory(directory), ours.getDirectory(directory)));
-    directories.removeIf(directory ->
-        directory.isRoot()
-            || requireNonNull(base.getDirectory(directory)).fileCount()
-                    + delta.countNetAdditions(directory)
-                > 0);
+  /** Marks our additions in {@code files}, and appends those that it lacks. */
+  void checkOurAdditions(FileLocations theirRenames, RenameFinder finder, List<TrackedFile> files) {
+    Set<RepositoryPath> directories =
+        Stream.concat(theirRenames.paths().keySet().stream(), theirRenames.unknownPaths().stream())
+            .flatMap(source -> Stream.ofNullable(findHighestDirectory(source, this::isEmptied)))
+            .filter(this::isChanged)
+            .collect(Collectors.toSet());
     if (directories.isEmpty()) {
       return;
     }
-    TreeScanner.compareRoots(
-            repository,
-            base.getRoot(),
-            ours.getRoot(),
-            List.copyOf(directories),
-            RepositoryPath.ROOT)
-        .readDifferences(TreeMerge.MAX_FILE_COUNT)
-        .stream()
+    List<Difference> differences = finder.readDifferences(base, ours, List.copyOf(directories));
+    Limits.checkLimit(
+        "changed files count in moved directories", differences.size(), TreeMerge.MAX_FILE_COUNT);
+    Map<RepositoryPath, TreeValue> addedFiles = new TreeMap<>();
+    differences.stream()
         .filter(file -> file.oldValue() == null && !directories.contains(file.path()))
-        .forEach(file -> result.addLocationConflict(file.path(), ConflictReason.DIRECTORY_RENAME));
-  }
-
-  private RepositoryPath findBaseDirectory(RepositoryPath path) {
-    RepositoryPath directory = path.getParent();
-    while (base.getDirectory(directory) == null) {
-      directory = directory.getParent();
+        .forEach(file -> addedFiles.put(file.path(), requireNonNull(file.newValue())));
+    ours.loadPaths(addedFiles.keySet());
+    for (TrackedFile file : files) {
+      if (file.ours != null && addedFiles.remove(file.ours.path()) != null) {
+        file.pathInMovedDirectory = file.ours.path();
+      }
     }
-    return directory;
+    addedFiles.forEach((path, value) -> {
+      TrackedFile file = new TrackedFile(null, new Version(path, value));
+      file.pathInMovedDirectory = path;
+      files.add(file);
+    });
   }
 
-  private List<RepositoryPath> sampleFiles(RepositoryPath directory) {
-    return TreeScanner.listRoot(
-            repository, base.getRoot(), List.of(directory), RepositoryPath.ROOT, true)
-        .readDifferences(SAMPLE_FILE_COUNT)
-        .stream()
-        .map(Difference::path)
-        .toList();
+  /** Returns the last of the consecutive ancestors of {@code path} that match, or null. */
+  private static @Nullable RepositoryPath findHighestDirectory(
+      RepositoryPath path, Predicate<RepositoryPath> isMatch) {
+    RepositoryPath highest = null;
+    for (RepositoryPath above = path.getParent();
+        !above.isRoot() && isMatch.test(above);
+        above = above.getParent()) {
+      highest = above;
+    }
+    return highest;
+  }
+
+  private boolean isAbsentFromOurs(RepositoryPath directory) {
+    return ours.getDirectory(directory) == null && !deferred.hasOurFileBelow(directory);
+  }
+
+  private boolean isChanged(RepositoryPath directory) {
+    return !Objects.equals(base.getDirectory(directory), ours.getDirectory(directory));
+  }
+
+  private boolean isEmptied(RepositoryPath directory) {
+    return emptiedDirectories.computeIfAbsent(
+        directory,
+        _ -> {
+          TreeValue.Directory value = base.getDirectory(directory);
+          return value != null && value.fileCount() + delta.countNetAdditions(directory) == 0;
+        });
   }
 }

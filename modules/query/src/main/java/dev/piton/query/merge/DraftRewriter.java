@@ -15,7 +15,6 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.Snapshot;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -40,11 +39,10 @@ public final class DraftRewriter {
 
   /** Returns whether a rebase onto main would apply the landed {@code draft} again. */
   public boolean isReverted(Caller caller, ChangesetId draft) {
-    DraftStack stack = DraftStack.readStack(repository, draft);
-    DraftStack main = DraftStack.readStack(repository, repository.readMain().changeset());
-    return new LandedDrafts(repository, new DraftContent(repository, caller), stack, main)
-            .countContainedDrafts()
-        < stack.drafts().size();
+    Ancestry stack = Ancestry.readAncestry(repository, draft);
+    Ancestry main = Ancestry.readAncestry(repository, repository.readMain().changeset());
+    return !LandedDrafts.listMissingDrafts(stack, main, Counterparts.readPositions(stack, main))
+        .isEmpty();
   }
 
   /** Implements {@link Queries#rebaseDraft}. */
@@ -80,26 +78,18 @@ public final class DraftRewriter {
       throw PitonException.invalidRequest(
           "changeset=" + id + " is the empty changeset at sequence 0");
     }
-    RenameFinder renameFinder =
-        new RenameFinder(
-            repository,
-            DraftStack.readStack(repository, id).getBaseSequence(),
-            DraftStack.readStack(repository, onto.changeset()).getBaseSequence());
     DraftContent content = new DraftContent(repository, caller);
-    TreeMerge merge =
-        new TreeMerge(
-            repository, content, Delta.readInverse(repository, List.of(changeset)), onto.root());
-    Map<RepositoryPath, MergedFile> files = merge.mergeTrees(renameFinder, true);
+    MergeResult result =
+        TreeMerge.mergeDelta(
+            content,
+            Delta.readChange(repository, changeset).invertChange(),
+            Ancestry.readAncestry(repository, id),
+            Ancestry.readAncestry(repository, onto.changeset()));
     checkNoConflicts(
-        content,
-        "the revert of changeset=" + id,
-        onto.changeset(),
-        files.values().stream().filter(file -> file.conflict() != null).toList());
+        content, "the revert of changeset=" + id, onto.changeset(), result.listConflicts());
     List<FileEdit> edits =
         List.copyOf(
-            new MergedTree(repository, merge.getOurs(), files)
-                .listEdits(new MergedTree(repository, merge.getOurs(), Map.of()), Map.of())
-                .values());
+            new MergedTree(repository, result.getOurs(), result.getFiles()).listEdits().values());
     if (edits.isEmpty()) {
       throw PitonException.invalidRequest(
           "the revert of changeset=" + id + " changes nothing in " + onto.changeset());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.model.BlobRef;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.query.read.Interruptions;
 import dev.piton.query.text.ComparisonMemory;
@@ -18,19 +19,15 @@ import org.jspecify.annotations.Nullable;
 /** Merges the mode and the content of files that both sides have. Not thread-safe. */
 final class FileMerger {
   private final MergeContent content;
-  private final MergeAttributes attributes;
-  private final boolean writesMarkers;
+  private final Function<RepositoryPath, MergeAttributes.Driver> drivers;
   private final Function<BlobRef, byte[]> reader;
 
-  /** Without {@code writesMarkers}, their lines stand for a conflict in text. */
   FileMerger(
       MergeContent content,
-      MergeAttributes attributes,
-      boolean writesMarkers,
+      Function<RepositoryPath, MergeAttributes.Driver> drivers,
       List<FileMerge> order) {
     this.content = content;
-    this.attributes = attributes;
-    this.writesMarkers = writesMarkers;
+    this.drivers = drivers;
     reader = content.openReader(order.stream().flatMap(FileMerge::getComparedValues));
   }
 
@@ -70,14 +67,19 @@ final class FileMerger {
         .sum();
   }
 
-  private static boolean isRegular(TreeValue value) {
+  static boolean isRegular(TreeValue value) {
     return value.mode() == FileMode.FILE || value.mode() == FileMode.EXECUTABLE;
+  }
+
+  /** Returns the merged mode of regular files. */
+  static FileMode mergeMode(@Nullable TreeValue base, TreeValue ours, TreeValue theirs) {
+    return base != null && base.mode() == theirs.mode() ? ours.mode() : theirs.mode();
   }
 
   private MergedFile mergeRegularFile(
       FileMerge merge, TreeValue.@Nullable File base, TreeValue.File ours, TreeValue.File theirs) {
     // There are two regular modes, so they conflict only between two additions.
-    FileMode mode = base != null && base.mode() == theirs.mode() ? ours.mode() : theirs.mode();
+    FileMode mode = mergeMode(base, ours, theirs);
     ConflictReason modeConflict =
         base == null && ours.mode() != theirs.mode() ? ConflictReason.ADD_ADD : null;
     if (!merge.hasDivergentContent()) {
@@ -90,7 +92,7 @@ final class FileMerger {
             merge,
             new TreeValue.File(mode, theirs.blob()),
             base == null ? ConflictReason.ADD_ADD : ConflictReason.BINARY);
-    MergeAttributes.Driver driver = attributes.findDriver(merge.path());
+    MergeAttributes.Driver driver = drivers.apply(merge.path());
     if (driver == MergeAttributes.Driver.BINARY
         || Stream.of(base, ours, theirs)
             .anyMatch(file -> file != null && file.sizeBytes() > Limits.MAX_BLAME_BYTES)) {
@@ -110,10 +112,7 @@ final class FileMerger {
             : base == null ? null : TextMerge.mergeText(baseText, ourText, theirText);
     if (text == null) {
       conflict = base == null ? ConflictReason.ADD_ADD : ConflictReason.CONTENT;
-      text =
-          writesMarkers
-              ? ConflictMarkers.mergeWithMarkers(baseText, theirText, ourText)
-              : TextMerge.mergePreferringTheirs(baseText, ourText, theirText);
+      text = ConflictMarkers.mergeWithMarkers(baseText, theirText, ourText);
     }
     return new MergedFile(
         merge, new TreeValue.File(mode, content.storeContent(requireNonNull(text))), conflict);

@@ -1,100 +1,194 @@
 package dev.piton.query.merge;
 
-import dev.piton.api.HistoryEntry;
-import dev.piton.api.HistoryQuery;
-import dev.piton.api.Repository;
-import dev.piton.model.Changeset;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.TreeId;
-import dev.piton.query.read.DraftStack;
+import dev.piton.model.TreeDiff.Difference;
+import dev.piton.model.TreeValue;
+import dev.piton.query.merge.Ancestry.Step;
 import dev.piton.query.read.LogEntries.Header;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the drafts at the bottom of a stack that have landed and were not reverted. */
-record LandedDrafts(
-    Repository repository, MergeContent content, DraftStack stack, DraftStack onto) {
-  private static final int MAX_SEARCHED_CHANGESET_COUNT = 32;
+/**
+ * Finds the drafts of a stack that {@code onto} contains: it has a draft of the same change, and
+ * the latest one was not reverted as a whole. If only a part was, that is a later edit, which
+ * applying the draft again would discard. Not thread-safe.
+ */
+final class LandedDrafts {
+  /** The changeset of {@code onto} that stands for the draft at {@code draftPosition}. */
+  private record Land(long draftPosition, long position, Delta delta) {}
 
-  /** Returns how many drafts a rebase must not apply again. */
-  int countContainedDrafts() {
-    List<Long> sequences = findLandedSequences();
-    int landedCount = sequences.size();
-    for (int index = 0; index < landedCount; index++) {
-      if (isReverted(index, sequences)) {
-        return index;
-      }
-    }
-    return landedCount;
+  private final Ancestry onto;
+  private final ScratchContent content;
+  private final List<Land> lands = new ArrayList<>();
+
+  private LandedDrafts(Ancestry onto, Map<Long, Long> counterparts) {
+    this.onto = onto;
+    content = new ScratchContent(onto.repository());
+    new TreeMap<>(counterparts)
+        .forEach((draftPosition, position) ->
+            lands.add(
+                new Land(
+                    draftPosition,
+                    position,
+                    Delta.readChange(onto.repository(), onto.readStep(position).changeset()))));
   }
 
   /**
-   * By the conflict rule, each landed draft is the first changeset to touch its paths after the one
-   * below it.
+   * Returns the drafts that a rebase must apply, lowest first.
+   *
+   * @param counterparts the result of {@link Counterparts#findPositions}
    */
-  private List<Long> findLandedSequences() {
-    List<Long> sequences = new ArrayList<>();
-    long sequence = stack.getBaseSequence();
-    for (Header draft : stack.drafts()) {
-      RepositoryPath path =
-          draft.changeset().files().iterateFiles(repository::readObject).next().path();
-      List<HistoryEntry> firstChange = readChanges(path, sequence, 1);
-      if (firstChange.isEmpty()
-          || !draft.id().equals(readChangeset(firstChange.getFirst()).description().draft())) {
-        break;
-      }
-      sequence = firstChange.getFirst().sequence();
-      sequences.add(sequence);
+  static List<Header> listMissingDrafts(
+      Ancestry stack, Ancestry onto, Map<Long, Long> counterparts) {
+    Set<Long> containedPositions = new HashSet<>(counterparts.keySet());
+    if (stack.findCommonPosition(onto) < onto.getTop().position()) {
+      containedPositions.removeAll(new LandedDrafts(onto, counterparts).findRevertedPositions());
     }
-    return sequences;
+    return stack.listDrafts().stream()
+        .filter(draft -> !containedPositions.contains(draft.position()))
+        .map(draft -> new Header(draft.id(), draft.changeset()))
+        .toList();
+  }
+
+  private Set<Long> findRevertedPositions() {
+    Set<Long> positions = new HashSet<>();
+    for (int index = 0; index < lands.size(); index++) {
+      List<Land> group = listOverlappingLands(index);
+      if (!group.stream().allMatch(land -> positions.contains(land.draftPosition))) {
+        findRevertedPrefix(group).forEach(land -> positions.add(land.draftPosition));
+      }
+    }
+    return positions;
   }
 
   /**
-   * Returns whether the landed drafts from {@code index} up were undone as a whole. If only a part
-   * was, that is a later edit, which applying them again would discard.
+   * Returns the land at {@code index}, and the later ones that share files with it, transitively.
    */
-  private boolean isReverted(int index, List<Long> sequences) {
-    Delta inverse =
-        Delta.readInverse(
-            repository,
-            stack.drafts().subList(index, sequences.size()).stream()
-                .map(Header::changeset)
-                .toList());
-    if (inverse.changes().isEmpty()) {
-      return false;
+  private List<Land> listOverlappingLands(int index) {
+    List<Land> group = new ArrayList<>(List.of(lands.get(index)));
+    Set<RepositoryPath> paths = new HashSet<>(group.getFirst().delta.changes().keySet());
+    for (Land land : lands.subList(index + 1, lands.size())) {
+      if (land.position > group.getLast().position
+          && land.delta.changes().keySet().stream().anyMatch(paths::contains)) {
+        group.add(land);
+        paths.addAll(land.delta.changes().keySet());
+      }
     }
-    long landedSequence = sequences.getLast();
-    if (isApplied(inverse, onto.getTop().root(), landedSequence, onto.getBaseSequence())) {
-      return true;
+    return group;
+  }
+
+  /**
+   * Returns the lands of the longest prefix of {@code group} that was undone after the group's last
+   * land, without those that were restored since. What the stack itself undid is not reverted.
+   */
+  private List<Land> findRevertedPrefix(List<Land> group) {
+    Land first = group.getFirst();
+    long end = group.getLast().position;
+    Long firstPosition = findLastApplied(first.delta.invertChange(), first.position, end);
+    for (int count = group.size(); firstPosition != null && count > 0; count--) {
+      List<Land> prefix = group.subList(0, count);
+      Delta inverse = combineInverses(prefix);
+      long basePosition = prefix.getLast().position;
+      Long position = count == 1 ? firstPosition : findLastApplied(inverse, basePosition, end);
+      if (position != null && !listEffects(inverse, basePosition, end).isEmpty()) {
+        return prefix.stream().filter(land -> !isRestored(land, position)).toList();
+      }
     }
-    // An edit after the revert hides it at the tip. That matters if nothing else is left to apply.
-    return sequences.size() == stack.drafts().size()
-        && readChanges(inverse.changes().firstKey(), landedSequence, MAX_SEARCHED_CHANGESET_COUNT)
-            .stream()
-            .anyMatch(entry ->
-                isApplied(inverse, readChangeset(entry).root(), landedSequence, entry.sequence()));
+    return List.of();
   }
 
-  private boolean isApplied(Delta delta, TreeId root, long baseSequence, long sequence) {
-    TreeMerge merge = new TreeMerge(repository, content, delta, root);
-    return merge
-        .mergeTrees(new RenameFinder(repository, baseSequence, sequence), false)
-        .entrySet()
-        .stream()
-        .allMatch(entry ->
-            entry.getValue().conflict() == null
-                && FileMerge.isSame(
-                    entry.getValue().value(), merge.getOurs().getFile(entry.getKey())));
+  /** Returns whether another change, such as a revert of the revert, brought {@code land} back. */
+  private boolean isRestored(Land land, long revertedPosition) {
+    return findLastApplied(land.delta, land.position - 1, revertedPosition) != null
+        && !listEffects(land.delta, land.position - 1, revertedPosition).isEmpty();
   }
 
-  private List<HistoryEntry> readChanges(RepositoryPath path, long afterSequence, int limit) {
-    return afterSequence < onto.getBaseSequence()
-        ? repository.readHistory(
-            new HistoryQuery(List.of(path), afterSequence, onto.getBaseSequence(), false, limit))
-        : List.of();
+  /** Returns the change that undoes {@code group}, and keeps the edits that landed in between. */
+  private Delta combineInverses(List<Land> group) {
+    if (group.size() == 1) {
+      return group.getFirst().delta.invertChange();
+    }
+    FileMerger merger = new FileMerger(content, _ -> MergeAttributes.Driver.TEXT, List.of());
+    Map<RepositoryPath, Difference> changes = new HashMap<>();
+    for (Land land : group.reversed()) {
+      land.delta
+          .changes()
+          .forEach((path, change) -> {
+            Difference later = changes.get(path);
+            TreeValue value = change.oldValue();
+            if (later != null
+                && later.newValue() != null
+                && change.newValue() != null
+                && value != null) {
+              MergedFile merged =
+                  merger.mergeFile(FileMerge.of(path, change.newValue(), later.newValue(), value));
+              value = merged.conflict() == null ? merged.value() : value;
+            }
+            changes.put(
+                path,
+                new Difference(path, later == null ? change.newValue() : later.oldValue(), value));
+          });
+    }
+    changes.values().removeIf(change -> FileMerge.isSame(change.oldValue(), change.newValue()));
+    return Delta.of(List.copyOf(changes.values()), RecordedRenames.NONE);
   }
 
-  private Changeset readChangeset(HistoryEntry entry) {
-    return repository.readChangeset(entry.changeset());
+  /**
+   * Returns the last position above {@code after} at which {@code delta}, which starts from {@code
+   * basePosition}, merges without an effect; or null.
+   */
+  private @Nullable Long findLastApplied(Delta delta, long basePosition, long after) {
+    long position = onto.getTop().position();
+    while (position > after) {
+      List<MergedFile> effects = listEffects(delta, basePosition, position);
+      if (effects.isEmpty()) {
+        return position;
+      }
+      // One file with an effect rules out every position since that file's last change.
+      MergedFile file =
+          effects.stream()
+              .filter(each -> FileMerge.isSame(each.inputs().base(), each.inputs().ours()))
+              .findFirst()
+              .orElse(effects.getFirst());
+      Set<RepositoryPath> paths =
+          new HashSet<>(List.of(file.inputs().path(), file.inputs().theirPath()));
+      List<Step> lastChange = onto.readSteps(paths, after, position, true, 1);
+      long changePosition = lastChange.isEmpty() ? after : lastChange.getFirst().position();
+      // That does not hold for a deleted file, which a later addition can make look renamed.
+      position =
+          file.conflict() == ConflictReason.RENAME_DELETE && changePosition < position
+              ? changePosition
+              : changePosition - 1;
+    }
+    return null;
+  }
+
+  /**
+   * Returns the files that {@code delta} changes, or in which it conflicts, at {@code position}.
+   * Attributes are ignored: a union has no effect where a deletion conflicts.
+   */
+  private List<MergedFile> listEffects(Delta delta, long basePosition, long position) {
+    Ancestry target = onto.truncateAt(position);
+    RenameFinder finder =
+        new RenameFinder(onto.truncateAt(basePosition), target, Map.of(), Map.of());
+    MergeResult result =
+        new TreeMerge(
+                content.discardWrites(),
+                delta,
+                finder,
+                target.getTop().changeset().root(),
+                new DeferredFiles())
+            .mergeTreesByLines();
+    return result.getFiles().values().stream()
+        .filter(file ->
+            (file.conflict() != null && file.conflict() != ConflictReason.DIRECTORY_RENAME)
+                || !FileMerge.isSame(file.value(), result.getOurs().getFile(file.inputs().path())))
+        .toList();
   }
 }

@@ -3,7 +3,6 @@ package dev.piton.query.merge;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects a file's merge driver from {@code .gitattributes}. As in Git, our side's files decide;
- * their change to those files can only prevent a merge by lines. Not thread-safe.
+ * Selects a file's merge driver from {@code .gitattributes}. The files of {@code onto} decide; a
+ * draft's change to them can only prevent a merge by lines. Not thread-safe.
  */
 final class MergeAttributes {
   private static final String FILE_NAME = ".gitattributes";
@@ -28,31 +27,33 @@ final class MergeAttributes {
   }
 
   private final MergeContent content;
-  private final PathValues ours;
-  private final Delta delta;
+  private final PathValues onto;
+  private final Function<RepositoryPath, @Nullable TreeValue> changedFiles;
   private final Map<TreeValue, AttributesFile> parsedFiles = new HashMap<>();
   private long parsedBytes;
 
-  MergeAttributes(MergeContent content, PathValues ours, Delta delta, List<FileMerge> merges) {
+  /** {@code changedFiles} returns the files of {@code onto} with their side's changes. */
+  MergeAttributes(
+      MergeContent content,
+      PathValues onto,
+      Function<RepositoryPath, @Nullable TreeValue> changedFiles) {
     this.content = content;
-    this.ours = ours;
-    this.delta = delta;
-    ours.loadPaths(
-        merges.stream()
-            .filter(FileMerge::hasDivergentContent)
-            .flatMap(merge -> listAttributePaths(merge.path()).stream())
-            .toList());
+    this.onto = onto;
+    this.changedFiles = changedFiles;
+  }
+
+  /** Returns the paths of the attribute files that {@code merges} may read. */
+  static List<RepositoryPath> listRequiredPaths(List<FileMerge> merges) {
+    return merges.stream()
+        .filter(FileMerge::hasDivergentContent)
+        .flatMap(merge -> listAttributePaths(merge.path()).stream())
+        .toList();
   }
 
   Driver findDriver(RepositoryPath path) {
-    Driver withTheirChanges =
-        findDriver(
-            path,
-            file -> {
-              Difference change = delta.changes().get(file);
-              return change == null ? ours.getFile(file) : change.newValue();
-            });
-    return withTheirChanges == Driver.BINARY ? Driver.BINARY : findDriver(path, ours::getFile);
+    return findDriver(path, changedFiles) == Driver.BINARY
+        ? Driver.BINARY
+        : findDriver(path, onto::getFile);
   }
 
   private Driver findDriver(

@@ -1,6 +1,7 @@
 package dev.piton.query.merge;
 
 import dev.piton.api.query.ConflictException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record MergedFile(
     FileMerge inputs, @Nullable TreeValue value, @Nullable ConflictReason conflict) {
+  /** Returns a result that no merge of content produced. */
+  static MergedFile of(
+      RepositoryPath path, @Nullable TreeValue value, @Nullable RepositoryPath copyFrom) {
+    return new MergedFile(new FileMerge(path, null, null, null, path, copyFrom), value, null);
+  }
+
   ConflictException.Conflict toConflict() {
     return new ConflictException.Conflict(
         inputs.path(),

@@ -7,6 +7,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.query.read.TreeScanner;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,6 +31,23 @@ final class MergedTree {
   @Nullable TreeValue getFile(RepositoryPath path) {
     MergedFile file = files.get(path);
     return file != null ? file.value() : ours.getFile(path);
+  }
+
+  /** Returns whether no file is at, above or below {@code path}. */
+  boolean isFree(RepositoryPath path) {
+    for (RepositoryPath above = path; !above.isRoot(); above = above.getParent()) {
+      if (getFile(above) != null) {
+        return false;
+      }
+    }
+    TreeValue.Directory directory = ours.getDirectory(path);
+    long netAdditionCount =
+        files.tailMap(path, false).keySet().stream()
+            .takeWhile(below -> below.isBelow(path))
+            .mapToLong(
+                below -> Boolean.compare(getFile(below) != null, ours.getFile(below) != null))
+            .sum();
+    return (directory == null ? 0 : directory.fileCount()) + netAdditionCount == 0;
   }
 
   /** Replaces files. A file also replaces a directory at its path, and a file above it. */
@@ -73,9 +91,21 @@ final class MergedTree {
     return paths;
   }
 
+  /** Returns the copy sources that a merge gave {@code files}, by path. */
+  static Map<RepositoryPath, RepositoryPath> listCopySources(
+      Map<RepositoryPath, MergedFile> files) {
+    Map<RepositoryPath, RepositoryPath> sources = new HashMap<>();
+    files.forEach((path, file) -> sources.compute(path, (_, _) -> file.inputs().copyFrom()));
+    return sources;
+  }
+
+  /** Returns the edits that turn our tree into this one. */
+  NavigableMap<RepositoryPath, FileEdit> listEdits() {
+    return listEdits(new MergedTree(repository, ours, Map.of()), listCopySources(files));
+  }
+
   /**
-   * Returns the edits that turn {@code parent}, which overlays the same tree, into this one. {@code
-   * copySources} are preferred to those of the merge.
+   * Returns the edits that turn {@code parent} into this tree. They are equal outside their merges.
    */
   NavigableMap<RepositoryPath, FileEdit> listEdits(
       MergedTree parent, Map<RepositoryPath, RepositoryPath> copySources) {
@@ -84,12 +114,8 @@ final class MergedTree {
     NavigableMap<RepositoryPath, FileEdit> edits = new TreeMap<>();
     for (RepositoryPath path : paths) {
       if (!FileMerge.isSame(getFile(path), parent.getFile(path))) {
-        MergedFile file = files.get(path);
-        RepositoryPath source = parent.findCopyable(copySources.get(path));
-        if (source == null && file != null && parent.getFile(path) == null) {
-          source = parent.findCopyable(file.inputs().copyFrom());
-        }
-        edits.put(path, FileEdit.of(path, getFile(path), source));
+        edits.put(
+            path, FileEdit.of(path, getFile(path), parent.findCopyable(copySources.get(path))));
       }
     }
     return edits;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -107,7 +108,10 @@ public final class RenameDetector {
           .filter(group -> !group.targets.isEmpty());
     }
 
-    /** Splits by ever more trailing path components, until the pairs are linear in the files. */
+    /**
+     * Splits by ever more trailing path components, until the pairs are linear in the files. That
+     * can separate the best pair, which only blame tolerates.
+     */
     List<Group> splitUntilSmall() {
       List<Group> small = new ArrayList<>();
       List<Group> groups = List.of(this);
@@ -147,6 +151,14 @@ public final class RenameDetector {
   private final boolean isForBlame;
   private final Map<RepositoryPath, RepositoryPath> sourcesByTarget = new HashMap<>();
 
+  /** The sources that a tie or the budget left without a pair. */
+  private final Set<RepositoryPath> undecidedPaths = new HashSet<>();
+
+  /** The work of the current step. */
+  private long streamedBytes;
+
+  private long segmentCount;
+
   private RenameDetector(
       List<File> deleted,
       List<File> added,
@@ -175,6 +187,18 @@ public final class RenameDetector {
     return new RenameDetector(deleted, added, isRequired, content, false).pairFiles();
   }
 
+  /** As {@link #detectRenames}, but by old path, and with the files that may have been renamed. */
+  static FileLocations locateFiles(
+      List<File> deleted,
+      List<File> added,
+      Predicate<RepositoryPath> isRequired,
+      ContentSource content) {
+    RenameDetector detector = new RenameDetector(deleted, added, isRequired, content, false);
+    FileLocations locations = new FileLocations(new HashMap<>(), detector.undecidedPaths);
+    detector.pairFiles().forEach((target, source) -> locations.paths().put(source, target));
+    return locations;
+  }
+
   /**
    * Returns old paths by new path as {@code git blame} selects them: each added file takes its best
    * source, even if another does too, and a tie goes to the first path.
@@ -197,28 +221,105 @@ public final class RenameDetector {
   }
 
   private void pairEqualFiles() {
-    new Group(List.copyOf(sources), List.copyOf(targets))
-        .splitBy(file -> List.of(file.contentId, file.isSymlink))
-        .flatMap(group -> group.splitUntilSmall().stream())
-        .forEach(group ->
-            acceptCandidates(
-                group.sources.stream()
-                    .flatMap(source ->
-                        group.targets.stream().map(target -> new Candidate(source, target, 1)))));
+    for (Group group : splitFiles(file -> List.of(file.contentId, file.isSymlink))) {
+      if (group.isSmall()) {
+        acceptCandidates(
+            group.sources.stream()
+                .flatMap(source ->
+                    group.targets.stream().map(target -> new Candidate(source, target, 1))));
+      } else {
+        pairByPaths(group);
+      }
+    }
   }
 
-  /** Takes linear time, so it pairs the files of a moved and edited directory of any size. */
+  private List<Group> splitFiles(Function<File, Object> key) {
+    return new Group(List.copyOf(sources), List.copyOf(targets))
+        .splitBy(key)
+        .flatMap(group -> isForBlame ? group.splitUntilSmall().stream() : Stream.of(group))
+        .toList();
+  }
+
+  private void pairByPaths(Group group) {
+    Map<RepositoryPath, @Nullable RepositoryPath> partners =
+        EqualFileMatcher.pairPaths(
+            group.sources.stream().map(File::path).toList(),
+            group.targets.stream().map(File::path).toList());
+    group.targets.stream().filter(file -> partners.containsKey(file.path)).forEach(targets::remove);
+    for (File source : group.sources) {
+      if (partners.containsKey(source.path)) {
+        settleSource(source, partners.get(source.path));
+      }
+    }
+  }
+
+  /** {@code target} is null after a tie. */
+  private void settleSource(File source, @Nullable RepositoryPath target) {
+    sources.remove(source);
+    if (target == null) {
+      undecidedPaths.add(source.path);
+    } else {
+      sourcesByTarget.put(target, source.path);
+    }
+  }
+
+  /**
+   * Takes linear time for names that few files share, so it pairs the files of a moved and edited
+   * directory of any size. Each frequent name is then compared alone, so that it cancels no other.
+   */
   private void pairSameNames() {
     List<Group> groups =
-        new Group(List.copyOf(sources), List.copyOf(targets))
-            .splitBy(file -> file.path.getName())
-            .flatMap(group -> group.splitUntilSmall().stream())
+        splitFiles(file -> file.path.getName()).stream()
             .filter(group -> group.sources.stream().anyMatch(isRequired))
             .toList();
-    List<Candidate> candidates = compareGroups(groups);
+    List<Candidate> candidates = listCandidates(groups.stream().filter(Group::isSmall).toList());
     if (candidates != null) {
       acceptCandidates(candidates.stream().filter(Candidate::isPreferred));
     }
+    groups.stream()
+        .filter(group -> !group.isSmall())
+        .sorted(Comparator.comparingLong(Group::countPairs))
+        .forEachOrdered(this::pairMutualBest);
+  }
+
+  /** Accepts the pairs that are the only best one of both files. Its memory is linear. */
+  private void pairMutualBest(Group group) {
+    List<File> required = group.sources.stream().filter(isRequired).toList();
+    List<File> others = group.sources.stream().filter(isRequired.negate()).toList();
+    // The best candidate of each file, and a second one for a tie.
+    Map<File, List<Candidate>> best = new HashMap<>();
+    Predicate<Candidate> sink =
+        candidate -> {
+          if (candidate.isPreferred()) {
+            best.merge(candidate.source, List.of(candidate), RenameDetector::selectBest);
+            best.merge(candidate.target, List.of(candidate), RenameDetector::selectBest);
+          }
+          return true;
+        };
+    if (!compareGroups(List.of(new Group(required, group.targets)), sink)) {
+      return;
+    }
+    List<Candidate> pairs =
+        required.stream()
+            .map(source -> best.getOrDefault(source, List.of()))
+            .filter(rank -> rank.size() == 1)
+            .map(List::getFirst)
+            .toList();
+    List<File> matches = pairs.stream().map(Candidate::target).distinct().toList();
+    if (others.isEmpty()
+        || matches.isEmpty()
+        || compareGroups(List.of(new Group(others, matches)), sink)) {
+      acceptUniquePairs(
+          pairs.stream().filter(pair -> List.of(pair).equals(best.get(pair.target))).toList());
+    }
+  }
+
+  private static List<Candidate> selectBest(List<Candidate> first, List<Candidate> second) {
+    int order = Candidate.BEST_FIRST.compare(first.getFirst(), second.getFirst());
+    if (order == 0) {
+      return List.of(first.getFirst(), second.getFirst());
+    }
+    return order < 0 ? first : second;
   }
 
   private void pairSimilarFiles() {
@@ -234,11 +335,13 @@ public final class RenameDetector {
     }
     if (candidates != null) {
       acceptCandidates(candidates.stream());
+    } else {
+      sources.forEach(source -> undecidedPaths.add(source.path));
     }
   }
 
   private @Nullable List<Candidate> compareFiles(Collection<File> deleted, Collection<File> added) {
-    return compareGroups(
+    return listCandidates(
         List.of(new Group(selectBySize(deleted, added), selectBySize(added, deleted))));
   }
 
@@ -251,32 +354,42 @@ public final class RenameDetector {
         .toList();
   }
 
-  /** Returns null if the search exceeds the budget. */
-  private @Nullable List<Candidate> compareGroups(List<Group> groups) {
+  /** Starts a step. Returns null if the search exceeds the budget. */
+  private @Nullable List<Candidate> listCandidates(List<Group> groups) {
+    streamedBytes = 0;
+    segmentCount = 0;
+    List<Candidate> candidates = new ArrayList<>();
+    boolean isComplete =
+        compareGroups(
+            groups,
+            candidate -> candidates.add(candidate) && candidates.size() <= MAX_CANDIDATE_COUNT);
+    return isComplete ? candidates : null;
+  }
+
+  /** Returns false if the search exceeds the step's budget, or {@code sink} returns false. */
+  private boolean compareGroups(List<Group> groups, Predicate<Candidate> sink) {
     List<File> order =
         groups.stream()
             .flatMap(group -> group.orderSides().stream())
             .flatMap(List::stream)
             .toList();
     if (order.isEmpty()) {
-      return List.of();
+      return true;
     }
-    if (sumSizes(order) > MAX_STREAMED_BYTES
+    if (streamedBytes + sumSizes(order) > MAX_STREAMED_BYTES
         || groups.stream().mapToLong(Group::countPairs).sum() > MAX_COMPARED_SEGMENT_COUNT / 64
         || groups.stream()
             .anyMatch(group -> sumSizes(group.orderSides().getFirst()) > MAX_INDEXED_BYTES)) {
-      return null;
+      return false;
     }
+    streamedBytes += sumSizes(order);
     try (var _ = ComparisonMemory.reserveForContent(sumSizes(order))) {
-      return findCandidates(groups, content.openReader(order));
+      return findCandidates(groups, content.openReader(order), sink);
     }
   }
 
-  /** Returns null if the search exceeds the budget. */
-  private @Nullable List<Candidate> findCandidates(
-      List<Group> groups, Function<File, byte[]> reader) {
-    List<Candidate> candidates = new ArrayList<>();
-    long segmentCount = 0;
+  private boolean findCandidates(
+      List<Group> groups, Function<File, byte[]> reader, Predicate<Candidate> sink) {
     for (Group group : groups) {
       List<List<File>> sides = group.orderSides();
       Map<File, ContentFingerprint> index = new LinkedHashMap<>();
@@ -288,20 +401,21 @@ public final class RenameDetector {
           if (fingerprint.hasComparableSize(other.getValue())) {
             segmentCount += fingerprint.getSegmentCount() + other.getValue().getSegmentCount();
             double similarity = fingerprint.measureSimilarity(other.getValue());
-            if (similarity >= MIN_SIMILARITY) {
-              candidates.add(
-                  sources.contains(file)
-                      ? new Candidate(file, other.getKey(), similarity)
-                      : new Candidate(other.getKey(), file, similarity));
+            if (similarity >= MIN_SIMILARITY
+                && !sink.test(
+                    sources.contains(file)
+                        ? new Candidate(file, other.getKey(), similarity)
+                        : new Candidate(other.getKey(), file, similarity))) {
+              return false;
             }
           }
         }
-        if (segmentCount > MAX_COMPARED_SEGMENT_COUNT || candidates.size() > MAX_CANDIDATE_COUNT) {
-          return null;
+        if (segmentCount > MAX_COMPARED_SEGMENT_COUNT) {
+          return false;
         }
       }
     }
-    return candidates;
+    return true;
   }
 
   private static long sumSizes(List<File> files) {
@@ -341,12 +455,11 @@ public final class RenameDetector {
             .flatMap(candidate -> Stream.of(candidate.source, candidate.target))
             .collect(groupingBy(Function.identity(), counting()));
     for (Candidate candidate : candidates) {
-      if (pairCounts.getOrDefault(candidate.source, 0L)
-              + pairCounts.getOrDefault(candidate.target, 0L)
-          == 2) {
-        sourcesByTarget.put(candidate.target.path, candidate.source.path);
-      }
-      sources.remove(candidate.source);
+      boolean isUnique =
+          pairCounts.getOrDefault(candidate.source, 0L)
+                  + pairCounts.getOrDefault(candidate.target, 0L)
+              == 2;
+      settleSource(candidate.source, isUnique ? candidate.target.path : null);
       targets.remove(candidate.target);
     }
   }

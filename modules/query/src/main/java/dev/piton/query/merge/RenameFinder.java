@@ -1,16 +1,8 @@
 package dev.piton.query.merge;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
-
-import dev.piton.api.HistoryEntry;
-import dev.piton.api.HistoryQuery;
-import dev.piton.api.Repository;
-import dev.piton.model.Changeset;
-import dev.piton.model.ChangesetId;
-import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
+import dev.piton.query.read.Snapshot;
 import dev.piton.query.read.TreeScanner;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,199 +10,162 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Finds where the files of a base went on the side onto which a change is applied. It follows
- * recorded renames through the path history index, so that the cost does not depend on how far main
- * has moved, and compares the two trees only for what remains. Not thread-safe.
+ * Finds where the files of a change's base are on the side onto which it is applied. A recorded
+ * rename comes first, then the same path, and the two trees are compared only for what remains.
+ *
+ * @param counterparts the position in {@code onto} of the same change, by position of a draft in
+ *     {@code base}
+ * @param knownPaths our paths by path in the base, for files that a lower draft's merge has placed
  */
-final class RenameFinder {
-  private static final int MAX_QUERY_COUNT = 1024;
-  private static final int MAX_CHANGESET_COUNT = 4096;
-  private static final int PAGE_CHANGESET_COUNT = 64;
+record RenameFinder(
+    Ancestry base,
+    Ancestry onto,
+    Map<Long, Long> counterparts,
+    Map<RepositoryPath, RepositoryPath> knownPaths) {
+  static RenameFinder between(Ancestry base, Ancestry onto) {
+    return new RenameFinder(base, onto, Counterparts.readPositions(base, onto), Map.of());
+  }
 
-  private final Repository repository;
-  private final long baseSequence;
-  private final long ontoSequence;
+  /** Returns where {@code ours} has the files at {@code sources}. No two share a path. */
+  FileLocations locateFiles(
+      Set<RepositoryPath> sources, PathValues baseTree, PathValues ours, MergeContent content) {
+    Set<RepositoryPath> remaining = new TreeSet<>(sources);
+    remaining.removeIf(knownPaths::containsKey);
+    FileLocations locations = RenameTrace.traceFiles(remaining, base, onto, counterparts, false);
+    Set<RepositoryPath> takenPaths = new HashSet<>(knownPaths.values());
+    List<RepositoryPath> paths = new ArrayList<>(sources);
+    paths.addAll(locations.paths().values());
+    baseTree.loadPaths(paths);
+    sources.forEach(source -> paths.add(knownPaths.getOrDefault(source, source)));
+    ours.loadPaths(paths);
+    Predicate<RepositoryPath> isUnchanged =
+        path -> FileMerge.isSame(baseTree.getFile(path), ours.getFile(path));
+    for (RepositoryPath source : sources) {
+      RepositoryPath target = locations.paths().remove(source);
+      if (knownPaths.containsKey(source)) {
+        locations.paths().put(source, knownPaths.get(source));
+      } else if (target != null && !target.equals(source) && isUnchanged.test(target)) {
+        // The trees show no such rename: it replaced an equal file, or was undone without a record.
+        locations.unknownPaths().add(source);
+      } else if (target != null && takenPaths.add(target)) {
+        locations.paths().put(source, target);
+      }
+    }
+    locations.paths().values().removeIf(path -> ours.getFile(path) == null);
+    remaining.removeIf(locations.paths()::containsKey);
 
-  /** By changeset: each deleted path, with the path to which it moved or else itself. */
-  private final Map<ChangesetId, Map<RepositoryPath, RepositoryPath>> deletionsByChangeset =
-      new HashMap<>();
-
-  private final Map<RepositoryPath, RepositoryPath> tracedPaths = new HashMap<>();
-  private int queryCount;
-  private int changesetCount;
-
-  /** The sequences are those of each side's nearest landed ancestor. */
-  RenameFinder(Repository repository, long baseSequence, long ontoSequence) {
-    this.repository = repository;
-    this.baseSequence = baseSequence;
-    this.ontoSequence = ontoSequence;
+    Set<RepositoryPath> reusedPaths = new HashSet<>(remaining);
+    reusedPaths.removeIf(path ->
+        ours.getFile(path) == null
+            || takenPaths.contains(path)
+            || (locations.unknownPaths().contains(path) && !isUnchanged.test(path)));
+    Map<RepositoryPath, RepositoryPath> origins = findOrigins(reusedPaths, false);
+    for (RepositoryPath path : reusedPaths) {
+      if (origins.getOrDefault(path, path).equals(path)) {
+        locations.paths().put(path, path);
+        locations.unknownPaths().remove(path);
+        remaining.remove(path);
+      }
+    }
+    if (!remaining.isEmpty()) {
+      takenPaths.addAll(knownPaths.keySet());
+      takenPaths.addAll(locations.paths().keySet());
+      locations.addAll(compareTrees(remaining, takenPaths, baseTree, ours, content));
+    }
+    return locations;
   }
 
   /**
-   * Returns the renames among a changeset's {@code files}, as new paths by old path: the deleted
-   * files that are the source of exactly one copy.
+   * Returns up to one more than {@link TreeMerge#MAX_FILE_COUNT} differences under {@code paths}.
    */
-  static Map<RepositoryPath, RepositoryPath> findRecordedRenames(
-      Repository repository, Changeset changeset, List<FileChange> files) {
-    Map<RepositoryPath, List<RepositoryPath>> copies = new HashMap<>();
-    for (FileChange file : files) {
-      if (file.copySource() != null) {
-        copies.computeIfAbsent(file.copySource().path(), _ -> new ArrayList<>()).add(file.path());
-      }
-    }
-    List<RepositoryPath> deletedPaths =
-        files.stream().filter(FileChange::isDeletion).map(FileChange::path).toList();
-    Map<RepositoryPath, RepositoryPath> renames = new HashMap<>();
-    for (RepositoryPath path : deletedPaths) {
-      List<RepositoryPath> targets = copies.getOrDefault(path, List.of());
-      if (targets.size() == 1) {
-        renames.put(path, targets.getFirst());
-      }
-    }
-    removeCrossedRenames(repository, changeset, deletedPaths, renames);
-    return renames;
+  List<Difference> readDifferences(
+      PathValues baseTree, PathValues ours, List<RepositoryPath> paths) {
+    return TreeScanner.compareRevisions(
+            base.repository(),
+            new Snapshot(base.getTop().id(), null, baseTree.getRoot()),
+            new Snapshot(onto.getTop().id(), null, ours.getRoot()),
+            paths,
+            RepositoryPath.ROOT)
+        .readDifferences(TreeMerge.MAX_FILE_COUNT + 1);
   }
 
-  /**
-   * A client may record a guess between identical files. Where another of them has the target's
-   * name, the record is left to detection.
-   */
-  private static void removeCrossedRenames(
-      Repository repository,
-      Changeset changeset,
-      List<RepositoryPath> deletedPaths,
-      Map<RepositoryPath, RepositoryPath> renames) {
-    Map<String, List<RepositoryPath>> deletedByName =
-        deletedPaths.stream().collect(groupingBy(RepositoryPath::getName));
-    Map<RepositoryPath, RepositoryPath> suspects = new HashMap<>(renames);
-    suspects
-        .entrySet()
-        .removeIf(rename ->
-            rename.getKey().getName().equals(rename.getValue().getName())
-                || !deletedByName.containsKey(rename.getValue().getName()));
-    if (suspects.isEmpty()) {
-      return;
-    }
-    PathValues parent = new PathValues(repository, Delta.readParentRoot(repository, changeset));
-    parent.loadPaths(deletedPaths);
-    Set<String> idsAndNames =
-        deletedPaths.stream()
-            .map(path -> FileMerge.formatId(parent.getFile(path)) + path.getName())
-            .collect(Collectors.toSet());
-    suspects.forEach((source, target) -> {
-      if (idsAndNames.contains(FileMerge.formatId(parent.getFile(source)) + target.getName())) {
-        renames.remove(source);
-      }
-    });
-  }
-
-  /** Returns the new paths of those {@code sources} that were renamed; {@code ours} lacks all. */
-  Map<RepositoryPath, RepositoryPath> findRenames(
-      Set<RepositoryPath> sources, PathValues base, PathValues ours, MergeContent content) {
-    Map<RepositoryPath, RepositoryPath> renames = new HashMap<>();
-    sources.forEach(
-        source -> renames.put(source, tracedPaths.computeIfAbsent(source, this::traceRenames)));
-    base.loadPaths(renames.values());
-    ours.loadPaths(renames.values());
-    Map<RepositoryPath, Long> sourceCounts =
-        renames.values().stream().collect(groupingBy(Function.identity(), Collectors.counting()));
-    renames
-        .values()
-        .removeIf(target ->
-            ours.getFile(target) == null
-                || base.getFile(target) != null
-                || requireNonNull(sourceCounts.get(target)) > 1);
-    if (renames.size() < sources.size()) {
-      List<Difference> differences =
-          TreeScanner.compareRoots(
-                  repository,
-                  base.getRoot(),
-                  ours.getRoot(),
-                  List.of(RepositoryPath.ROOT),
-                  RepositoryPath.ROOT)
-              .readDifferences(TreeMerge.MAX_FILE_COUNT + 1);
+  private FileLocations compareTrees(
+      Set<RepositoryPath> sources,
+      Set<RepositoryPath> pairedPaths,
+      PathValues baseTree,
+      PathValues ours,
+      MergeContent content) {
+    List<Difference> differences =
+        new ArrayList<>(readDifferences(baseTree, ours, List.of(RepositoryPath.ROOT)));
+    if (differences.size() > TreeMerge.MAX_FILE_COUNT) {
       // In a partial comparison, the best candidate may be missing.
-      if (differences.size() <= TreeMerge.MAX_FILE_COUNT) {
-        addDetectedRenames(content, differences, sources, renames);
-      }
+      return new FileLocations(Map.of(), sources);
     }
-    ours.loadPaths(renames.values());
-    return renames;
+    differences.removeIf(
+        change -> pairedPaths.contains(change.path()) || sources.contains(change.path()));
+    Set<RepositoryPath> addedPaths =
+        differences.stream()
+            .filter(change -> change.oldValue() == null)
+            .map(Difference::path)
+            .collect(Collectors.toSet());
+    sources.forEach(
+        source -> differences.add(new Difference(source, baseTree.getFile(source), null)));
+    FileLocations locations =
+        detectRenames(content, differences, sources, findOrigins(addedPaths, true));
+    ours.loadPaths(locations.paths().values());
+    return locations;
   }
 
-  /** Adds to {@code renames} those of {@code sources} that pair with a path not yet in it. */
-  static void addDetectedRenames(
+  /** Returns the paths in the base from which the records derive our files at {@code paths}. */
+  private Map<RepositoryPath, RepositoryPath> findOrigins(
+      Set<RepositoryPath> paths, boolean followsCopies) {
+    Map<Long, Long> inverse = new HashMap<>();
+    counterparts.forEach((position, counterpart) -> inverse.put(counterpart, position));
+    long topPosition = base.getTop().position();
+    inverse.values().removeIf(position -> position > topPosition);
+    return RenameTrace.traceFiles(paths, onto, base, inverse, followsCopies).paths();
+  }
+
+  /**
+   * Pairs the deleted {@code sources} with added files by content. An added file with a recorded
+   * origin pairs with no other source.
+   */
+  static FileLocations detectRenames(
       MergeContent content,
       List<Difference> differences,
       Set<RepositoryPath> sources,
-      Map<RepositoryPath, RepositoryPath> renames) {
-    Set<RepositoryPath> paired = new HashSet<>(renames.keySet());
-    paired.addAll(renames.values());
-    TreeRenames.detectRenames(
-            differences.stream().filter(change -> !paired.contains(change.path())).toList(),
+      Map<RepositoryPath, RepositoryPath> origins) {
+    if (sources.isEmpty()) {
+      return FileLocations.createEmpty();
+    }
+    Map<RepositoryPath, RepositoryPath> otherOrigins = new HashMap<>(origins);
+    otherOrigins.values().removeIf(sources::contains);
+    Set<RepositoryPath> otherSources = new HashSet<>(otherOrigins.values());
+    FileLocations locations =
+        TreeRenames.locateFiles(
+            differences.stream()
+                .filter(change ->
+                    !(change.oldValue() == null ? otherOrigins.keySet() : otherSources)
+                        .contains(change.path()))
+                .toList(),
             sources::contains,
-            content::openReader)
-        .forEach((target, source) -> {
-          if (sources.contains(source)) {
-            renames.put(source, target);
+            content::openReader);
+    locations.paths().keySet().retainAll(sources);
+    locations.unknownPaths().retainAll(sources);
+    locations
+        .paths()
+        .forEach((source, target) -> {
+          RepositoryPath origin = origins.getOrDefault(target, source);
+          if (!origin.equals(source)) {
+            locations.unknownPaths().addAll(List.of(source, origin));
           }
         });
-  }
-
-  /**
-   * Returns the path at which the recorded renames from {@code source} end, or {@code source} if
-   * the file was deleted or the budget is spent. Only a path's first deletion concerns this file:
-   * the path may be reused later.
-   */
-  private RepositoryPath traceRenames(RepositoryPath source) {
-    RepositoryPath path = source;
-    long sequence = baseSequence;
-    while (sequence < ontoSequence) {
-      if (queryCount++ >= MAX_QUERY_COUNT || changesetCount >= MAX_CHANGESET_COUNT) {
-        return source;
-      }
-      List<HistoryEntry> entries =
-          repository.readHistory(
-              new HistoryQuery(List.of(path), sequence, ontoSequence, false, PAGE_CHANGESET_COUNT));
-      sequence =
-          entries.size() < PAGE_CHANGESET_COUNT ? ontoSequence : entries.getLast().sequence();
-      for (HistoryEntry entry : entries) {
-        RepositoryPath target = loadDeletions(entry.changeset()).get(path);
-        if (path.equals(target)) {
-          return source;
-        }
-        if (target != null) {
-          path = target;
-          sequence = entry.sequence();
-          break;
-        }
-      }
-    }
-    return path;
-  }
-
-  private Map<RepositoryPath, RepositoryPath> loadDeletions(ChangesetId id) {
-    if (!deletionsByChangeset.containsKey(id)
-        && deletionsByChangeset.values().stream().mapToLong(Map::size).sum()
-            > TreeMerge.MAX_FILE_COUNT) {
-      deletionsByChangeset.clear();
-    }
-    return deletionsByChangeset.computeIfAbsent(
-        id,
-        _ -> {
-          changesetCount++;
-          Changeset changeset = repository.readChangeset(id);
-          List<FileChange> files = Delta.readFiles(repository, changeset);
-          Map<RepositoryPath, RepositoryPath> deletions =
-              findRecordedRenames(repository, changeset, files);
-          files.stream()
-              .filter(FileChange::isDeletion)
-              .forEach(file -> deletions.putIfAbsent(file.path(), file.path()));
-          return deletions;
-        });
+    locations.paths().keySet().removeAll(locations.unknownPaths());
+    return locations;
   }
 }

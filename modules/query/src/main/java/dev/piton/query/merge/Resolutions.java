@@ -9,9 +9,11 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,21 +26,40 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a request's resolutions into files of a merge. */
 final class Resolutions {
-  private Resolutions() {}
+  private final Repository repository;
+  private final MergeContent content;
+  private final NavigableMap<RepositoryPath, MergedFile> merged;
+  private final PathValues ours;
+  private final List<PathValues> inputTrees;
+
+  /** The paths that conflicting files have, or had in any draft. */
+  private final Set<RepositoryPath> conflictingPaths = new HashSet<>();
+
+  /** {@code inputRoots} are the stack's base, its top draft and {@code onto}. */
+  Resolutions(
+      Repository repository, MergeContent content, MergeResult result, List<TreeId> inputRoots) {
+    this.repository = repository;
+    this.content = content;
+    merged = result.getFiles();
+    ours = result.getOurs();
+    inputTrees = inputRoots.stream().map(root -> new PathValues(repository, root)).toList();
+    result.listConflicts().forEach(file -> conflictingPaths.add(file.inputs().path()));
+    result.getTrackedFiles().stream()
+        .filter(file -> result.findConflict(file) != null)
+        .forEach(file -> conflictingPaths.addAll(file.theirPaths));
+  }
 
   /**
    * Returns the resolved files by path. A resolution replaces a conflict or adds a file; one for
    * any other path could discard an edit that merged, so it is INVALID_REQUEST.
    */
-  static Map<RepositoryPath, MergedFile> resolveFiles(
-      Repository repository,
-      MergeContent content,
-      List<FileEdit> resolutions,
-      NavigableMap<RepositoryPath, MergedFile> merged,
-      PathValues ours) {
+  Map<RepositoryPath, MergedFile> resolveFiles(List<FileEdit> resolutions) {
     Set<RepositoryPath> resolvedPaths =
         resolutions.stream().map(FileEdit::path).collect(Collectors.toSet());
     ours.loadPaths(resolvedPaths);
+    List<RepositoryPath> newPaths =
+        resolvedPaths.stream().filter(path -> !conflictingPaths.contains(path)).toList();
+    inputTrees.forEach(tree -> tree.loadPaths(newPaths));
     Map<RepositoryPath, MergedFile> resolved = new HashMap<>();
     for (FileEdit edit : resolutions) {
       RepositoryPath path = edit.path();
@@ -47,16 +68,15 @@ final class Resolutions {
               merged.get(path),
               new MergedFile(FileMerge.of(path, null, null, null), ours.getFile(path), null));
       if (path.isRoot()
-          || (file.conflict() == null
-              && (file.value() != null || edit instanceof FileEdit.Delete))) {
+          || (file.conflict() == null && (file.value() != null || !isNewFile(edit)))) {
         throw createError(path, "does not conflict");
       }
-      if (file.conflict() == null && isObstructed(path, merged, ours, resolvedPaths)) {
+      if (file.conflict() == null && isObstructed(path, resolvedPaths)) {
         throw createError(path, "would be both a file and a directory");
       }
       MergedFile result =
           edit instanceof FileEdit.Write write
-              ? resolveWrite(repository, content, write, file, ours)
+              ? resolveWrite(write, file)
               : new MergedFile(file.inputs(), null, null);
       if (resolved.put(path, result) != null) {
         throw createError(path, "is listed twice");
@@ -65,15 +85,19 @@ final class Resolutions {
     return resolved;
   }
 
+  /** Returns false for an entry that would restore a file whose move or deletion has merged. */
+  private boolean isNewFile(FileEdit edit) {
+    return edit instanceof FileEdit.Write write
+        && (conflictingPaths.contains(write.path())
+            || conflictingPaths.contains(write.copyFrom())
+            || inputTrees.stream().allMatch(tree -> tree.getFile(write.path()) == null));
+  }
+
   /**
    * Throws INVALID_REQUEST for a resolution with more conflict markers than the two sides wrote, as
    * the merged version has until each of its conflicts is edited.
    */
-  static void checkNoNewMarkers(
-      MergeContent content,
-      List<FileEdit> resolutions,
-      Map<RepositoryPath, MergedFile> resolved,
-      Map<RepositoryPath, MergedFile> merged) {
+  void checkNoNewMarkers(List<FileEdit> resolutions, Map<RepositoryPath, MergedFile> resolved) {
     List<FileEdit.Write> writes = new ArrayList<>();
     for (FileEdit edit : resolutions) {
       MergedFile conflict = merged.get(edit.path());
@@ -126,11 +150,7 @@ final class Resolutions {
   }
 
   /** Returns whether a new file would displace files that do not conflict. */
-  private static boolean isObstructed(
-      RepositoryPath path,
-      NavigableMap<RepositoryPath, MergedFile> merged,
-      PathValues ours,
-      Set<RepositoryPath> resolvedPaths) {
+  private boolean isObstructed(RepositoryPath path, Set<RepositoryPath> resolvedPaths) {
     for (RepositoryPath above = path.getParent(); !above.isRoot(); above = above.getParent()) {
       MergedFile file = merged.get(above);
       if (!resolvedPaths.contains(above)
@@ -142,19 +162,14 @@ final class Resolutions {
     return ours.getDirectory(path) != null || (next != null && next.isBelow(path));
   }
 
-  private static MergedFile resolveWrite(
-      Repository repository,
-      MergeContent content,
-      FileEdit.Write write,
-      MergedFile file,
-      PathValues ours) {
+  private MergedFile resolveWrite(FileEdit.Write write, MergedFile file) {
     FileMerge inputs = file.inputs();
-    RepositoryPath source = write.copyFrom() != null ? write.copyFrom() : inputs.copyFrom();
-    TreeValue previous = file.value() != null ? file.value() : inputs.ours();
+    RepositoryPath source = write.copyFrom();
+    TreeValue sourceValue = source == null ? null : findCopySource(write.path(), source);
+    TreeValue previous =
+        file.value() != null || file.conflict() == null ? file.value() : inputs.ours();
     FileMode mode =
-        requireNonNullElse(
-            write.mode(),
-            getFileMode(previous != null || source == null ? previous : ours.getFile(source)));
+        requireNonNullElse(write.mode(), getFileMode(previous != null ? previous : sourceValue));
     TreeValue value =
         switch (write.content()) {
           case FileEdit.Inline inline ->
@@ -173,6 +188,23 @@ final class Resolutions {
             source),
         value,
         null);
+  }
+
+  /** Returns the file at {@code source} in the merge, or else in one of its inputs. */
+  private TreeValue findCopySource(RepositoryPath path, RepositoryPath source) {
+    MergedFile file = merged.get(source);
+    TreeValue value = file != null && file.value() != null ? file.value() : ours.getFile(source);
+    for (PathValues tree : inputTrees.reversed()) {
+      value = value != null ? value : tree.getFile(source);
+    }
+    if (!(value instanceof TreeValue.File)) {
+      throw createError(
+          path,
+          "has copy_from="
+              + PitonException.quoteValue(source.toString())
+              + ", and that is not a file");
+    }
+    return value;
   }
 
   private static FileMode getFileMode(@Nullable TreeValue value) {

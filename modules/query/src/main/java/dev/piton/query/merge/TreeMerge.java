@@ -1,6 +1,7 @@
 package dev.piton.query.merge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
@@ -8,16 +9,14 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
-import dev.piton.query.read.DraftStack;
+import dev.piton.query.merge.TrackedFile.Version;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,18 +31,28 @@ public final class TreeMerge {
   private final Repository repository;
   private final MergeContent content;
   private final Delta delta;
+  private final RenameFinder renameFinder;
+  private final DeferredFiles deferred;
   private final PathValues base;
   private final PathValues ours;
-  private final MergeResult result;
-  private final List<FileMerge> merges = new ArrayList<>();
 
-  TreeMerge(Repository repository, MergeContent content, Delta delta, TreeId ourRoot) {
-    this.repository = repository;
+  /**
+   * @param ourRoot the root of the finder's {@code onto}, or of the drafts rebased onto that so far
+   * @param deferred files that lower drafts left out of {@code ourRoot}. The merge updates them
+   */
+  TreeMerge(
+      MergeContent content,
+      Delta delta,
+      RenameFinder renameFinder,
+      TreeId ourRoot,
+      DeferredFiles deferred) {
+    repository = renameFinder.onto().repository();
     this.content = content;
     this.delta = delta;
-    base = new PathValues(repository, delta.baseRoot());
+    this.renameFinder = renameFinder;
+    this.deferred = deferred;
+    base = new PathValues(repository, renameFinder.base().getTop().changeset().root());
     ours = new PathValues(repository, ourRoot);
-    result = new MergeResult(ours);
   }
 
   /**
@@ -56,145 +65,150 @@ public final class TreeMerge {
       ChangesetId base,
       List<Difference> changes,
       ChangesetId onto) {
-    DraftStack baseStack = DraftStack.readStack(repository, base);
-    DraftStack ontoStack = DraftStack.readStack(repository, onto);
-    return new TreeMerge(
-            repository,
+    MergeResult result =
+        mergeDelta(
             content,
-            Delta.of(baseStack.getTop().root(), changes, Map.of(), Map.of()),
-            ontoStack.getTop().root())
-        .mergeTrees(
-            new RenameFinder(repository, baseStack.getBaseSequence(), ontoStack.getBaseSequence()),
-            true);
-  }
-
-  PathValues getOurs() {
-    return ours;
-  }
-
-  /** Without {@code writesMarkers}, their lines stand for a conflict in text. */
-  NavigableMap<RepositoryPath, MergedFile> mergeTrees(
-      RenameFinder renameFinder, boolean writesMarkers) {
-    List<Difference> differences = List.copyOf(delta.changes().values());
-    base.loadPaths(delta.changes().keySet());
-    ours.loadPaths(
-        Stream.concat(delta.changes().keySet().stream(), delta.copySources().values().stream())
-            .toList());
-
-    DirectoryRenames directoryRenames = new DirectoryRenames(repository, base, ours, differences);
-    Set<RepositoryPath> missingPaths = new TreeSet<>(directoryRenames.getSampledFiles());
-    differences.stream()
-        .filter(change -> change.oldValue() != null && ours.getFile(change.path()) == null)
-        .forEach(change -> missingPaths.add(change.path()));
-    Map<RepositoryPath, RepositoryPath> ourRenames =
-        renameFinder.findRenames(missingPaths, base, ours, content);
-    Map<RepositoryPath, RepositoryPath> theirRenames = findTheirRenames(differences);
-    planFiles(new HashMap<>(ourRenames), new HashMap<>(theirRenames));
-
-    FileMerger merger =
-        new FileMerger(
-            content, new MergeAttributes(content, ours, delta, merges), writesMarkers, merges);
-    merges.forEach(merge -> result.putFile(merger.mergeFile(merge)));
-    directoryRenames.checkTheirAdditions(ourRenames, result);
-    directoryRenames.checkOurAdditions(theirRenames.keySet(), delta, result);
-    result.checkDirectories();
+            Delta.of(changes, RecordedRenames.NONE),
+            Ancestry.readAncestry(repository, base),
+            Ancestry.readAncestry(repository, onto));
+    // A change that followed a rename leaves its path to the file that is there now.
+    for (Difference change : changes) {
+      TreeValue value = result.getOurs().getFile(change.path());
+      if (value != null) {
+        result.getFiles().putIfAbsent(change.path(), MergedFile.of(change.path(), value, null));
+      }
+    }
     return result.getFiles();
   }
 
-  private Map<RepositoryPath, RepositoryPath> findTheirRenames(List<Difference> differences) {
-    Map<RepositoryPath, RepositoryPath> renames = new HashMap<>(delta.recordedRenames());
-    renames
-        .entrySet()
-        .removeIf(rename -> !delta.isDeleted(rename.getKey()) || !delta.isAdded(rename.getValue()));
+  /** Applies {@code delta}, which starts from {@code base}, onto {@code onto}. */
+  static MergeResult mergeDelta(MergeContent content, Delta delta, Ancestry base, Ancestry onto) {
+    return new TreeMerge(
+            content,
+            delta,
+            RenameFinder.between(base, onto),
+            onto.getTop().changeset().root(),
+            new DeferredFiles())
+        .mergeTrees();
+  }
+
+  MergeResult mergeTrees() {
+    return mergeFiles(true);
+  }
+
+  /** As {@link #mergeTrees}, but ignores {@code .gitattributes}. */
+  MergeResult mergeTreesByLines() {
+    return mergeFiles(false);
+  }
+
+  private MergeResult mergeFiles(boolean readsAttributes) {
+    base.loadPaths(delta.changes().keySet());
+    ours.loadPaths(
+        Stream.concat(delta.changes().keySet().stream(), deferred.listPaths().stream()).toList());
+    DirectoryRenames directories = new DirectoryRenames(repository, base, ours, delta, deferred);
+    Set<RepositoryPath> sources = new HashSet<>(directories.listVacatedFiles());
+    sources.addAll(delta.records().copySources().values());
+    delta.changes().keySet().stream().filter(path -> !delta.isAdded(path)).forEach(sources::add);
+    base.loadPaths(sources);
+    sources.removeIf(path -> base.getFile(path) == null || deferred.findByTheirPath(path) != null);
+    FileLocations ourLocations = renameFinder.locateFiles(sources, base, ours, content);
+    FileLocations theirRenames = findTheirRenames(ourLocations, directories);
+
+    List<TrackedFile> files = trackFiles(ourLocations, theirRenames);
+    directories.checkTheirAdditions(ourLocations, files);
+    directories.checkOurAdditions(theirRenames, renameFinder, files);
+    FilePlanner planner = new FilePlanner(files, ours);
+    Map<FileMerge, MergedFile> cache = deferred.getMergeCache();
+    cache.keySet().retainAll(new HashSet<>(planner.listMerges()));
+    List<FileMerge> merges =
+        planner.listMerges().stream().filter(merge -> !cache.containsKey(merge)).toList();
+    FileMerger merger =
+        new FileMerger(
+            content,
+            readsAttributes ? readAttributes(merges)::findDriver : _ -> MergeAttributes.Driver.TEXT,
+            merges);
+    return planner.mergeFiles(merge -> cache.computeIfAbsent(merge, merger::mergeFile));
+  }
+
+  private MergeAttributes readAttributes(List<FileMerge> merges) {
+    TreeId ontoRoot = renameFinder.onto().getTop().changeset().root();
+    PathValues onto = ontoRoot.equals(ours.getRoot()) ? ours : new PathValues(repository, ontoRoot);
+    List<RepositoryPath> paths = MergeAttributes.listRequiredPaths(merges);
+    onto.loadPaths(paths);
+    ours.loadPaths(paths);
+    return new MergeAttributes(content, onto, this::getChangedFile);
+  }
+
+  /** Returns their version of a path that their side changed, and otherwise ours. */
+  private @Nullable TreeValue getChangedFile(RepositoryPath path) {
+    Difference change = delta.changes().get(path);
+    if (change != null) {
+      return change.newValue();
+    }
+    return (deferred.findByTheirPath(path) != null ? base : ours).getFile(path);
+  }
+
+  private FileLocations findTheirRenames(FileLocations ourLocations, DirectoryRenames directories) {
+    RecordedRenames records = delta.records();
     // Where our side left the directory alone, a rename merges as a deletion and an addition do.
     Set<RepositoryPath> sources = new HashSet<>();
-    for (Difference change : differences) {
-      RepositoryPath directory = change.path().getParent();
-      if (change.newValue() == null
-          && !Objects.equals(base.getDirectory(directory), ours.getDirectory(directory))) {
-        sources.add(change.path());
+    for (RepositoryPath path : delta.changes().keySet()) {
+      if (delta.isDeleted(path)
+          && !records.renames().containsKey(path)
+          && (!path.equals(ourLocations.paths().get(path))
+              || directories.isInChangedDirectory(path))) {
+        sources.add(path);
       }
     }
-    RenameFinder.addDetectedRenames(content, differences, sources, renames);
+    FileLocations renames =
+        RenameFinder.detectRenames(
+            content, List.copyOf(delta.changes().values()), sources, records.copySources());
+    renames.addAll(new FileLocations(records.renames(), records.ambiguousPaths()));
     return renames;
   }
 
-  private void planFiles(
-      Map<RepositoryPath, RepositoryPath> ourRenames,
-      Map<RepositoryPath, RepositoryPath> theirRenames) {
-    // A rename onto another file of the other side is a deletion and an addition. Each path then
-    // holds one merge, and an edit of the source is reported at the source.
-    Set<Map.Entry<RepositoryPath, RepositoryPath>> commonRenames =
-        new HashSet<>(Map.copyOf(ourRenames).entrySet());
-    commonRenames.retainAll(theirRenames.entrySet());
-    theirRenames
-        .entrySet()
-        .removeIf(
-            rename -> ours.getFile(rename.getValue()) != null && !commonRenames.contains(rename));
-    ourRenames
-        .entrySet()
-        .removeIf(rename -> delta.isAdded(rename.getValue()) && !commonRenames.contains(rename));
-    Set<RepositoryPath> theirTargets = new HashSet<>(theirRenames.values());
+  /** Returns the deferred files, and those that their change touches. */
+  private List<TrackedFile> trackFiles(FileLocations ourLocations, FileLocations theirRenames) {
+    Set<TrackedFile> files = new LinkedHashSet<>(deferred.getFiles());
+    Set<RepositoryPath> theirTargets = new HashSet<>(theirRenames.paths().values());
     for (Difference change : delta.changes().values()) {
       RepositoryPath path = change.path();
+      RepositoryPath target = theirRenames.paths().get(path);
+      Version written =
+          theirTargets.contains(path) ? null : Version.ofNullable(path, change.newValue());
       if (change.oldValue() != null) {
-        planFile(
-            change,
-            ours.getFile(path) != null ? path : ourRenames.get(path),
-            theirRenames.getOrDefault(path, path));
-      } else if (!theirTargets.contains(path)) {
-        merges.add(
-            new FileMerge(
-                path, null, ours.getFile(path), change.newValue(), path, findCopySource(path)));
+        TrackedFile file = deferred.findByTheirPath(path);
+        if (file == null) {
+          RepositoryPath ourPath = ourLocations.paths().get(path);
+          file =
+              new TrackedFile(
+                  new Version(path, change.oldValue()),
+                  ourPath == null ? null : Version.ofNullable(ourPath, ours.getFile(ourPath)));
+        }
+        file.isLocationUnknown |=
+            ourLocations.unknownPaths().contains(path)
+                || theirRenames.unknownPaths().contains(path);
+        file.setTheirs(
+            target == null
+                ? written
+                : Version.ofNullable(
+                    target, requireNonNull(delta.changes().get(target)).newValue()));
+        files.add(file);
+      }
+      if (written != null && (change.oldValue() == null || target != null)) {
+        TrackedFile file =
+            requireNonNullElse(deferred.findDeletedAt(path), new TrackedFile(null, null));
+        file.setTheirs(written);
+        files.add(file);
       }
     }
-  }
-
-  /**
-   * Plans a file of the base that their side deleted, or has at {@code theirPath}. {@code ourPath}
-   * is where our side has it, or null if our side deleted it.
-   */
-  private void planFile(
-      Difference change, @Nullable RepositoryPath ourPath, RepositoryPath theirPath) {
-    RepositoryPath path = change.path();
-    TreeValue baseValue = change.oldValue();
-    TreeValue ourValue = ourPath == null ? null : ours.getFile(ourPath);
-    TreeValue theirValue = requireNonNull(delta.changes().get(theirPath)).newValue();
-    FileMerge atTheirPath = FileMerge.of(theirPath, baseValue, ourValue, theirValue);
-    if (ourPath == null) {
-      if (theirValue != null) {
-        result.putFile(
-            new MergedFile(
-                atTheirPath,
-                theirValue,
-                theirPath.equals(path)
-                    ? ConflictReason.MODIFY_DELETE
-                    : ConflictReason.RENAME_DELETE));
-      }
-      return;
+    for (TrackedFile file : files) {
+      RepositoryPath source =
+          file.theirs == null || theirTargets.contains(file.theirs.path())
+              ? null
+              : delta.records().copySources().get(file.theirs.path());
+      file.copyFrom = source == null ? null : ourLocations.paths().get(source);
     }
-    FileMerge atOurPath = new FileMerge(ourPath, baseValue, ourValue, theirValue, theirPath, null);
-    if (theirValue == null) {
-      result.putFile(
-          new MergedFile(
-              atOurPath,
-              null,
-              !ourPath.equals(path)
-                  ? ConflictReason.RENAME_DELETE
-                  : FileMerge.isSame(ourValue, baseValue) ? null : ConflictReason.MODIFY_DELETE));
-    } else if (theirPath.equals(path) || theirPath.equals(ourPath)) {
-      merges.add(atOurPath);
-    } else if (ourPath.equals(path)) {
-      result.putFile(new MergedFile(FileMerge.of(path, baseValue, ourValue, null), null, null));
-      merges.add(new FileMerge(theirPath, baseValue, ourValue, theirValue, theirPath, path));
-    } else {
-      result.putFile(new MergedFile(atOurPath, ourValue, ConflictReason.RENAME_RENAME));
-      result.putFile(new MergedFile(atTheirPath, theirValue, ConflictReason.RENAME_RENAME));
-    }
-  }
-
-  private @Nullable RepositoryPath findCopySource(RepositoryPath path) {
-    RepositoryPath source = delta.copySources().get(path);
-    return source != null && ours.getFile(source) instanceof TreeValue.File ? source : null;
+    return new ArrayList<>(files);
   }
 }

@@ -27,8 +27,13 @@ public final class TreeRenames {
 
   private TreeRenames() {}
 
-  /** Returns old paths by new path, as {@link RenameDetector#detectRenames} does. */
+  /** Returns new paths by old path, for the pairs of {@link RenameDetector#detectRenames}. */
   public static Map<RepositoryPath, RepositoryPath> detectRenames(
+      List<Difference> differences, BlobSource content) {
+    return locateFiles(differences, _ -> true, content).paths();
+  }
+
+  static FileLocations locateFiles(
       List<Difference> differences, Predicate<RepositoryPath> isRequired, BlobSource content) {
     Map<RepositoryPath, TreeValue.File> values = new HashMap<>();
     List<RenameDetector.File> deleted = new ArrayList<>();
@@ -49,7 +54,7 @@ public final class TreeRenames {
                     file.mode() == FileMode.SYMLINK));
       }
     }
-    return RenameDetector.detectRenames(
+    return RenameDetector.locateFiles(
         deleted,
         added,
         isRequired,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
@@ -14,10 +15,12 @@ import dev.piton.query.read.TreeScanner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The renames of one diff, found in a pass over it before it is written. Immutable. */
 public final class DiffRenames {
@@ -36,7 +39,7 @@ public final class DiffRenames {
 
   /** Reads all of {@code scanner}. Throws TOO_LARGE if its added and deleted files do not fit. */
   public static DiffRenames detect(Repository repository, TreeScanner scanner) {
-    Map<RepositoryPath, Difference> candidates = new LinkedHashMap<>();
+    NavigableMap<RepositoryPath, Difference> candidates = new TreeMap<>();
     long heldBytes = 0;
     for (List<Difference> batch = scanner.readDifferences(TreeScanner.BATCH_COUNT);
         !batch.isEmpty();
@@ -58,13 +61,24 @@ public final class DiffRenames {
     DiffRenames renames = new DiffRenames();
     TreeRenames.detectRenames(
             List.copyOf(candidates.values()),
-            _ -> true,
             order -> new BlobPrefetcher(repository, order)::readBytes)
-        .forEach((target, source) -> {
-          renames.sourcesByTarget.put(target, requireNonNull(candidates.get(source)));
-          renames.sourcePaths.add(source);
+        .forEach((source, target) -> {
+          Difference deletion = requireNonNull(candidates.get(source));
+          if (!isReplacedSymlink(deletion, candidates.higherKey(source))) {
+            renames.sourcesByTarget.put(target, deletion);
+            renames.sourcePaths.add(source);
+          }
         });
     return renames;
+  }
+
+  /**
+   * {@code git apply} accepts a path below a symlink that a patch deletes, but not one it renames.
+   */
+  private static boolean isReplacedSymlink(Difference deletion, @Nullable RepositoryPath nextPath) {
+    return requireNonNull(deletion.oldValue()).mode() == FileMode.SYMLINK
+        && nextPath != null
+        && nextPath.isBelow(deletion.path());
   }
 
   /** Puts each rename at its new path, and drops the deletion of its old one. */

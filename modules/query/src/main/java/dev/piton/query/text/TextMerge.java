@@ -32,10 +32,10 @@ public final class TextMerge {
         base,
         ours,
         theirs,
-        (ourText, theirText, output) -> {
-          writeSection("<<<<<<< " + ourLabel, ourText, output);
-          writeSection("=======", theirText, output);
-          writeSection(">>>>>>> " + theirLabel, new byte[0], output);
+        (ourText, theirText, terminator, output) -> {
+          writeSection("<<<<<<< " + ourLabel, ourText, terminator, output);
+          writeSection("=======", theirText, terminator, output);
+          writeSection(">>>>>>> " + theirLabel, new byte[0], terminator, output);
         });
   }
 
@@ -46,15 +46,17 @@ public final class TextMerge {
 
   /** As {@link #mergeText}, except that a conflict of text becomes their lines. */
   public static byte @Nullable [] mergePreferringTheirs(byte[] base, byte[] ours, byte[] theirs) {
-    return mergeContent(base, ours, theirs, (_, theirText, output) -> output.writeBytes(theirText));
+    return mergeContent(
+        base, ours, theirs, (_, theirText, _, output) -> output.writeBytes(theirText));
   }
 
   @FunctionalInterface
-  private interface ConflictWriter {
-    void writeConflict(byte[] ourText, byte[] theirText, ByteArrayOutputStream output);
+  interface ConflictWriter {
+    void writeConflict(
+        byte[] ourText, byte[] theirText, String terminator, ByteArrayOutputStream output);
   }
 
-  private static byte @Nullable [] mergeContent(
+  static byte @Nullable [] mergeContent(
       byte[] base, byte[] ours, byte[] theirs, @Nullable ConflictWriter writer) {
     if (Arrays.equals(base, ours)) {
       return theirs;
@@ -86,7 +88,10 @@ public final class TextMerge {
         if (writer == null) {
           return null;
         }
-        writer.writeConflict(ourText, theirText, output);
+        // As in Git, the base's first line and each side's preceding one choose the terminator.
+        boolean usesCrlf =
+            endsWith(base, 0, "\r\n") && !ours.followsBareLf() && !theirs.followsBareLf();
+        writer.writeConflict(ourText, theirText, usesCrlf ? "\r\n" : "\n", output);
       } else {
         output.writeBytes(requireNonNull(ourText != null ? ourText : theirText));
       }
@@ -95,13 +100,25 @@ public final class TextMerge {
     return output.toByteArray();
   }
 
-  private static void writeSection(String marker, byte[] text, ByteArrayOutputStream output) {
-    output.writeBytes((marker + "\n").getBytes(UTF_8));
-    writeTerminated(text, output);
+  private static boolean endsWith(Lines lines, int index, String suffix) {
+    if (index >= lines.getCount()) {
+      return false;
+    }
+    int end = lines.getOffset(index + 1);
+    int start = Math.max(lines.getOffset(index), end - suffix.length());
+    return Arrays.equals(
+        lines.getContent(), start, end, suffix.getBytes(UTF_8), 0, suffix.length());
+  }
+
+  private static void writeSection(
+      String marker, byte[] text, String terminator, ByteArrayOutputStream output) {
+    output.writeBytes((marker + terminator).getBytes(UTF_8));
+    writeTerminated(text, terminator, output);
   }
 
   /** As in Git, common lines appear once, except for a short run between two differences. */
-  private static void writeUnion(byte[] ourText, byte[] theirText, ByteArrayOutputStream output) {
+  private static void writeUnion(
+      byte[] ourText, byte[] theirText, String terminator, ByteArrayOutputStream output) {
     Lines ours = new Lines(ourText);
     Lines theirs = new Lines(theirText);
     List<Edit> edits = TextDiff.findEdits(ours, theirs, false);
@@ -118,16 +135,18 @@ public final class TextMerge {
       end = last.oldEnd();
       writeTerminated(
           Arrays.copyOfRange(ourText, ours.getOffset(first.oldStart()), ours.getOffset(end)),
+          terminator,
           output);
       theirs.copyLines(first.newStart(), last.newEnd(), output);
     }
     ours.copyLines(end, ours.getCount(), output);
   }
 
-  private static void writeTerminated(byte[] text, ByteArrayOutputStream output) {
+  private static void writeTerminated(
+      byte[] text, String terminator, ByteArrayOutputStream output) {
     output.writeBytes(text);
     if (text.length > 0 && text[text.length - 1] != '\n') {
-      output.write('\n');
+      output.writeBytes(terminator.getBytes(UTF_8));
     }
   }
 
@@ -137,6 +156,7 @@ public final class TextMerge {
     private final List<Edit> edits;
     private int regionIndex;
     private int nextIndex;
+    private int finishedRegionStart;
 
     Side(Lines base, byte[] content) {
       lines = new Lines(content);
@@ -156,6 +176,12 @@ public final class TextMerge {
       return edits.get(nextIndex++).oldEnd();
     }
 
+    /** Returns whether the line before the finished region, or else the first, ends in LF alone. */
+    boolean followsBareLf() {
+      int index = Math.max(0, finishedRegionStart - 1);
+      return endsWith(lines, index, "\n") && !endsWith(lines, index, "\r\n");
+    }
+
     /** Returns this side's text for a range of base lines, or null if it has no edit there. */
     byte @Nullable [] finishRegion(int start, int end) {
       if (regionIndex == nextIndex) {
@@ -164,9 +190,10 @@ public final class TextMerge {
       Edit first = edits.get(regionIndex);
       Edit last = edits.get(nextIndex - 1);
       regionIndex = nextIndex;
+      finishedRegionStart = first.newStart() - (first.oldStart() - start);
       return Arrays.copyOfRange(
           lines.getContent(),
-          lines.getOffset(first.newStart() - (first.oldStart() - start)),
+          lines.getOffset(finishedRegionStart),
           lines.getOffset(last.newEnd() + (end - last.oldEnd())));
     }
   }

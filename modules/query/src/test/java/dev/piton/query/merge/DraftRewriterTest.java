@@ -303,8 +303,9 @@ class DraftRewriterTest {
     assertThat(showFiles(top).getLast())
         .extracting(ShowPage.File::mode, ShowPage.File::copyFrom)
         .containsExactly(FileMode.EXECUTABLE, RepositoryPath.of("d/f"));
-    assertThat(readFiles(getParent(getParent(top))))
-        .isEqualTo(Map.of("d/keep", "both\n", "d/f", OUR_TEXT));
+    // The resolution discards the only edit of the middle draft.
+    assertThat(getParent(getParent(top))).isEqualTo(tip.changeset());
+    assertThat(readFiles(getParent(top))).isEqualTo(Map.of("d/keep", "both\n", "d/f", OUR_TEXT));
   }
 
   @Test

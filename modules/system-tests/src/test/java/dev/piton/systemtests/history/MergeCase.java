@@ -175,14 +175,9 @@ final class MergeCase {
       }
       Version lower = draftStates.getFirst().get(id);
       // An upper draft may change again what main and the lower draft changed alike. Draft by draft
-      // that merges, in Git too; as one change, it conflicts or keeps main's version.
-      // A stack without any conflict was merged draft by draft, and may have no other outcome.
-      boolean isDraftByDraft =
-          isStack
-              && isDraftByDraft(
-                  original, ours, lower, theirs, conflictPaths.isEmpty() ? null : result);
+      // that merges, in Git too.
       Version expected =
-          isDraftByDraft
+          isStack
               ? mergeVersions(lower, mergeVersions(original, ours, lower), theirs)
               : mergeVersions(original, ours, theirs);
       if (expected != null) {
@@ -210,26 +205,6 @@ final class MergeCase {
         .flatMap(version -> String.join("", version.slots).lines())
         .filter(line -> !original.slots.contains(line + "\n"))
         .forEach(line -> assertThat(lines).as("paths=%s", paths).contains(line));
-  }
-
-  /** Returns whether both drafts merge in turn, and any {@code result} has the outcome. */
-  private static boolean isDraftByDraft(
-      @Nullable Version original,
-      @Nullable Version ours,
-      @Nullable Version lower,
-      @Nullable Version theirs,
-      @Nullable Map<String, File> result) {
-    try {
-      Version expected = mergeVersions(lower, mergeVersions(original, ours, lower), theirs);
-      if (result == null) {
-        return true;
-      }
-      return expected == null
-          ? ours == null || !result.containsKey(ours.path)
-          : expected.toFile().equals(result.get(expected.path));
-    } catch (ConflictingChangesException _) {
-      return false;
-    }
   }
 
   private static @Nullable Version mergeVersions(

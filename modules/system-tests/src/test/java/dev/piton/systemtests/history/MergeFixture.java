@@ -116,6 +116,6 @@ record MergeFixture(TestCluster cluster) {
 
   /** Resolves conflicts by keeping the lines of both sides. */
   static String removeMarkers(String text) {
-    return text.replaceAll("(?m)^(<{7} .*|={7}|>{7} .*)\n", "");
+    return text.replaceAll("(?m)^(<{7} .*|={7}|>{7} .*)\r?\n", "");
   }
 }

@@ -196,13 +196,17 @@ final class UpdatePlan {
 
   /** Gives up writing {@code path}, and so keeps the local file that would have moved there. */
   private void keepLocalFiles(RepositoryPath path) {
-    MergedFile file = merge.files().get(path);
-    for (RepositoryPath kept : List.of(path, file == null ? path : file.inputs().theirPath())) {
+    // Files can move in a chain, in which each kept file blocks the next.
+    Set<RepositoryPath> keptPaths = new HashSet<>();
+    RepositoryPath kept = path;
+    while (keptPaths.add(kept)) {
       outgoing.remove(kept);
       incoming.remove(kept);
       merged.remove(kept);
       mergedPaths.remove(kept);
       conflictPaths.add(kept);
+      MergedFile file = merge.files().get(kept);
+      kept = file == null ? kept : file.inputs().theirPath();
     }
   }
 

@@ -1,0 +1,81 @@
+package dev.piton.query.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.api.DraftStatus;
+import dev.piton.model.ChangesetId;
+import dev.piton.query.merge.Ancestry.Step;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Finds the changes of a stack in another revision, as they are or as any of their rebases. */
+final class Counterparts {
+  private Counterparts() {}
+
+  /** As {@link #findPositions}, and reads the draft index only if the result can depend on it. */
+  static Map<Long, Long> readPositions(Ancestry stack, Ancestry onto) {
+    long commonPosition = stack.findCommonPosition(onto);
+    Map<ChangesetId, DraftStatus> statuses = new HashMap<>();
+    if (!stack.listDrafts().isEmpty()
+        && commonPosition < Math.min(stack.getTop().position(), onto.getTop().position())) {
+      statuses = readStatuses(stack, onto);
+    }
+    return findPositions(stack, onto, statuses);
+  }
+
+  /** Returns the status of each listed draft of both stacks. */
+  static Map<ChangesetId, DraftStatus> readStatuses(Ancestry stack, Ancestry onto) {
+    List<ChangesetId> ids =
+        Stream.of(stack, onto)
+            .flatMap(each -> each.listDrafts().stream())
+            .map(Step::id)
+            .distinct()
+            .toList();
+    return stack.repository().getDrafts().readStatuses(ids).stream()
+        .collect(Collectors.toMap(DraftStatus::draft, Function.identity()));
+  }
+
+  /**
+   * Returns, by position of a draft in {@code stack}, the latest position in {@code onto} of a
+   * draft of the same change, landed or not. A land at or before the stack's base does not count.
+   */
+  static Map<Long, Long> findPositions(
+      Ancestry stack, Ancestry onto, Map<ChangesetId, DraftStatus> statuses) {
+    long baseSequence = stack.stack().getBaseSequence();
+    Map<Long, Long> positions = new HashMap<>();
+    LongStream.rangeClosed(baseSequence + 1, stack.findCommonPosition(onto))
+        .forEach(position -> positions.put(position, position));
+    Map<ChangesetId, List<Step>> ontoDrafts = groupByChange(onto, statuses);
+    groupByChange(stack, statuses)
+        .forEach((change, drafts) -> {
+          List<Long> candidates =
+              Stream.concat(
+                      requireNonNull(statuses.get(drafts.getFirst().id())).landings().stream()
+                          .map(DraftStatus.Landing::sequence)
+                          .filter(sequence ->
+                              sequence > baseSequence
+                                  && sequence <= onto.stack().getBaseSequence()),
+                      ontoDrafts.getOrDefault(change, List.of()).stream().map(Step::position))
+                  .toList();
+          // A stack may hold a change twice, and each of the two needs a counterpart of its own.
+          int count = Math.min(candidates.size(), drafts.size());
+          for (int index = 0; index < count; index++) {
+            positions.put(
+                drafts.get(index).position(), candidates.get(candidates.size() - count + index));
+          }
+        });
+    return positions;
+  }
+
+  private static Map<ChangesetId, List<Step>> groupByChange(
+      Ancestry ancestry, Map<ChangesetId, DraftStatus> statuses) {
+    return ancestry.listDrafts().stream()
+        .filter(draft -> statuses.containsKey(draft.id()))
+        .collect(Collectors.groupingBy(draft -> requireNonNull(statuses.get(draft.id())).change()));
+  }
+}

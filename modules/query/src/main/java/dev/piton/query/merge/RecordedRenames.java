@@ -1,0 +1,167 @@
+package dev.piton.query.merge;
+
+import dev.piton.api.Repository;
+import dev.piton.model.Changeset;
+import dev.piton.model.FileChange;
+import dev.piton.model.RepositoryPath;
+import dev.piton.query.read.FileLists;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one changeset records about the identity of files. A path is vacated if it is deleted, or
+ * written with another copy source. A rename is a vacated path with exactly one copy.
+ *
+ * @param renames new paths by old path
+ * @param copySources old paths by new path, those of renames included
+ * @param ambiguousPaths vacated paths with several copies, or with a record that is not trusted
+ */
+record RecordedRenames(
+    Map<RepositoryPath, RepositoryPath> renames,
+    Map<RepositoryPath, RepositoryPath> copySources,
+    Set<RepositoryPath> deletedPaths,
+    Set<RepositoryPath> ambiguousPaths) {
+  static final RecordedRenames NONE = new RecordedRenames(Map.of(), Map.of(), Set.of(), Set.of());
+
+  private static final int PAGE_FILE_COUNT = 10_000;
+  private static final int MAX_LOOKUP_PATH_COUNT = 8;
+
+  /** Returns the records that consist of {@code renames}, which are new paths by old path. */
+  static RecordedRenames ofRenames(Map<RepositoryPath, RepositoryPath> renames) {
+    return new RecordedRenames(renames, invertPaths(renames), Set.of(), Set.of());
+  }
+
+  /** Returns the records that concern {@code paths}, from a file list of any size. */
+  static RecordedRenames readRecords(
+      Repository repository, Changeset changeset, Set<RepositoryPath> paths) {
+    List<FileChange> files =
+        paths.size() <= MAX_LOOKUP_PATH_COUNT
+            ? paths.stream()
+                .flatMap(path ->
+                    Stream.ofNullable(changeset.files().findFile(repository::readObject, path)))
+                .toList()
+            : selectFiles(repository, changeset, file -> paths.contains(file.path()));
+    Set<RepositoryPath> sources = new HashSet<>();
+    for (FileChange file : files) {
+      if (file.copySource() != null) {
+        sources.add(file.copySource().path());
+      }
+      if (file.isDeletion() || file.copySource() != null) {
+        sources.add(file.path());
+      }
+    }
+    return sources.isEmpty()
+        ? NONE
+        : readRecordsOfSources(repository, changeset, sources::contains);
+  }
+
+  static RecordedRenames readAllRecords(Repository repository, Changeset changeset) {
+    return readRecordsOfSources(repository, changeset, _ -> true);
+  }
+
+  private static RecordedRenames readRecordsOfSources(
+      Repository repository, Changeset changeset, Predicate<RepositoryPath> isSource) {
+    RecordedRenames records =
+        new RecordedRenames(new HashMap<>(), new HashMap<>(), new HashSet<>(), new HashSet<>());
+    Predicate<FileChange> isRelevant =
+        file ->
+            isSource.test(file.path())
+                || (file.copySource() != null && isSource.test(file.copySource().path()));
+    for (FileChange file : selectFiles(repository, changeset, isRelevant)) {
+      if (file.isDeletion()) {
+        records.deletedPaths.add(file.path());
+      } else if (file.copySource() != null && !file.copySource().path().equals(file.path())) {
+        records.copySources.put(file.path(), file.copySource().path());
+      }
+    }
+    records.copySources.forEach((target, source) -> {
+      if ((records.deletedPaths.contains(source) || records.copySources.containsKey(source))
+          && isSource.test(source)
+          && records.renames.put(source, target) != null) {
+        records.ambiguousPaths.add(source);
+      }
+    });
+    records.renames.keySet().removeAll(records.ambiguousPaths);
+    records.removeCrossedRenames(repository, changeset);
+    return records;
+  }
+
+  /**
+   * A client may record a guess between identical files. Where another of them has the target's
+   * name, the record is left to detection.
+   */
+  private void removeCrossedRenames(Repository repository, Changeset changeset) {
+    Map<RepositoryPath, RepositoryPath> suspects = new HashMap<>(renames);
+    suspects
+        .entrySet()
+        .removeIf(rename -> rename.getKey().getName().equals(rename.getValue().getName()));
+    Set<String> names =
+        suspects.values().stream().map(RepositoryPath::getName).collect(Collectors.toSet());
+    if (names.isEmpty()) {
+      return;
+    }
+    List<RepositoryPath> candidates =
+        selectFiles(
+                repository,
+                changeset,
+                file -> file.isDeletion() && names.contains(file.path().getName()))
+            .stream()
+            .map(FileChange::path)
+            .toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    PathValues parent = new PathValues(repository, Delta.readParentRoot(repository, changeset));
+    parent.loadPaths(Stream.concat(candidates.stream(), suspects.keySet().stream()).toList());
+    Set<String> idsAndNames =
+        candidates.stream()
+            .map(path -> FileMerge.formatId(parent.getFile(path)) + path.getName())
+            .collect(Collectors.toSet());
+    suspects.forEach((source, target) -> {
+      if (idsAndNames.contains(FileMerge.formatId(parent.getFile(source)) + target.getName())) {
+        renames.remove(source);
+        copySources.remove(target);
+        ambiguousPaths.add(source);
+      }
+    });
+  }
+
+  /** Returns the path that was renamed to {@code target}, or null. */
+  @Nullable RepositoryPath findRenameSource(RepositoryPath target) {
+    RepositoryPath source = copySources.get(target);
+    return source != null && target.equals(renames.get(source)) ? source : null;
+  }
+
+  RecordedRenames invertRenames() {
+    return ofRenames(invertPaths(renames));
+  }
+
+  private static Map<RepositoryPath, RepositoryPath> invertPaths(
+      Map<RepositoryPath, RepositoryPath> paths) {
+    Map<RepositoryPath, RepositoryPath> inverse = new HashMap<>();
+    paths.forEach((key, value) -> inverse.put(value, key));
+    return inverse;
+  }
+
+  /** Reads the whole file list, and holds only one page besides the result. */
+  static List<FileChange> selectFiles(
+      Repository repository, Changeset changeset, Predicate<FileChange> isSelected) {
+    List<FileChange> files = new ArrayList<>();
+    RepositoryPath after = RepositoryPath.ROOT;
+    while (changeset.files().getFileCount() > 0 && !FileLists.endsWith(changeset.files(), after)) {
+      List<FileChange> page =
+          FileLists.readPage(repository, changeset.files(), after, PAGE_FILE_COUNT);
+      page.stream().filter(isSelected).forEach(files::add);
+      after = page.getLast().path();
+    }
+    return files;
+  }
+}

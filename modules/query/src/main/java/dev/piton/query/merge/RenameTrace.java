@@ -1,0 +1,190 @@
+package dev.piton.query.merge;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.piton.api.Repository;
+import dev.piton.model.FileChange;
+import dev.piton.model.RepositoryPath;
+import dev.piton.query.merge.Ancestry.Step;
+import dev.piton.query.read.Interruptions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Follows files from one revision to another by their recorded renames alone: backward to the
+ * common ancestor, and then forward. It reads only the changesets that touched the files, so its
+ * cost does not depend on how far main has moved. Not thread-safe.
+ */
+final class RenameTrace {
+  private static final int MIN_PAGE_CHANGESET_COUNT = 32;
+  private static final int MAX_PAGE_CHANGESET_COUNT = 1024;
+
+  private final Repository repository;
+  private final Ancestry from;
+  private final Ancestry to;
+  private final Map<Long, Long> counterparts;
+  private final boolean followsCopies;
+
+  /** The paths in {@link #from} of each traced file, by its current path. */
+  private final Map<RepositoryPath, List<RepositoryPath>> files = new HashMap<>();
+
+  /** By position in {@link #to}: the files whose forward trace starts there. */
+  private final NavigableMap<Long, Map<RepositoryPath, List<RepositoryPath>>> starts =
+      new TreeMap<>();
+
+  private final FileLocations result = FileLocations.createEmpty();
+
+  private RenameTrace(
+      Ancestry from, Ancestry to, Map<Long, Long> counterparts, boolean followsCopies) {
+    repository = from.repository();
+    this.from = from;
+    this.to = to;
+    this.counterparts = counterparts;
+    this.followsCopies = followsCopies;
+  }
+
+  /**
+   * Returns where the files at {@code paths} of {@code from} are in {@code to}.
+   *
+   * @param counterparts the position in {@code to} of the same change, by position in {@code from}.
+   *     A file that such a change put at its path continues from there
+   * @param followsCopies whether a copy continues backward at its source
+   */
+  static FileLocations traceFiles(
+      Set<RepositoryPath> paths,
+      Ancestry from,
+      Ancestry to,
+      Map<Long, Long> counterparts,
+      boolean followsCopies) {
+    return new RenameTrace(from, to, counterparts, followsCopies).tracePaths(paths);
+  }
+
+  private FileLocations tracePaths(Set<RepositoryPath> paths) {
+    paths.forEach(path -> files.put(path, List.of(path)));
+    long position = from.findCommonPosition(to);
+    if (position < from.getTop().position()) {
+      visitSteps(from, position, from.getTop().position(), true);
+      startFiles(Set.copyOf(files.keySet()), position);
+      files.clear();
+    }
+    for (Map.Entry<Long, Map<RepositoryPath, List<RepositoryPath>>> start : starts.entrySet()) {
+      visitSteps(to, position, start.getKey(), false);
+      position = start.getKey();
+      files.putAll(start.getValue());
+    }
+    visitSteps(to, position, to.getTop().position(), false);
+    files.forEach((path, origins) -> origins.forEach(origin -> result.paths().put(origin, path)));
+    return result;
+  }
+
+  private void visitSteps(Ancestry ancestry, long after, long through, boolean isBackward) {
+    long low = after;
+    long high = through;
+    int limit = MIN_PAGE_CHANGESET_COUNT;
+    List<Step> steps;
+    do {
+      Interruptions.yieldOrCancel("a trace of renames");
+      steps = ancestry.readSteps(files.keySet(), low, high, isBackward, limit);
+      limit = Math.min(2 * limit, MAX_PAGE_CHANGESET_COUNT);
+      for (Step step : steps) {
+        if (isBackward) {
+          high = step.position() - 1;
+        } else {
+          low = step.position();
+        }
+        RecordedRenames records =
+            RecordedRenames.readRecords(repository, step.changeset(), files.keySet());
+        if (isBackward ? undoStep(step, records) : applyStep(records)) {
+          // The page was selected by the old paths.
+          limit = MIN_PAGE_CHANGESET_COUNT;
+          break;
+        }
+      }
+    } while (!steps.isEmpty());
+  }
+
+  /** Returns whether a file moved. */
+  private boolean applyStep(RecordedRenames records) {
+    Map<RepositoryPath, List<RepositoryPath>> moved = new HashMap<>();
+    records.renames().forEach((source, target) -> moveFile(source, target, moved));
+    for (RepositoryPath path : records.ambiguousPaths()) {
+      result.unknownPaths().addAll(requireNonNullElse(files.remove(path), List.of()));
+    }
+    records.deletedPaths().forEach(files::remove);
+    records.renames().values().forEach(files::remove);
+    files.putAll(moved);
+    return !moved.isEmpty();
+  }
+
+  /** Returns whether a file moved. */
+  private boolean undoStep(Step step, RecordedRenames records) {
+    // A file at a path that this changeset deleted was added later.
+    records.deletedPaths().forEach(files::remove);
+    Long counterpart = counterparts.get(step.position());
+    if (counterpart != null) {
+      startFiles(findNewPaths(step, records), counterpart);
+    }
+    Map<RepositoryPath, List<RepositoryPath>> moved = new HashMap<>();
+    records
+        .copySources()
+        .forEach((target, source) -> {
+          if (followsCopies || records.findRenameSource(target) != null) {
+            moveFile(target, source, moved);
+          }
+        });
+    records.renames().keySet().forEach(files::remove);
+    for (RepositoryPath path : List.copyOf(moved.keySet())) {
+      moveFile(path, path, moved);
+    }
+    files.putAll(moved);
+    return !moved.isEmpty();
+  }
+
+  /** Returns the traced paths that {@code step} added, or to which it renamed a file. */
+  private Set<RepositoryPath> findNewPaths(Step step, RecordedRenames records) {
+    Set<RepositoryPath> paths = new HashSet<>();
+    RecordedRenames.selectFiles(
+            repository, step.changeset(), file -> files.containsKey(file.path()))
+        .stream()
+        .map(FileChange::path)
+        .forEach(paths::add);
+    PathValues parent =
+        new PathValues(repository, Delta.readParentRoot(repository, step.changeset()));
+    parent.loadPaths(paths);
+    paths.removeIf(path ->
+        parent.getFile(path) != null
+            && records.findRenameSource(path) == null
+            && !records.renames().containsKey(path));
+    return paths;
+  }
+
+  /** Ends the backward trace of those {@code paths} that {@link #to} has at {@code position}. */
+  private void startFiles(Set<RepositoryPath> paths, long position) {
+    if (paths.isEmpty()) {
+      return;
+    }
+    PathValues tree = new PathValues(repository, to.readStep(position).changeset().root());
+    tree.loadPaths(paths);
+    for (RepositoryPath path : paths) {
+      if (tree.getFile(path) != null) {
+        moveFile(path, path, starts.computeIfAbsent(position, _ -> new HashMap<>()));
+      }
+    }
+  }
+
+  private void moveFile(
+      RepositoryPath path,
+      RepositoryPath newPath,
+      Map<RepositoryPath, List<RepositoryPath>> destination) {
+    List<RepositoryPath> origins = files.remove(path);
+    if (origins != null) {
+      destination.computeIfAbsent(newPath, _ -> new ArrayList<>()).addAll(origins);
+    }
+  }
+}

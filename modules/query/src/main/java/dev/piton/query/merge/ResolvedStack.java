@@ -1,0 +1,307 @@
+package dev.piton.query.merge;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.piton.api.Repository;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
+import dev.piton.query.merge.DraftMerge.DeferredState;
+import dev.piton.query.merge.MergeResult.Output;
+import dev.piton.query.merge.TrackedFile.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Derives each draft's tree from resolutions, which describe the top draft. Any prefix of a stack
+ * can land, so a resolution takes effect in the first draft in which its file conflicts. The drafts
+ * are resolved in order, lowest first. Not thread-safe.
+ */
+final class ResolvedStack {
+  /** A draft's tree, and the paths of the deferred files in it. */
+  record ResolvedDraft(MergedTree tree, Map<TrackedFile, List<RepositoryPath>> paths) {
+    private void putFile(TrackedFile file, RepositoryPath path, TreeValue value) {
+      tree.replaceFiles(Map.of(path, MergedFile.of(path, value, null)));
+      addPath(file, path);
+    }
+
+    private void addPath(TrackedFile file, RepositoryPath path) {
+      paths.computeIfAbsent(file, _ -> new ArrayList<>()).add(path);
+    }
+  }
+
+  private final Repository repository;
+  private final MergeContent content;
+  private final DraftMerge top;
+  private final Map<RepositoryPath, MergedFile> resolved;
+
+  /** The deferred file that has or had each path. */
+  private final Map<RepositoryPath, TrackedFile> owners = new HashMap<>();
+
+  /** The resolutions that are a version of each conflicting file. */
+  private final Map<TrackedFile, List<Version>> versions = new HashMap<>();
+
+  /** The new files that appear with each file's first conflict, since they may hold its lines. */
+  private final Map<TrackedFile, List<Version>> additions = new HashMap<>();
+
+  private final Set<RepositoryPath> writtenResolutionPaths = new HashSet<>();
+  private final Map<TrackedFile, List<RepositoryPath>> parentPaths = new HashMap<>();
+
+  ResolvedStack(
+      Repository repository,
+      MergeContent content,
+      DraftMerge top,
+      Map<RepositoryPath, MergedFile> resolved) {
+    this.repository = repository;
+    this.content = content;
+    this.top = top;
+    this.resolved = resolved;
+    Map<RepositoryPath, MergedFile> remaining = new TreeMap<>(resolved);
+    List<TrackedFile> conflictingFiles = new ArrayList<>();
+    top.deferredStates()
+        .forEach((file, state) -> {
+          for (Output output : state.outputs()) {
+            remaining.remove(output.getPath());
+            if (output.hasContent() || !output.isShared()) {
+              owners.put(output.getPath(), file);
+            }
+            MergedFile resolution = resolved.get(output.getPath());
+            if (!output.isShared() && resolution != null && resolution.value() != null) {
+              addVersion(versions, file, resolution);
+            }
+          }
+          if (state.hasConflicted()) {
+            conflictingFiles.add(file);
+          }
+        });
+    for (TrackedFile file : conflictingFiles) {
+      file.theirPaths.forEach(path -> owners.putIfAbsent(path, file));
+    }
+    TrackedFile defaultOwner =
+        conflictingFiles.stream()
+            .filter(file -> !versions.containsKey(file))
+            .findFirst()
+            .orElse(conflictingFiles.getFirst());
+    remaining.forEach((path, resolution) -> {
+      TrackedFile owner = owners.get(requireNonNullElse(resolution.inputs().copyFrom(), path));
+      if (owner == null || !getTopState(owner).hasConflicted()) {
+        addVersion(additions, defaultOwner, resolution);
+      } else {
+        addVersion(
+            versions.containsKey(owner) || isShared(owner) ? additions : versions,
+            owner,
+            resolution);
+      }
+    });
+  }
+
+  private static void addVersion(
+      Map<TrackedFile, List<Version>> lists, TrackedFile file, MergedFile resolution) {
+    lists
+        .computeIfAbsent(file, _ -> new ArrayList<>())
+        .add(new Version(resolution.inputs().path(), requireNonNull(resolution.value())));
+  }
+
+  /** {@code tree} is the top draft's merge with the resolutions. */
+  ResolvedDraft resolveTopDraft(MergedTree tree) {
+    ResolvedDraft draft = new ResolvedDraft(tree, new HashMap<>());
+    top.deferredStates()
+        .forEach((file, state) -> {
+          versions
+              .getOrDefault(file, List.of())
+              .forEach(version -> draft.addPath(file, version.path()));
+          if (!state.hasConflicted()) {
+            state.outputs().forEach(output -> draft.addPath(file, output.getPath()));
+          }
+        });
+    return draft;
+  }
+
+  ResolvedDraft resolveLowerDraft(DraftMerge merge) {
+    ResolvedDraft draft =
+        new ResolvedDraft(
+            new MergedTree(repository, merge.ours(), merge.cleanFiles()), new HashMap<>());
+    Map<TrackedFile, DeferredState> unplaced = new LinkedHashMap<>();
+    // The paths that a file has in this draft come before those that another only has at the top.
+    merge
+        .deferredStates()
+        .forEach((file, state) -> {
+          if (!state.hasConflicted()) {
+            state
+                .outputs()
+                .forEach(output ->
+                    draft.putFile(file, output.getPath(), requireNonNull(output.merged().value())));
+          } else if (!resolveCollision(file, state, draft)) {
+            unplaced.put(file, state);
+          }
+        });
+    unplaced.entrySet().removeIf(entry -> putAtAgreedPath(entry.getKey(), entry.getValue(), draft));
+    unplaced
+        .entrySet()
+        .removeIf(entry -> putAtResolvedPaths(entry.getKey(), entry.getValue(), draft));
+    unplaced.forEach((file, state) -> putAtFreePath(file, state, draft));
+    merge
+        .deferredStates()
+        .forEach((file, state) -> {
+          for (Version added : additions.getOrDefault(file, List.of())) {
+            if (state.hasConflicted() && draft.tree.isFree(added.path())) {
+              draft.tree.replaceFiles(
+                  Map.of(added.path(), requireNonNull(resolved.get(added.path()))));
+            }
+          }
+        });
+    return draft;
+  }
+
+  /**
+   * Applies the resolution of a path that {@code file} shares with another, here and at the top.
+   * Returns whether that is all that remains of the file.
+   */
+  private boolean resolveCollision(TrackedFile file, DeferredState state, ResolvedDraft draft) {
+    for (Output output : state.outputs()) {
+      Output topOutput = getTopState(file).findOutput(output.getPath());
+      MergedFile resolution = resolved.get(output.getPath());
+      if (output.isShared() && topOutput != null && topOutput.isShared() && resolution != null) {
+        if (output.hasContent()) {
+          draft.tree.replaceFiles(Map.of(output.getPath(), resolution));
+        }
+        if (output.hasContent() || state.theirs() == null) {
+          return !versions.containsKey(file);
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Keeps a file at this draft's path if that does not conflict, and a later draft moves it. */
+  private boolean putAtAgreedPath(TrackedFile file, DeferredState state, ResolvedDraft draft) {
+    RepositoryPath path = state.findAgreedPath();
+    List<Version> resolutions = versions.getOrDefault(file, List.of());
+    boolean movesLater =
+        state.theirs() != null
+            && file.theirs != null
+            && !state.theirs().path().equals(file.theirs.path());
+    if (path == null || !movesLater || resolutions.isEmpty() || !draft.tree.isFree(path)) {
+      return false;
+    }
+    draft.putFile(
+        file, path, createVersions(file, state).applyResolution(resolutions.getFirst().value()));
+    return true;
+  }
+
+  /** Returns false if the file must stay in this draft, and has no path yet. */
+  private boolean putAtResolvedPaths(TrackedFile file, DeferredState state, ResolvedDraft draft) {
+    if (file.ours == null && state.theirs() == null && file.theirs != null) {
+      return true;
+    }
+    if (!versions.containsKey(file)) {
+      boolean isDeletedLater = file.theirs == null && state.theirs() != null;
+      return file.ours == null || !(isDeletedLater || isShared(file));
+    }
+    for (Version version : versions.get(file)) {
+      if (draft.tree.isFree(version.path())
+          || (isBlocked(state, version.path()) && isBlocked(getTopState(file), version.path()))) {
+        draft.putFile(
+            file, version.path(), createVersions(file, state).applyResolution(version.value()));
+      }
+    }
+    return draft.paths.containsKey(file);
+  }
+
+  private void putAtFreePath(TrackedFile file, DeferredState state, ResolvedDraft draft) {
+    Optional<RepositoryPath> path =
+        Stream.concat(
+                Stream.ofNullable(state.findAgreedPath()),
+                Stream.of(file.ours, state.theirs(), file.base)
+                    .filter(Objects::nonNull)
+                    .map(Version::path))
+            .filter(draft.tree::isFree)
+            .findFirst();
+    List<Version> resolutions = versions.get(file);
+    if (path.isPresent()) {
+      LowerVersions lower = createVersions(file, state);
+      draft.putFile(
+          file,
+          path.get(),
+          resolutions == null
+              ? lower.mergePreferringOurs()
+              : lower.applyResolution(resolutions.getFirst().value()));
+    } else if (resolutions != null && file.ours != null) {
+      throw Resolutions.createError(
+          resolutions.getFirst().path(),
+          "holds another file in a lower draft; rebase that draft first");
+    }
+  }
+
+  /**
+   * Returns the copy sources of {@code draft}, as paths of the draft below it.
+   *
+   * @param deferredSources the deferred file from which the original draft copied each path
+   */
+  Map<RepositoryPath, RepositoryPath> findCopySources(
+      DraftMerge merge, Map<RepositoryPath, TrackedFile> deferredSources, ResolvedDraft draft) {
+    Map<RepositoryPath, RepositoryPath> sources = MergedTree.listCopySources(merge.cleanFiles());
+    draft.paths.forEach((file, paths) -> {
+      List<RepositoryPath> oldPaths = getParentPaths(file);
+      RepositoryPath recorded = requireNonNull(merge.deferredStates().get(file)).copyFrom();
+      for (RepositoryPath path : paths) {
+        sources.compute(
+            path,
+            (_, _) ->
+                oldPaths.isEmpty() || oldPaths.contains(path) ? recorded : oldPaths.getFirst());
+      }
+    });
+    deferredSources.forEach((path, file) ->
+        getParentPaths(file).stream().limit(1).forEach(source -> sources.put(path, source)));
+    Map<RepositoryPath, RepositoryPath> mergedSources = Map.copyOf(sources);
+    resolved.forEach((path, resolution) -> {
+      RepositoryPath source = resolution.inputs().copyFrom();
+      if (source != null
+          && FileMerge.isSame(draft.tree.getFile(path), resolution.value())
+          && writtenResolutionPaths.add(path)) {
+        TrackedFile owner = owners.get(source);
+        List<RepositoryPath> oldPaths = owner == null ? List.of() : getParentPaths(owner);
+        sources.put(
+            path,
+            oldPaths.isEmpty() ? mergedSources.getOrDefault(source, source) : oldPaths.getFirst());
+      }
+    });
+    sources.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
+    merge
+        .deferredStates()
+        .keySet()
+        .forEach(file -> parentPaths.put(file, draft.paths.getOrDefault(file, List.of())));
+    return sources;
+  }
+
+  private List<RepositoryPath> getParentPaths(TrackedFile file) {
+    return parentPaths.getOrDefault(
+        file, file.ours == null ? List.of() : List.of(file.ours.path()));
+  }
+
+  private LowerVersions createVersions(TrackedFile file, DeferredState state) {
+    return new LowerVersions(content, file, Version.getValue(state.theirs()));
+  }
+
+  private DeferredState getTopState(TrackedFile file) {
+    return requireNonNull(top.deferredStates().get(file));
+  }
+
+  private boolean isShared(TrackedFile file) {
+    return getTopState(file).outputs().stream().anyMatch(Output::isShared);
+  }
+
+  private static boolean isBlocked(DeferredState state, RepositoryPath path) {
+    Output output = state.findOutput(path);
+    return output != null && output.merged().conflict() == ConflictReason.FILE_DIRECTORY;
+  }
+}

@@ -1,0 +1,191 @@
+package dev.piton.query.merge;
+
+import dev.piton.api.FileEdit;
+import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeId;
+import dev.piton.query.merge.Ancestry.Step;
+import dev.piton.query.read.LogEntries.Header;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Merges a stack draft by draft. A file that conflicts is deferred, so that every other file merges
+ * as it would without that conflict, and the top draft's merge has every conflict of the stack. Not
+ * thread-safe.
+ */
+final class StackMerge {
+  /** The heap that one draft's merge holds for each of its files. */
+  private static final long FILE_BYTES = 256;
+
+  /** Creates the drafts of the result. */
+  interface DraftSink {
+    /** Adds the rebase of {@code source} to the result, and returns its new top. */
+    ChangesetId recreateDraft(Header source, MergedTree tree, Map<RepositoryPath, FileEdit> edits);
+
+    /** Creates a draft that only serves as a tree for the next merge, and is never listed. */
+    ChangesetId stageTemporaryDraft(ChangesetId parent, List<FileEdit> edits);
+  }
+
+  /**
+   * A draft from the first conflict up.
+   *
+   * @param deferredSources the deferred file from which the draft copied each of these paths
+   */
+  private record PendingDraft(
+      Header source, DraftMerge merge, Map<RepositoryPath, TrackedFile> deferredSources) {}
+
+  private final Repository repository;
+  private final DraftContent content;
+  private final Ancestry stack;
+  private final Ancestry onto;
+  private final Map<Long, Long> counterparts;
+  private final DraftSink sink;
+  private final DeferredFiles deferred = new DeferredFiles();
+  private final List<PendingDraft> pendingDrafts = new ArrayList<>();
+
+  /** Our path of each file that a draft's merge has placed, by its path on their side. */
+  private final Map<RepositoryPath, RepositoryPath> knownPaths = new HashMap<>();
+
+  private ChangesetId top;
+  private long pendingFileCount;
+
+  StackMerge(
+      DraftContent content,
+      Ancestry stack,
+      Ancestry onto,
+      Map<Long, Long> counterparts,
+      DraftSink sink) {
+    repository = stack.repository();
+    this.content = content;
+    this.stack = stack;
+    this.onto = onto;
+    this.counterparts = counterparts;
+    this.sink = sink;
+    top = onto.getTop().id();
+  }
+
+  /**
+   * Passes the rebase of each of {@code drafts} to the sink, or throws ConflictException.
+   *
+   * @param drafts those of the stack to apply, lowest first
+   */
+  void mergeDrafts(List<Header> drafts, List<FileEdit> edits, boolean allowsMarkers) {
+    Deque<Header> remaining = new ArrayDeque<>(drafts);
+    for (Step step : stack.listDrafts()) {
+      if (remaining.isEmpty() || !step.id().equals(remaining.getFirst().id())) {
+        if (!knownPaths.isEmpty()) {
+          Delta.readFiles(repository, step.changeset())
+              .forEach(file -> knownPaths.remove(file.path()));
+        }
+        continue;
+      }
+      MergeResult result =
+          mergeDraft(remaining.removeFirst(), step.position(), remaining.isEmpty());
+      if (remaining.isEmpty()) {
+        List<TreeId> roots =
+            List.of(
+                Delta.readParentRoot(repository, drafts.getFirst().changeset()),
+                step.changeset().root(),
+                onto.getTop().changeset().root());
+        resolveDrafts(
+            result, new Resolutions(repository, content, result, roots), edits, allowsMarkers);
+      }
+    }
+  }
+
+  private MergeResult mergeDraft(Header draft, long position, boolean isTop) {
+    Delta delta = Delta.readChange(repository, draft.changeset());
+    Map<RepositoryPath, TrackedFile> deferredSources = new HashMap<>();
+    delta
+        .records()
+        .copySources()
+        .forEach((target, source) -> {
+          TrackedFile file = deferred.findByTheirPath(source);
+          if (file != null && delta.records().findRenameSource(target) == null) {
+            deferredSources.put(target, file);
+          }
+        });
+    RenameFinder finder =
+        new RenameFinder(stack.truncateAt(position - 1), onto, counterparts, knownPaths);
+    MergeResult result =
+        new TreeMerge(content, delta, finder, repository.readChangeset(top).root(), deferred)
+            .mergeTrees();
+    if (isTop) {
+      deferred.reportConflicts(result);
+    }
+    deferred.addFiles(result);
+    DraftMerge merge = DraftMerge.of(result, deferred);
+    MergedTree tree = new MergedTree(repository, merge.ours(), merge.cleanFiles());
+    Map<RepositoryPath, FileEdit> edits = tree.listEdits();
+    if (deferred.getFiles().isEmpty()) {
+      top = sink.recreateDraft(draft, tree, edits);
+    } else {
+      pendingFileCount += result.getTrackedFiles().size();
+      RequestContext.getCurrent().holdMemory(FILE_BYTES * pendingFileCount);
+      pendingDrafts.add(new PendingDraft(draft, merge, deferredSources));
+      content.flushBatch();
+      if (!isTop && !edits.isEmpty()) {
+        top = sink.stageTemporaryDraft(top, List.copyOf(edits.values()));
+      }
+      deferred.advanceBases(result);
+    }
+    updateKnownPaths(delta, result);
+    return result;
+  }
+
+  private void updateKnownPaths(Delta delta, MergeResult result) {
+    delta.changes().keySet().forEach(knownPaths::remove);
+    for (TrackedFile file : result.getTrackedFiles()) {
+      if (file.theirs != null && !deferred.getFiles().contains(file)) {
+        knownPaths.put(file.theirs.path(), result.listOutputs(file).getFirst().getPath());
+      }
+    }
+  }
+
+  private void resolveDrafts(
+      MergeResult result, Resolutions resolutions, List<FileEdit> edits, boolean allowsMarkers) {
+    Map<RepositoryPath, MergedFile> resolved = resolutions.resolveFiles(edits);
+    DraftRewriter.checkNoConflicts(
+        content,
+        "draft=" + stack.getTop().id(),
+        onto.getTop().id(),
+        result.listConflicts().stream()
+            .filter(file -> !resolved.containsKey(file.inputs().path()))
+            .toList());
+    if (!allowsMarkers) {
+      resolutions.checkNoNewMarkers(edits, resolved);
+    }
+    if (pendingDrafts.isEmpty()) {
+      if (!edits.isEmpty()) {
+        throw Resolutions.createError(edits.getFirst().path(), "does not conflict");
+      }
+      return;
+    }
+    content.flushBatch();
+    MergedTree topTree = new MergedTree(repository, result.getOurs(), result.getFiles());
+    topTree.replaceFiles(resolved);
+    DraftMerge topMerge = pendingDrafts.getLast().merge;
+    ResolvedStack trees = new ResolvedStack(repository, content, topMerge, resolved);
+    MergedTree parent = new MergedTree(repository, pendingDrafts.getFirst().merge.ours(), Map.of());
+    for (int index = 0; index < pendingDrafts.size(); index++) {
+      PendingDraft draft = pendingDrafts.get(index);
+      ResolvedStack.ResolvedDraft next =
+          index == pendingDrafts.size() - 1
+              ? trees.resolveTopDraft(topTree)
+              : trees.resolveLowerDraft(draft.merge);
+      sink.recreateDraft(
+          draft.source,
+          next.tree(),
+          next.tree()
+              .listEdits(parent, trees.findCopySources(draft.merge, draft.deferredSources, next)));
+      parent = next.tree();
+    }
+  }
+}

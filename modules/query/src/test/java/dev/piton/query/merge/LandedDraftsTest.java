@@ -1,0 +1,118 @@
+package dev.piton.query.merge;
+
+import static dev.piton.api.FileEdit.deleteFile;
+import static dev.piton.api.FileEdit.writeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.model.ChangesetId;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rebase applies a change only if {@code onto} lacks it, or has reverted it as a whole. */
+class LandedDraftsTest extends MergeTestBase {
+  private final ChangesetId base = landFiles(writeText("f", TEXT));
+  private final ChangesetId lower =
+      createDraft(base, writeText("f", editText("2 lower", "15 lower")));
+  private final ChangesetId upper = createDraft(lower, writeText("upper", ""));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsAChangeThatLandedAsItsRebase(boolean isRebasedFirst) {
+    landFiles(writeText("other", "1"));
+    ChangesetId top = isRebasedFirst ? rebaseDraft(upper) : upper;
+    landFiles(deleteFile("other"));
+    landDraft(rebaseDraft(getParent(top)));
+    landFiles(writeText("f", editText("15 lower")));
+
+    assertThat(readFiles(rebaseDraft(top)))
+        .isEqualTo(Map.of("f", editText("15 lower"), "upper", ""));
+  }
+
+  @Test
+  void dropsAChangeWhoseRebaseIsInTheOntoStack() {
+    landFiles(writeText("other", ""));
+    ChangesetId onto = createDraft(rebaseDraft(lower), writeText("f", editText("15 lower")));
+
+    assertThat(getParent(rebaseOnto(upper, onto))).isEqualTo(onto);
+  }
+
+  @Test
+  void appliesAChangeThatLandedAfterOnto() {
+    ChangesetId onto = landFiles(writeText("other", ""));
+    landDraft(lower);
+
+    assertThat(readFiles(rebaseOnto(upper, onto)))
+        .containsEntry("f", editText("2 lower", "15 lower"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsAChangeThatReturnedAfterItsRevert(boolean revertsTheRevert) {
+    ChangesetId revert = landRevert(landDraft(lower));
+    if (revertsTheRevert) {
+      landRevert(revert);
+    } else {
+      landDraft(rebaseDraft(lower));
+    }
+    landFiles(writeText("f", editText("15 lower")));
+
+    assertEmptyRebase(lower);
+  }
+
+  @Test
+  void unionDoesNotMakeAnEditedLineCountAsReverted() {
+    landFiles(writeText(".gitattributes", "f merge=union\n"));
+    landDraft(lower);
+    landFiles(writeText("f", editText("2 main", "15 main")));
+
+    assertThat(readFiles(rebaseDraft(upper))).containsEntry("f", editText("2 main", "15 main"));
+  }
+
+  @Test
+  void appliesARevertedDraftBelowALandedOne() {
+    ChangesetId third = createDraft(upper, writeText("third", ""));
+    landRevert(getParent(landDraft(upper)));
+    landFiles(writeText("upper", "main"));
+
+    assertThat(readFiles(rebaseDraft(third)))
+        .isEqualTo(Map.of("f", editText("2 lower", "15 lower"), "upper", "main", "third", ""));
+  }
+
+  @Test
+  void findsARevertThatLaterEditsHide() {
+    ChangesetId landed = landDraft(lower);
+    for (int index = 0; index < 40; index++) {
+      landFiles(writeText("f", editText("2 lower", "15 lower", "25 main " + index)));
+    }
+    landRevert(landed);
+    for (int index = 0; index < 40; index++) {
+      landFiles(writeText("f", editText("3 main " + index)));
+    }
+
+    assertThat(listConflicts(upper)).containsExactly("f content");
+  }
+
+  @Test
+  void keepsDeletedAFileThatTheLandedStackDeleted() {
+    ChangesetId third = createDraft(upper, deleteFile("upper"), writeText("third", "3"));
+    ChangesetId fourth = createDraft(third, writeText("fourth", ""));
+    landDraft(third);
+    landFiles(writeText("other", ""));
+
+    assertThat(readFiles(rebaseDraft(fourth))).containsOnlyKeys("f", "third", "fourth", "other");
+  }
+
+  @Test
+  void appliesDraftsThatLandedApartAndWereRevertedTogether() {
+    ChangesetId second = createDraft(lower, writeText("f", editText("2 second", "15 lower")));
+    landDraft(lower);
+    landFiles(writeText("f", editText("2 lower", "15 lower", "25 main")));
+    landDraft(rebaseDraft(second));
+    landFiles(writeText("f", editText("25 main")));
+
+    assertThat(readFiles(rebaseDraft(second)))
+        .containsEntry("f", editText("2 second", "15 lower", "25 main"));
+  }
+}

@@ -1,0 +1,234 @@
+package dev.piton.query.merge;
+
+import static dev.piton.api.FileEdit.deleteFile;
+import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.query.Fixtures.assertFailure;
+import static dev.piton.query.Fixtures.copyFile;
+import static dev.piton.query.Fixtures.writeBytes;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.query.ShowPage;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Conflicts and resolutions, in every draft of a stack. */
+class StackResolutionTest extends MergeTestBase {
+  private final ChangesetId base = landFiles(writeText("f", TEXT), writeText("notes", "base\n"));
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2 main", "2 lower", "2 main\n2 lower"})
+  void lowerDraftTakesTheResolutionOfItsConflict(String line) {
+    ChangesetId lower = createDraft(base, writeText("f", editText("2 lower", "8 lower")));
+    ChangesetId upper =
+        createDraft(lower, writeText("f", editText("2 lower", "8 lower", "15 upper", "20 upper")));
+    landFiles(writeText("f", editText("2 main", "20 main")));
+
+    ChangesetId top =
+        rebaseDraft(upper, writeText("f", editText(line, "8 lower", "15 upper", "20 upper")));
+
+    assertThat(readFiles(getParent(top))).containsEntry("f", editText(line, "8 lower", "20 main"));
+  }
+
+  @Test
+  void lowerDraftKeepsALineOfMainThatTheResolutionMoved() {
+    ChangesetId lower = createDraft(base, writeText("f", editText("2 lower")));
+    ChangesetId upper = createDraft(lower, writeText("f", editText("2 lower", "15 upper")));
+    landFiles(writeText("f", editText("2 main")));
+
+    ChangesetId top =
+        rebaseDraft(upper, writeText("f", editText("2 lower", "15 upper") + "2 main\n"));
+
+    assertThat(readFiles(getParent(top))).containsEntry("f", editText("2 lower") + "2 main\n");
+  }
+
+  @Test
+  void lowerDraftTakesTheResolutionOfABinaryFile() {
+    ChangesetId lower = createDraft(base, writeText("f", "\0lower"), writeText("lower", ""));
+    ChangesetId upper = createDraft(lower, writeText("f", "\0upper"), writeText("upper", ""));
+    landFiles(writeText("f", "\0main"));
+
+    assertThat(readFiles(getParent(rebaseDraft(upper, writeText("f", "\0main")))))
+        .containsEntry("f", "\0main")
+        .containsKey("lower");
+  }
+
+  @Test
+  void reportsConflictsThatAnUpperDraftUndoes() {
+    ChangesetId lower =
+        createDraft(
+            base,
+            writeText("f", editText("2 lower", "15 lower")),
+            writeText("new", "lower\n"),
+            deleteFile("notes"));
+    ChangesetId upper =
+        createDraft(
+            lower,
+            writeText("f", editText("15 lower")),
+            deleteFile("new"),
+            writeText("notes", "base\n"),
+            writeText("upper", ""));
+    landFiles(
+        writeText("f", editText("2 main")),
+        writeText("new", "main\n"),
+        writeText("notes", "main\n"));
+    String merged = editText("2 main", "15 lower");
+
+    assertThat(listConflicts(upper))
+        .containsExactly("f content", "new add_add", "notes modify_delete");
+    assertThat(readConflicts(upper))
+        .extracting(conflict -> readBlob(conflict.merged()))
+        .containsExactly(merged, "main\n", "main\n");
+    ChangesetId top =
+        rebaseDraft(
+            upper,
+            writeText("f", merged),
+            writeText("new", "main\n"),
+            writeText("notes", "main\n"));
+    assertThat(readFiles(getParent(top)))
+        .isEqualTo(Map.of("f", merged, "new", "main\n", "notes", "main\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void conflictInAnotherFileDoesNotHideARename(boolean isRecorded) {
+    ChangesetId draft = createDraft(base, writeText("notes", "draft\n"));
+    draft =
+        createDraft(
+            draft, deleteFile("f"), isRecorded ? copyFile("f", "v1", TEXT) : writeText("v1", TEXT));
+    draft = createDraft(draft, writeText("f", editText("0 v2")));
+    landFiles(writeText("f", editText("20 main")), writeText("notes", "main\n"));
+
+    assertThat(readFiles(rebaseDraft(draft, writeText("notes", "both\n"))))
+        .isEqualTo(Map.of("v1", editText("20 main"), "f", editText("0 v2"), "notes", "both\n"));
+  }
+
+  @Test
+  void conflictInAnotherFileDoesNotHideTheRemovalOfACommonLine() {
+    ChangesetId lower =
+        createDraft(base, writeText("notes", "draft\n"), writeText("f", editText("2 both")));
+    ChangesetId upper = createDraft(lower, writeText("f", TEXT));
+    landFiles(writeText("f", editText("2 both")), writeText("notes", "main\n"));
+
+    assertThat(readFiles(rebaseDraft(upper, writeText("notes", "both\n"))))
+        .containsEntry("f", TEXT);
+  }
+
+  @Test
+  void renameOnBothSidesMergesTheContentAtBothPaths() {
+    ChangesetId draft =
+        createDraft(base, deleteFile("f"), copyFile("f", "draft", editText("2 draft")));
+    landFiles(deleteFile("f"), copyFile("f", "main", editText("20 main")));
+    String merged = editText("2 draft", "20 main");
+
+    assertThat(readConflicts(draft))
+        .extracting(conflict -> readBlob(conflict.merged()))
+        .containsExactly(merged, merged);
+    assertThat(readCopySources(rebaseDraft(draft, writeText("draft", merged), deleteFile("main"))))
+        .isEqualTo(Map.of("draft", "main"));
+  }
+
+  @Test
+  void renameOnBothSidesKeepsEachBinaryVersion() {
+    ChangesetId draft = createDraft(base, deleteFile("f"), copyFile("f", "draft", "\0draft"));
+    landFiles(deleteFile("f"), copyFile("f", "main", "\0main"));
+
+    assertThat(readConflicts(draft))
+        .extracting(conflict -> readBlob(conflict.merged()))
+        .containsExactly("\0draft", "\0main");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tools", "scripts"})
+  void lowerDraftTakesTheResolvedPath(String intermediatePath) {
+    ChangesetId lower =
+        createDraft(base, deleteFile("f"), copyFile("f", intermediatePath, editText("2 lower")));
+    ChangesetId upper =
+        createDraft(
+            lower,
+            deleteFile(intermediatePath),
+            copyFile(intermediatePath, "run", editText("2 lower", "15 upper")));
+    landFiles(deleteFile("f"), copyFile("f", "tools/f", TEXT));
+
+    ChangesetId top =
+        rebaseDraft(
+            upper, deleteFile("run"), writeText("tools/f", editText("2 lower", "15 upper")));
+
+    assertThat(readFiles(getParent(top)))
+        .isEqualTo(Map.of("tools/f", editText("2 lower"), "notes", "base\n"));
+  }
+
+  @Test
+  void resolutionCannotRestoreAFileThatMerged() {
+    ChangesetId draft =
+        createDraft(
+            landFiles(writeText("old", "old\n")),
+            writeText("f", editText("2 draft")),
+            writeText("notes", "draft\n"));
+    landFiles(
+        deleteFile("f"), copyFile("f", "g", TEXT), deleteFile("old"), writeText("notes", "main\n"));
+
+    for (String path : List.of("f", "old")) {
+      assertFailure(
+          ErrorCode.INVALID_REQUEST,
+          "does not conflict",
+          () -> rebaseDraft(draft, writeText("notes", ""), writeText(path, TEXT)));
+    }
+    assertThat(
+            readFiles(rebaseDraft(draft, deleteFile("notes"), copyFile("notes", "old", "both\n"))))
+        .containsOnlyKeys("g", "old");
+  }
+
+  @Test
+  void renameOnBothSidesCanKeepTheOriginalPath() {
+    ChangesetId draft = createDraft(base, deleteFile("f"), copyFile("f", "draft", TEXT));
+    landFiles(deleteFile("f"), copyFile("f", "main", TEXT));
+
+    assertThat(
+            readCopySources(
+                rebaseDraft(draft, deleteFile("draft"), deleteFile("main"), writeText("f", TEXT))))
+        .isEqualTo(Map.of("f", "main"));
+  }
+
+  @Test
+  void resolutionTakesTheModeAndHistoryOfItsCopySource() {
+    ChangesetId parent = landFiles(writeBytes("f", TEXT.getBytes(UTF_8), FileMode.EXECUTABLE));
+    ChangesetId draft =
+        createDraft(parent, deleteFile("f"), copyFile("f", "g", editText("2 draft")));
+    landFiles(writeText("f", editText("2 main")));
+
+    assertFailure(
+        ErrorCode.INVALID_REQUEST,
+        "copy_from=",
+        () -> rebaseDraft(draft, deleteFile("g"), copyFile("absent", "h", TEXT)));
+    assertThat(showFiles(rebaseDraft(draft, deleteFile("g"), copyFile("g", "h", TEXT))).getLast())
+        .extracting(ShowPage.File::mode, ShowPage.File::copyFrom)
+        .containsExactly(FileMode.EXECUTABLE, RepositoryPath.of("f"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "f binary, '', binary",
+    "'', f merge=union, content",
+    "f -merge, f merge=union, binary"
+  })
+  void lowerDraftDoesNotOverrideTheAttributesOfOnto(
+      String ontoLine, String draftLine, String reason) {
+    ChangesetId lower =
+        createDraft(
+            landFiles(writeText(".gitattributes", ontoLine)),
+            writeText(".gitattributes", draftLine));
+    ChangesetId upper = createDraft(lower, writeText("f", editText("2 upper")));
+    landFiles(writeText("f", editText("2 main")));
+
+    assertThat(listConflicts(upper)).containsExactly("f " + reason);
+  }
+}
