@@ -25,7 +25,8 @@ make changeset ids depend on the timing of batches.
 
 ## Cost
 
-Each changed directory is parsed completely, and the import reads every tree that it creates through the caches. @@IMPORTCOST@@
+Each changed directory is parsed completely, and the import reads every tree that it creates through the caches. Importing pytest, 7,979 commits, took 11.4 to 12.0 s against 6.8 to 10.0 s with 0.2.0,
+and a run with nothing new 1.0 to 1.2 s against 0.9 s (three alternating runs, one store, load average 23 to 26 on 32 cores).
 
 ## Test
 
