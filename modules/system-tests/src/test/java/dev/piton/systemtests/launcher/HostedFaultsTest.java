@@ -127,10 +127,29 @@ class HostedFaultsTest {
     createScript(script).runSuccessfully();
   }
 
+  /** The whole lists of these files exceed the memory of one request. */
+  @Test
+  void largeWorkspaceIsReusedInBoundedMemory() {
+    String script =
+        """
+        "$0" checkout out small --rev $OLD
+        "$0" checkout out many small --rev $OLD
+        "$0" checkout out many small --rev $NEW
+        test "$(cat out/small/a/file) $(find out/many -type f | wc -l)" = "new 8001"
+        cd out
+        "$0" checkout . many small --rev $OLD
+        "$0" checkout . small --rev $OLD
+        test "$(cat small/a/file) $(echo * .piton/*)" = "old small .piton/clock .piton/index .piton/state"
+        """;
+    createScript(script).runSuccessfully();
+  }
+
   @Test
   void workspaceThatIsTooLargeIsRejectedBeforeItChanges() {
-    createScript("\"$0\" checkout out many small --rev $OLD").runSuccessfully();
-    CommandResult result = createScript("\"$0\" checkout out many small --rev $NEW").run();
+    createScript(
+            "\"$0\" checkout out small --rev $OLD; cd out; seq -f %0250.0f 30000 | xargs touch")
+        .runSuccessfully();
+    CommandResult result = createScript("\"$0\" checkout out small --clean --rev $NEW").run();
     assertThat(result.assertExitCode(1).stderr()).contains("too large for the host cache");
     assertThat(directory.resolve("out/small/a/file")).hasContent("old");
   }

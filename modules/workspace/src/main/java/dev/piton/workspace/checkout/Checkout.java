@@ -12,7 +12,7 @@ import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.DisplacedTree;
-import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.RootExchange;
@@ -22,7 +22,7 @@ import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Collections;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -141,10 +141,10 @@ public final class Checkout {
     }
     boolean isCleaned = request.discardsLocalData() && isWorkspace;
     WorkspaceState state;
-    List<IndexEntry> entries;
+    IndexReader index;
     try {
       state = workspace.recoverState();
-      entries = state == null ? List.of() : workspace.readIndex(state, () -> repository);
+      index = state == null ? null : workspace.openIndex(state, () -> repository);
     } catch (WorkspaceException | PitonException e) {
       if (!isCleaned
           || (e instanceof PitonException error && error.getCode() != ErrorCode.NOT_FOUND)) {
@@ -152,11 +152,22 @@ public final class Checkout {
       }
       // The state is damaged, or its base is unknown to the server.
       state = null;
-      entries = List.of();
+      index = null;
     }
     if (state != null || (isCleaned && request.keepsIgnored())) {
-      return new WorkspaceReuse(repository, request, download, progress, workspace, state, entries)
-          .replaceFiles(parent, name);
+      try (IndexReader entries = index;
+          ReusePlan plan = new ReusePlan(workspace)) {
+        return new WorkspaceReuse(
+                repository,
+                request,
+                download,
+                progress,
+                workspace,
+                state,
+                entries == null ? Collections.emptyIterator() : entries.iterateEntries(),
+                plan)
+            .replaceFiles(parent, name);
+      }
     }
     try {
       return replaceWhole(parent, name, workspace, isWorkspace);

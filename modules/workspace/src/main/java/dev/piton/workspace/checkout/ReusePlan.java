@@ -1,88 +1,134 @@
 package dev.piton.workspace.checkout;
 
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.TreeDiff;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.state.EntryCursor;
+import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.TreeListing;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The tracked files that a checkout keeps, removes and adds. Every list is in path order. */
-final class ReusePlan {
+final class ReusePlan implements AutoCloseable {
+  /** The files of the new changeset, which precede {@link #compareFiles}. */
+  final ListingSink target;
+
   /** The files that keep their inode. */
-  final List<IndexEntry> kept = new ArrayList<>();
+  final EntrySpool kept;
 
   /** The files to remove, each with a fingerprint of how the scan found it. */
-  final List<IndexEntry> outgoing = new ArrayList<>();
+  final EntrySpool outgoing;
 
-  final List<TreeDiff.Difference> incoming = new ArrayList<>();
+  final EntrySpool incoming;
 
-  private final TreeListing listing;
-  private final Set<RepositoryPath> newDirectories = new HashSet<>();
+  /** The kept files, as {@link IndexEntry#withContentStatus} identifies them. */
+  final EntrySpool linked;
 
-  /** {@code clockNanos} is the file system's time before the scan. */
-  ReusePlan(TreeListing listing, List<ListingSink.File> newFiles, long clockNanos) {
-    this.listing = listing;
-    for (ListingSink.File file : newFiles) {
-      RepositoryPath parent = file.path().getParent();
-      while (!parent.isRoot() && newDirectories.add(parent)) {
-        parent = parent.getParent();
-      }
-    }
-    int newIndex = 0;
-    for (TreeListing.Tracked file : listing.getTrackedFiles()) {
-      IndexEntry entry = file.getEntry();
-      ListingSink.File replacement = null;
-      while (replacement == null && newIndex < newFiles.size()) {
-        ListingSink.File next = newFiles.get(newIndex);
-        if (next.path().equals(entry.path())) {
-          replacement = next;
-        } else if (next.path().compareTo(entry.path()) < 0) {
-          addIncoming(next);
-        } else {
-          break;
-        }
-        newIndex++;
-      }
-      planFile(file, replacement, clockNanos);
-    }
-    newFiles.subList(newIndex, newFiles.size()).forEach(this::addIncoming);
+  /** The kept and the outgoing files, likewise. */
+  final EntrySpool present;
+
+  /** The paths of the tracked directories and submodules that exist. */
+  final EntrySpool directories;
+
+  /** The first few tracked files that were edited or deleted. */
+  final List<String> editedPaths = new ArrayList<>();
+
+  private final LockedWorkspace workspace;
+  private final List<RepositoryPath> mountPoints = new ArrayList<>();
+
+  /** The deepest path at or above every change. */
+  private @Nullable RepositoryPath changedPath;
+
+  ReusePlan(LockedWorkspace workspace) {
+    this.workspace = workspace;
+    target = new ListingSink(workspace);
+    kept = new EntrySpool(workspace, "kept");
+    outgoing = new EntrySpool(workspace, "outgoing");
+    incoming = new EntrySpool(workspace, "incoming");
+    linked = new EntrySpool(workspace, "linked");
+    present = new EntrySpool(workspace, "present");
+    directories = new EntrySpool(workspace, "directories");
   }
 
-  private void planFile(
-      TreeListing.Tracked file, ListingSink.@Nullable File replacement, long clockNanos) {
+  /** Fills the lists. {@code clockNanos} is the file system's time before this scan. */
+  TreeListing compareFiles(Iterator<IndexEntry> oldEntries, long clockNanos) {
+    EntryCursor newEntries = new EntryCursor(target.getEntries());
+    TreeListing listing =
+        TreeListing.scanFiles(
+            workspace.getRoot(),
+            workspace.getExecutableBit(),
+            oldEntries,
+            file -> planFile(file, newEntries, clockNanos),
+            (path, status) -> {
+              directories.appendEntry(new IndexEntry(path, FileVersion.SUBMODULE));
+              recordMountPoint(path, status);
+            });
+    newEntries.forEachRemaining(entry -> addChange(incoming, entry));
+    return listing;
+  }
+
+  static void recordEdit(TreeListing.Tracked file, List<String> paths) {
+    if (!file.isUnchanged() && paths.size() < UntrackedFiles.MAX_REPORTED_COUNT) {
+      paths.add(file.getEntry().path().toString());
+    }
+  }
+
+  private void planFile(TreeListing.Tracked file, EntryCursor newEntries, long clockNanos) {
     IndexEntry entry = file.getEntry();
+    IndexEntry replacement =
+        newEntries.advanceTo(entry.path(), added -> addChange(incoming, added));
     FileStatus status = file.getStatus();
+    recordEdit(file, editedPaths);
     if (status != null) {
+      recordMountPoint(entry.path(), status);
+      IndexEntry identified = entry.withContentStatus(status);
+      present.appendEntry(identified);
       if (replacement != null
           && file.isUnchanged()
-          && entry.version().equals(FileVersion.of(replacement.value()))) {
-        kept.add(entry.withStatus(status, clockNanos));
+          && entry.version().equals(replacement.version())) {
+        kept.appendEntry(entry.withStatus(status, clockNanos));
+        linked.appendEntry(identified);
         return;
       }
       // An edit that is to be discarded has no known content, so only its status identifies it.
-      outgoing.add(entry.withStatus(status, file.isUnchanged() ? clockNanos : Long.MAX_VALUE));
-    } else if (isInObsoleteDirectory(entry.path())) {
+      addChange(
+          outgoing, entry.withStatus(status, file.isUnchanged() ? clockNanos : Long.MAX_VALUE));
+    } else if (!file.getExistingParent().isRoot()
+        && !newEntries.hasEntryBelow(file.getExistingParent())) {
       // A directory is removed as the parent of an outgoing file.
-      outgoing.add(entry);
+      addChange(outgoing, entry);
     }
     if (replacement != null) {
-      addIncoming(replacement);
+      addChange(incoming, replacement);
     }
   }
 
-  private void addIncoming(ListingSink.File file) {
-    incoming.add(new TreeDiff.Difference(file.path(), null, file.value()));
+  private void recordMountPoint(RepositoryPath path, FileStatus status) {
+    if (status.isMountRoot()) {
+      MemoryCharge.addFile(path);
+      mountPoints.add(path);
+    }
+  }
+
+  private void addChange(EntrySpool list, IndexEntry entry) {
+    list.appendEntry(entry);
+    changedPath = changedPath == null ? entry.path() : findCommonPath(changedPath, entry.path());
+  }
+
+  private static RepositoryPath findCommonPath(RepositoryPath first, RepositoryPath second) {
+    RepositoryPath path = first;
+    while (!second.isWithin(path)) {
+      path = path.getParent();
+    }
+    return path;
   }
 
   /**
@@ -90,67 +136,38 @@ final class ReusePlan {
    * before and after. Returns null if nothing changes.
    */
   @Nullable RepositoryPath findChangedSubtree() {
-    List<RepositoryPath> paths =
-        Stream.concat(
-                outgoing.stream().map(IndexEntry::path),
-                incoming.stream().map(TreeDiff.Difference::path))
-            .toList();
-    if (paths.isEmpty()) {
-      return null;
+    RepositoryPath path = changedPath;
+    if (path == null || path.getParent().isRoot()) {
+      return path;
     }
-    RepositoryPath subtree = paths.getFirst();
-    for (RepositoryPath path : paths) {
-      while (!path.isWithin(subtree)) {
-        subtree = subtree.getParent();
+    RepositoryPath parent = RepositoryPath.ROOT;
+    for (IndexEntry directory : directories) {
+      if (path.isBelow(directory.path())) {
+        parent = directory.path();
       }
     }
-    while (!subtree.getParent().isRoot() && !isLastingDirectory(subtree.getParent())) {
-      subtree = subtree.getParent();
-    }
-    return subtree;
-  }
-
-  private boolean isLastingDirectory(RepositoryPath path) {
-    return listing.getDirectories().containsKey(path) && newDirectories.contains(path);
-  }
-
-  /** Returns whether the deepest existing directory above {@code path} gets no file. */
-  private boolean isInObsoleteDirectory(RepositoryPath path) {
-    RepositoryPath parent = path.getParent();
-    while (!parent.isRoot() && !listing.getDirectories().containsKey(parent)) {
+    EntryCursor newEntries = new EntryCursor(target.getEntries());
+    newEntries.advanceTo(path, _ -> {});
+    while (!parent.isRoot() && !newEntries.hasEntryBelow(parent)) {
       parent = parent.getParent();
     }
-    return !parent.isRoot() && !newDirectories.contains(parent);
+    return parent.resolve(path.getComponentBelow(parent));
   }
 
-  /** Returns how the scan found each kept or outgoing file at or below {@code subtree}. */
-  Map<RepositoryPath, FileStatus> collectStatuses(RepositoryPath subtree) {
-    Map<RepositoryPath, FileStatus> statuses = new HashMap<>();
-    for (TreeListing.Tracked file : listing.getTrackedFiles()) {
-      FileStatus status = file.getStatus();
-      if (status != null && file.getEntry().path().isWithin(subtree)) {
-        statuses.put(file.getEntry().path(), status);
-      }
-    }
-    return statuses;
+  boolean hasMountPointWithin(RepositoryPath subtree) {
+    return mountPoints.stream().anyMatch(path -> path.isWithin(subtree));
   }
 
-  /**
-   * Returns the tracked directories and submodules at or below {@code subtree}, but not the root.
-   */
-  NavigableMap<RepositoryPath, FileStatus> collectDirectories(RepositoryPath subtree) {
-    NavigableMap<RepositoryPath, FileStatus> directories = new TreeMap<>(listing.getDirectories());
-    for (TreeListing.Tracked file : listing.getTrackedFiles()) {
-      FileStatus status = file.getStatus();
-      if (status != null && status.isDirectory()) {
-        directories.put(file.getEntry().path(), status);
-      }
-    }
-    directories.keySet().removeIf(path -> !path.isWithin(subtree));
-    return directories;
+  static Iterable<IndexEntry> selectWithin(EntrySpool entries, RepositoryPath subtree) {
+    return () ->
+        StreamSupport.stream(entries.spliterator(), false)
+            .filter(entry -> entry.path().isWithin(subtree))
+            .iterator();
   }
 
-  List<IndexEntry> listKeptWithin(RepositoryPath subtree) {
-    return kept.stream().filter(entry -> entry.path().isWithin(subtree)).toList();
+  @Override
+  public void close() {
+    target.close();
+    Stream.of(kept, outgoing, incoming, linked, present, directories).forEach(EntrySpool::close);
   }
 }

@@ -18,6 +18,7 @@ import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.state.Base;
+import dev.piton.workspace.state.EntryCursor;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
@@ -25,7 +26,6 @@ import dev.piton.workspace.state.IndexWriter;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class StagingSink implements FileSink, AutoCloseable {
   /** Above any speculative download, whose entries must stay in memory to be corrected. */
   private static final int MAX_BUFFERED_ENTRY_COUNT = 2 * Download.MAX_SPECULATIVE_FILE_COUNT;
-
-  private static final Comparator<IndexEntry> PATH_ORDER = Comparator.comparing(IndexEntry::path);
 
   /** An index entry, and the status of its file once that is written. */
   private static final class BufferedEntry {
@@ -57,7 +55,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
   private final Directory metadata;
   private final long generation = WorkspaceState.createGeneration();
   private final List<BufferedEntry> entries = new ArrayList<>();
-  private List<IndexEntry> keptEntries = List.of();
+  private EntryCursor keptEntries = new EntryCursor(List.of());
   private FilePipeline pipeline;
   private @Nullable IndexWriter index;
   private boolean isIndexComplete;
@@ -94,9 +92,8 @@ public final class StagingSink implements FileSink, AutoCloseable {
   }
 
   /** Adds entries to the index whose files stay in the workspace. They are in order. */
-  void keepEntries(List<IndexEntry> keptEntries) {
-    this.keptEntries = List.copyOf(keptEntries);
-    areEntriesSorted = false;
+  void keepEntries(Iterable<IndexEntry> kept) {
+    keptEntries = new EntryCursor(kept);
   }
 
   @Override
@@ -193,7 +190,7 @@ public final class StagingSink implements FileSink, AutoCloseable {
   public void writeState(WorkspaceState state) {
     if (!isIndexComplete) {
       writeEntries();
-      writeKeptEntries(keptEntries.size());
+      keptEntries.forEachRemaining(getIndex()::appendEntry);
       finishIndex();
     }
     writeFile(Layout.STATE, state.encode());
@@ -213,7 +210,8 @@ public final class StagingSink implements FileSink, AutoCloseable {
     }
   }
 
-  private void writeEntries() {
+  /** Completes the files so far and moves their entries to the index, so none can be corrected. */
+  void writeEntries() {
     pipeline.flush();
     if (!areEntriesSorted) {
       entries.sort(Comparator.comparing(file -> file.entry.path()));
@@ -227,18 +225,11 @@ public final class StagingSink implements FileSink, AutoCloseable {
           Directory parent = cursor.findParent(entry.path());
           status = parent == null ? null : parent.findStatus(entry.path().getName());
         }
-        if (!keptEntries.isEmpty()) {
-          writeKeptEntries(-1 - Collections.binarySearch(keptEntries, entry, PATH_ORDER));
-        }
+        keptEntries.advanceTo(entry.path(), getIndex()::appendEntry);
         getIndex().appendEntry(status == null ? entry : entry.withStatus(status, clockNanos));
       }
     }
     clearEntries();
-  }
-
-  private void writeKeptEntries(int count) {
-    keptEntries.subList(0, count).forEach(getIndex()::appendEntry);
-    keptEntries = keptEntries.subList(count, keptEntries.size());
   }
 
   private void clearEntries() {

@@ -1,15 +1,16 @@
 package dev.piton.workspace.checkout;
 
 import dev.piton.api.RequestContext;
+import dev.piton.model.FileMode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
-import dev.piton.model.TreeDiff;
-import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.scan.IgnoreRules;
 import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
@@ -21,18 +22,24 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a workspace's untracked files into those that a checkout removes and those it keeps. */
 final class UntrackedFiles {
   /** Enough for a message. */
-  private static final int MAX_REPORTED_COUNT = 21;
+  static final int MAX_REPORTED_COUNT = 21;
 
   private final LockedWorkspace workspace;
   private final @Nullable IgnoreRules keptFileRules;
-  private final NavigableMap<RepositoryPath, TreeDiff.Difference> incoming = new TreeMap<>();
+
+  /** The incoming files at, above or below an untracked one. */
+  private final NavigableMap<RepositoryPath, FileMode> incoming = new TreeMap<>();
+
   private final List<TreeListing.Untracked> removedFiles = new ArrayList<>();
   private final List<TreeListing.Untracked> keptFiles = new ArrayList<>();
 
@@ -44,9 +51,18 @@ final class UntrackedFiles {
       LockedWorkspace workspace,
       TreeListing listing,
       @Nullable IgnoreRules keptFileRules,
-      List<TreeDiff.Difference> incomingFiles) {
+      Iterable<IndexEntry> incomingFiles) {
     if (keptFileRules != null) {
-      incomingFiles.forEach(file -> incoming.put(file.path(), file));
+      NavigableSet<RepositoryPath> paths = collectPaths(listing.getUntrackedFiles());
+      for (IndexEntry file : incomingFiles) {
+        RepositoryPath previous = paths.floor(file.path());
+        RepositoryPath next = paths.higher(file.path());
+        if ((previous != null && file.path().isWithin(previous))
+            || (next != null && next.isBelow(file.path()))) {
+          MemoryCharge.addFile(file.path());
+          incoming.put(file.path(), file.version().mode());
+        }
+      }
     }
     this.workspace = workspace;
     this.keptFileRules = keptFileRules;
@@ -59,6 +75,13 @@ final class UntrackedFiles {
         }
       }
     }
+  }
+
+  private static NavigableSet<RepositoryPath> collectPaths(List<TreeListing.Untracked> files) {
+    return files.stream()
+        .map(file -> Layout.resolveIfLegal(file.parent(), file.name()))
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns false if all of {@code file} is removed, and otherwise records each of its parts. */
@@ -98,10 +121,10 @@ final class UntrackedFiles {
 
   /** Returns whether a file replaces {@code directory} or one above it. */
   private boolean isReplacedByFile(RepositoryPath directory) {
-    Map.Entry<RepositoryPath, TreeDiff.Difference> previous = incoming.floorEntry(directory);
+    Map.Entry<RepositoryPath, FileMode> previous = incoming.floorEntry(directory);
     return previous != null
         && directory.isWithin(previous.getKey())
-        && previous.getValue().newValue() instanceof TreeValue.File;
+        && previous.getValue() != FileMode.SUBMODULE;
   }
 
   private static List<TreeListing.Untracked> listChildren(
@@ -144,12 +167,7 @@ final class UntrackedFiles {
     if (keptFiles.isEmpty()) {
       return List.of();
     }
-    PathSelection kept =
-        PathSelection.of(
-            keptFiles.stream()
-                .map(file -> Layout.resolveIfLegal(file.parent(), file.name()))
-                .filter(Objects::nonNull)
-                .toList());
+    PathSelection kept = PathSelection.of(collectPaths(keptFiles));
     try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
       return PathMarks.readIncludedPaths(workspace, state).stream()
           .filter(path -> kept.contains(path) && files.hasFile(path))

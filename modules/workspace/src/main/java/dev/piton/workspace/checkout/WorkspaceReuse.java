@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
-import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
@@ -13,7 +12,6 @@ import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.workspace.files.DirectoryCursor;
-import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
@@ -21,6 +19,8 @@ import dev.piton.workspace.scan.IgnoreRules;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.DiscardedFiles;
 import dev.piton.workspace.state.DisplacedTree;
+import dev.piton.workspace.state.EntryCursor;
+import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
@@ -31,15 +31,19 @@ import dev.piton.workspace.state.TreeListing;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +69,11 @@ final class WorkspaceReuse {
   private final boolean keepsOwnDraft;
   private final boolean isDamaged;
   private final ReusePlan plan;
+  private final long scanBytes;
 
   /**
-   * Scans the workspace while main is being read, and changes nothing. {@code state} is null if it
-   * is unusable, which only a request that discards local data allows.
+   * Fills {@code plan}, and changes nothing. {@code state} is null if it is unusable, which only a
+   * request that discards local data allows.
    */
   WorkspaceReuse(
       Repository repository,
@@ -77,7 +82,9 @@ final class WorkspaceReuse {
       Download.Progress progress,
       LockedWorkspace workspace,
       @Nullable WorkspaceState state,
-      List<IndexEntry> entries) {
+      Iterator<IndexEntry> entries,
+      ReusePlan plan) {
+    this.plan = plan;
     this.repository = repository;
     this.request = request;
     this.download = download;
@@ -85,40 +92,33 @@ final class WorkspaceReuse {
     this.workspace = workspace;
     isDamaged = state == null;
     keepsOwnDraft = !request.discardsLocalData() && checkUnlandedWork(requireNonNull(state));
+    base = download.fetchFiles(plan.target, (_, _, _) -> {});
     startNanos = workspace.readClockNanos();
-    TreeListing listing =
-        TreeListing.scanFiles(workspace.getRoot(), workspace.getExecutableBit(), entries, Map.of());
-    ListingSink newFiles = new ListingSink();
-    base = download.fetchFiles(newFiles, (_, _, _) -> {});
-    plan = new ReusePlan(listing, newFiles.getFiles(), startNanos);
+    TreeListing listing = plan.compareFiles(entries, startNanos);
+    scanBytes = listing.getPeakBytes();
     try (IgnoreRules rules = request.keepsIgnored() ? openTargetRules(base, plan) : null) {
       untracked = new UntrackedFiles(workspace, listing, rules, plan.incoming);
     }
     if (!request.discardsLocalData()) {
-      List<String> paths = new ArrayList<>(untracked.findData());
+      List<String> paths = new ArrayList<>(plan.editedPaths);
+      paths.addAll(untracked.findData());
       paths.addAll(untracked.findIncludedFiles(requireNonNull(state)));
       if (workspace.hasSavedFiles()) {
         paths.add(Layout.METADATA + "/" + Layout.SAVED);
       }
-      checkNoLocalData(listing, paths);
+      checkNoLocalData(paths.stream().distinct().toList());
     }
   }
 
   /** Returns the rules after the checkout, so that no file that it keeps is then a local change. */
   private IgnoreRules openTargetRules(Base target, ReusePlan targetPlan) {
     Map<RepositoryPath, @Nullable TreeValue> replacedFiles = new HashMap<>();
-    targetPlan.outgoing.stream()
-        .map(IndexEntry::path)
-        .filter(IgnoreRules::isIgnoreFile)
-        .forEach(path -> replacedFiles.put(path, null));
-    targetPlan.incoming.stream()
-        .filter(file -> IgnoreRules.isIgnoreFile(file.path()))
-        .forEach(file -> replacedFiles.put(file.path(), file.newValue()));
-    Set<RepositoryPath> keptPaths =
-        targetPlan.kept.stream()
-            .map(IndexEntry::path)
-            .filter(IgnoreRules::isIgnoreFile)
-            .collect(Collectors.toSet());
+    Set<RepositoryPath> keptPaths = new HashSet<>();
+    visitIgnoreFiles(targetPlan.outgoing, entry -> replacedFiles.put(entry.path(), null));
+    visitIgnoreFiles(
+        targetPlan.incoming,
+        entry -> replacedFiles.put(entry.path(), targetPlan.target.getValue(entry)));
+    visitIgnoreFiles(targetPlan.kept, entry -> keptPaths.add(entry.path()));
     return new IgnoreRules(
         workspace.getRoot(),
         target.changeset(),
@@ -126,6 +126,15 @@ final class WorkspaceReuse {
         () -> repository,
         replacedFiles,
         path -> !keptPaths.contains(path));
+  }
+
+  private static void visitIgnoreFiles(EntrySpool entries, Consumer<IndexEntry> action) {
+    for (IndexEntry entry : entries) {
+      if (IgnoreRules.isIgnoreFile(entry.path())) {
+        MemoryCharge.addFile(entry.path());
+        action.accept(entry);
+      }
+    }
   }
 
   /** Returns whether the base is the workspace's own draft, which only its checkout may keep. */
@@ -147,15 +156,7 @@ final class WorkspaceReuse {
     return hasOwnDraft;
   }
 
-  private void checkNoLocalData(TreeListing listing, List<String> untrackedPaths) {
-    List<String> paths =
-        Stream.concat(
-                listing.getTrackedFiles().stream()
-                    .filter(file -> !file.isUnchanged())
-                    .map(file -> file.getEntry().path().toString()),
-                untrackedPaths.stream())
-            .distinct()
-            .toList();
+  private void checkNoLocalData(List<String> paths) {
     if (!paths.isEmpty()) {
       throw new WorkspaceException(
           workspace.getRoot().describeChild("")
@@ -171,7 +172,9 @@ final class WorkspaceReuse {
     RepositoryPath subtree = plan.findChangedSubtree();
     if (subtree == null || !tryExchange(parent, name, subtree)) {
       try (Transaction transaction = new Transaction(workspace)) {
-        transaction.prepareParents(plan.incoming.stream().map(TreeDiff.Difference::path));
+        EntrySpool.forEachBatch(
+            plan.incoming,
+            batch -> transaction.prepareParents(batch.stream().map(IndexEntry::path)));
         stageFiles(transaction.getStaging(), List.of());
         transaction.commit(false, writer -> plan.outgoing.forEach(writer::appendEntry));
       }
@@ -183,34 +186,35 @@ final class WorkspaceReuse {
     return base;
   }
 
-  private boolean canExchange(RepositoryPath subtree, Map<RepositoryPath, FileStatus> statuses) {
-    return !workspace.holdsWorkingDirectory(subtree.toString())
-        && !untracked.hasKeptFileWithin(subtree)
-        && Stream.concat(
-                plan.collectDirectories(subtree).values().stream(), statuses.values().stream())
-            .noneMatch(FileStatus::isMountRoot);
+  private boolean canExchange(RepositoryPath subtree) {
+    return !untracked.hasKeptFileWithin(subtree) && !plan.hasMountPointWithin(subtree);
   }
 
   /** An exchange recreates each directory with the access that {@code newDirectory} just got. */
   private boolean canRecreateDirectories(RepositoryPath subtree, Directory newDirectory) {
-    try (var _ = MemoryCharge.openScope()) {
-      return DirectoryAccess.readAll(
-              workspace.getRoot(), plan.collectDirectories(subtree).navigableKeySet())
-          .values()
-          .stream()
-          .allMatch(newDirectory.readAccess()::equals);
-    }
+    Set<DirectoryAccess> accesses = new HashSet<>(Set.of(newDirectory.readAccess()));
+    EntrySpool.forEachBatch(
+        ReusePlan.selectWithin(plan.directories, subtree),
+        batch -> {
+          try (var _ = MemoryCharge.openScope()) {
+            if (accesses.size() == 1) {
+              accesses.addAll(
+                  DirectoryAccess.readAll(
+                          workspace.getRoot(),
+                          new TreeSet<>(batch.stream().map(IndexEntry::path).toList()))
+                      .values());
+            }
+          }
+        });
+    return accesses.size() == 1;
   }
 
   private boolean tryExchange(Directory parent, String name, RepositoryPath subtree) {
-    Map<RepositoryPath, FileStatus> statuses = plan.collectStatuses(subtree);
-    if (!canExchange(subtree, statuses)) {
+    if (workspace.holdsWorkingDirectory(subtree.toString()) || !canExchange(subtree)) {
       return false;
     }
-    List<IndexEntry> linked = plan.listKeptWithin(subtree);
-    List<IndexEntry> displaced = new ArrayList<>(linked);
-    displaced.addAll(plan.outgoing);
-    displaced.sort(Comparator.comparing(IndexEntry::path));
+    Iterable<IndexEntry> linked = ReusePlan.selectWithin(plan.linked, subtree);
+    Iterable<IndexEntry> displaced = ReusePlan.selectWithin(plan.present, subtree);
     if (subtree.isRoot()) {
       return StagingArea.tryReplace(
           parent,
@@ -226,7 +230,7 @@ final class WorkspaceReuse {
             DisplacedTree.recordEntries(workspace, displaced);
             return true;
           },
-          published -> finishExchange(published, linked, statuses));
+          published -> finishExchange(published, linked));
     }
     try (Transaction transaction = new Transaction(workspace)) {
       transaction.prepareParents(Stream.of(subtree));
@@ -246,18 +250,18 @@ final class WorkspaceReuse {
         return false;
       }
     }
-    finishExchange(workspace, linked, statuses);
+    finishExchange(workspace, linked);
     return true;
   }
 
   /** After this, only the publication remains. */
-  private void stageFiles(Directory staging, List<IndexEntry> linked) {
-    if (!plan.incoming.isEmpty()) {
+  private void stageFiles(Directory staging, Iterable<IndexEntry> linked) {
+    if (plan.incoming.getCount() > 0) {
       waitForClockTick();
     }
     try (StagingSink sink = new StagingSink(staging, repository::decodeContent)) {
       sink.keepEntries(plan.kept);
-      ContentFetcher.fetchNewSides(repository, plan.incoming, sink, progress);
+      fetchIncoming(sink);
       if (keepsOwnDraft) {
         sink.writeState(WorkspaceState.of(base, download.getPaths(), sink.getGeneration()));
       } else {
@@ -266,13 +270,16 @@ final class WorkspaceReuse {
     }
     if (!request.discardsLocalData()) {
       // Files may have been edited while the download ran.
-      checkNoLocalData(
-          TreeListing.scanFiles(
-              workspace.getRoot(), workspace.getExecutableBit(), plan.outgoing, Map.of()),
-          List.of());
+      List<String> paths = new ArrayList<>();
+      TreeListing.visitFiles(
+          workspace.getRoot(),
+          workspace.getExecutableBit(),
+          plan.outgoing.iterator(),
+          file -> ReusePlan.recordEdit(file, paths));
+      checkNoLocalData(paths);
     }
-    reservePublicationMemory(linked);
-    linkFiles(staging, linked);
+    reservePublicationMemory();
+    FileLinks.linkFiles(workspace.getRoot(), staging, linked);
     WorkspaceException.checkNotInterrupted();
     if (request.discardsLocalData()) {
       DiscardedFiles.recordFiles(workspace, staging, untracked.getRemovedFiles());
@@ -284,15 +291,49 @@ final class WorkspaceReuse {
     }
   }
 
-  /** A host must fail before the publication, which reads an entry and a name for each file. */
-  private void reservePublicationMemory(List<IndexEntry> linked) {
-    MemoryCharge.holdTransientBytes(
-        2
-            * Stream.concat(
-                    Stream.concat(linked.stream(), plan.outgoing.stream()).map(IndexEntry::path),
-                    plan.incoming.stream().map(TreeDiff.Difference::path))
-                .mapToLong(MemoryCharge::estimateFileBytes)
-                .sum());
+  private void fetchIncoming(StagingSink sink) {
+    AtomicLong doneCount = new AtomicLong();
+    AtomicLong doneBytes = new AtomicLong();
+    EntrySpool.forEachBatch(
+        plan.incoming,
+        batch -> {
+          ContentFetcher.fetchNewSides(
+              repository,
+              batch.stream()
+                  .map(entry ->
+                      new TreeDiff.Difference(entry.path(), null, plan.target.getValue(entry)))
+                  .toList(),
+              sink,
+              (fileCount, _, sizeBytes) ->
+                  progress.reportProgress(
+                      doneCount.get() + fileCount,
+                      plan.incoming.getCount(),
+                      doneBytes.get() + sizeBytes));
+          sink.writeEntries();
+          doneCount.addAndGet(batch.size());
+          batch.forEach(entry -> doneBytes.addAndGet(entry.version().sizeBytes()));
+        });
+  }
+
+  /** A host must fail before the publication, which lists the old and the new directories again. */
+  private void reservePublicationMemory() {
+    Deque<Map.Entry<RepositoryPath, Long>> openDirectories =
+        new ArrayDeque<>(List.of(Map.entry(RepositoryPath.ROOT, 0L)));
+    long peakBytes = 0;
+    for (IndexEntry entry : plan.incoming) {
+      RepositoryPath parent = entry.path().getParent();
+      while (!parent.isWithin(openDirectories.getLast().getKey())) {
+        openDirectories.removeLast();
+      }
+      long sizeBytes =
+          openDirectories.getLast().getValue() + MemoryCharge.estimateFileBytes(entry.path());
+      if (openDirectories.getLast().getKey().equals(parent)) {
+        openDirectories.removeLast();
+      }
+      openDirectories.add(Map.entry(parent, sizeBytes));
+      peakBytes = Math.max(peakBytes, sizeBytes);
+    }
+    MemoryCharge.holdTransientBytes(2 * (scanBytes + peakBytes));
   }
 
   /** A build tool takes a source file as unchanged unless it is strictly newer than the output. */
@@ -303,67 +344,48 @@ final class WorkspaceReuse {
     }
   }
 
-  private void linkFiles(Directory staging, List<IndexEntry> linked) {
-    Map<RepositoryPath, List<String>> namesByDirectory = new LinkedHashMap<>();
-    try (FilePipeline pipeline = staging.openPipeline()) {
-      for (IndexEntry entry : linked) {
-        if (entry.version().mode() == FileMode.SUBMODULE) {
-          pipeline.writePiece(FilePipeline.Piece.ofSubmodule(entry.path()), _ -> {});
-        } else {
-          namesByDirectory
-              .computeIfAbsent(entry.path().getParent(), _ -> new ArrayList<>())
-              .add(entry.path().getName());
-        }
-      }
-      namesByDirectory.forEach(
-          (directory, names) -> pipeline.linkFiles(workspace.getRoot(), directory, names));
-      pipeline.flush();
-    }
-  }
-
-  private void finishExchange(
-      LockedWorkspace published,
-      List<IndexEntry> linked,
-      Map<RepositoryPath, FileStatus> statuses) {
+  private void finishExchange(LockedWorkspace published, Iterable<IndexEntry> linked) {
+    // A spool may be in the displaced root, so it is opened first.
+    Iterator<IndexEntry> entries = linked.iterator();
     if (request.discardsLocalData()) {
       DiscardedFiles.removeAfterExchange(published);
     }
-    DisplacedTree.removeFiles(published, statuses);
+    DisplacedTree.removeFiles(published);
     published.checkRemovals();
     try {
-      refreshFingerprints(published, linked, statuses);
+      refreshFingerprints(published, entries);
     } catch (SystemCallException | PitonException _) {
       // The checkout is complete. Without the fingerprints, the next command hashes those files.
     }
   }
 
   /** Adding and removing a link changes a file's status, so its fingerprint is taken again. */
-  private void refreshFingerprints(
-      LockedWorkspace published,
-      List<IndexEntry> linked,
-      Map<RepositoryPath, FileStatus> statuses) {
-    if (linked.isEmpty()) {
+  private void refreshFingerprints(LockedWorkspace published, Iterator<IndexEntry> entries) {
+    if (!entries.hasNext()) {
       return;
-    }
-    Map<RepositoryPath, IndexEntry> refreshed = new HashMap<>();
-    for (TreeListing.Tracked file :
-        TreeListing.scanFiles(published.getRoot(), published.getExecutableBit(), linked, statuses)
-            .getTrackedFiles()) {
-      FileStatus status = file.getStatus();
-      // Any later write moves the modification time, since that precedes the scan.
-      if (status != null && file.isUnchanged() && status.modifiedNanos() < startNanos) {
-        refreshed.put(file.getEntry().path(), file.getEntry().withStatus(status, Long.MAX_VALUE));
-      }
     }
     WorkspaceState state = requireNonNull(published.recoverState());
     try (IndexReader index =
         new IndexReader(published.getMetadata(), Layout.INDEX, state.generation())) {
+      EntryCursor cursor = new EntryCursor(index::iterateEntries);
       published.replaceIndex(
           state,
           writer -> {
-            for (IndexEntry entry; (entry = index.readEntry()) != null; ) {
-              writer.appendEntry(refreshed.getOrDefault(entry.path(), entry));
-            }
+            TreeListing.visitFiles(
+                published.getRoot(),
+                published.getExecutableBit(),
+                entries,
+                file -> {
+                  IndexEntry entry =
+                      requireNonNull(cursor.advanceTo(file.getEntry().path(), writer::appendEntry));
+                  FileStatus status = file.getStatus();
+                  // Any later write moves the modification time, since that precedes the scan.
+                  writer.appendEntry(
+                      status != null && file.isUnchanged() && status.modifiedNanos() < startNanos
+                          ? entry.withStatus(status, Long.MAX_VALUE)
+                          : entry);
+                });
+            cursor.forEachRemaining(writer::appendEntry);
           });
     }
   }

@@ -11,6 +11,9 @@ public final class MemoryCharge {
   /** The records and map nodes of one file, without its path. */
   private static final int FILE_BYTES = 320;
 
+  /** A name's string, its status, and their nodes in a map and a list. */
+  private static final int NAME_BYTES = 220;
+
   /** A reply's bytes become names, statuses, paths or patterns. */
   private static final int PARSED_SIZE_FACTOR = 8;
 
@@ -51,6 +54,11 @@ public final class MemoryCharge {
 
   public static long estimateFileBytes(RepositoryPath path) {
     return FILE_BYTES + 2L * path.toString().length();
+  }
+
+  /** Returns the heap size of a name in a directory's listing, with its status. */
+  public static long estimateNameBytes(String name) {
+    return NAME_BYTES + 2L * name.length();
   }
 
   /** Charges for what is parsed from {@code sizeBytes} that the job sent. */

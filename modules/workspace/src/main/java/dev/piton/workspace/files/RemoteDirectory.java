@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory that a job's process has open. Not thread-safe. */
 final class RemoteDirectory extends Directory {
-  /** The heap size of a name's string, its status, and their nodes in a map and a list. */
-  private static final int NAME_OVERHEAD_BYTES = 220;
 
   /** A traversal holds a path and stack frames for each open directory. */
   private static final int OPEN_OVERHEAD_BYTES = 512;
@@ -149,8 +147,9 @@ final class RemoteDirectory extends Directory {
     int start = data.position();
     while (data.get() != 0) {}
     int length = data.position() - 1 - start;
-    MemoryCharge.addBytes(NAME_OVERHEAD_BYTES + 2L * length);
-    return reply.decodeName(start, length);
+    String name = reply.decodeName(start, length);
+    MemoryCharge.addBytes(MemoryCharge.estimateNameBytes(name));
+    return name;
   }
 
   @Override

@@ -6,11 +6,9 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FilePipeline;
-import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Files that an atomic exchange took out of a workspace. They wait in {@code .piton/displaced},
@@ -26,7 +24,7 @@ public final class DisplacedTree {
   private DisplacedTree() {}
 
   /** Records that the root of {@code workspace} holds {@code entries}, before it is exchanged. */
-  public static void recordEntries(LockedWorkspace workspace, List<IndexEntry> entries) {
+  public static void recordEntries(LockedWorkspace workspace, Iterable<IndexEntry> entries) {
     workspace.getMetadata().removeFile(Transaction.OUTGOING);
     try (IndexWriter writer = Transaction.createOutgoing(workspace.getMetadata())) {
       entries.forEach(writer::appendEntry);
@@ -41,19 +39,18 @@ public final class DisplacedTree {
     if (discardsAll) {
       Transaction.discardPhase(workspace.getMetadata(), NAME);
     } else {
-      removeFiles(workspace, Map.of());
+      removeFiles(workspace);
     }
   }
 
-  /** For {@code verifiedStatuses}, see {@link TreeListing#scanFiles}. Idempotent. */
-  public static void removeFiles(
-      LockedWorkspace workspace, Map<RepositoryPath, FileStatus> verifiedStatuses) {
+  /** Idempotent. */
+  public static void removeFiles(LockedWorkspace workspace) {
     try (var _ = MemoryCharge.openScope();
         Directory displaced = workspace.getMetadata().findDirectory(NAME)) {
       if (displaced == null) {
         return;
       }
-      removeExpectedFiles(displaced, workspace.getExecutableBit(), verifiedStatuses);
+      removeExpectedFiles(displaced, workspace.getExecutableBit());
       try (Directory metadata = displaced.findDirectory(Layout.METADATA);
           Directory detached = metadata == null ? null : metadata.findDirectory(DETACHED)) {
         if (detached != null) {
@@ -86,7 +83,7 @@ public final class DisplacedTree {
     try (var _ = MemoryCharge.openScope();
         Directory metadata = formerRoot.findDirectory(Layout.METADATA)) {
       if (metadata != null) {
-        removeExpectedFiles(formerRoot, new ExecutableBit(() -> metadata), Map.of());
+        removeExpectedFiles(formerRoot, new ExecutableBit(() -> metadata));
         if (metadata.findStatus(DETACHED) != null) {
           return false;
         }
@@ -97,33 +94,31 @@ public final class DisplacedTree {
   }
 
   /** Leaves the unexpected files in {@code displaced} or in its {@link #DETACHED} directory. */
-  private static void removeExpectedFiles(
-      Directory displaced,
-      ExecutableBit executableBit,
-      Map<RepositoryPath, FileStatus> verifiedStatuses) {
-    List<IndexEntry> entries = readEntries(displaced);
-    if (entries.isEmpty()) {
-      return;
-    }
-    try (Directory metadata = displaced.openDirectory(Layout.METADATA)) {
-      detachFiles(displaced, metadata, entries);
+  private static void removeExpectedFiles(Directory displaced, ExecutableBit executableBit) {
+    try (Directory metadata = displaced.findDirectory(Layout.METADATA)) {
+      if (metadata == null || metadata.findStatus(Transaction.OUTGOING) == null) {
+        return;
+      }
+      detachFiles(displaced, metadata);
       try (Directory detached = metadata.findDirectory(DETACHED)) {
         if (detached != null) {
-          removeUnchangedFiles(detached, executableBit, entries, verifiedStatuses);
+          removeUnchangedFiles(detached, executableBit, metadata);
           metadata.removeEmptyTree(DETACHED);
         }
       }
+      removeUnchangedFiles(displaced, executableBit, metadata);
+    } catch (CorruptDataException _) {
+      // Without a readable list, every remaining file is saved.
     }
-    removeUnchangedFiles(displaced, executableBit, entries, verifiedStatuses);
   }
 
   /** A process whose working directory is in the tree could write a file after its verification. */
-  private static void detachFiles(
-      Directory displaced, Directory metadata, List<IndexEntry> entries) {
-    try (Directory detached = metadata.ensureDirectory(DETACHED);
+  private static void detachFiles(Directory displaced, Directory metadata) {
+    try (IndexReader entries = Transaction.openOutgoing(metadata);
+        Directory detached = metadata.ensureDirectory(DETACHED);
         DirectoryCursor source = new DirectoryCursor(displaced);
         DirectoryCursor destination = new DirectoryCursor(detached)) {
-      for (IndexEntry entry : entries) {
+      for (IndexEntry entry = entries.readEntry(); entry != null; entry = entries.readEntry()) {
         Directory parent = source.findParent(entry.path());
         if (parent != null && entry.version().mode() != FileMode.SUBMODULE) {
           parent.tryMoveChild(entry.path().getName(), destination.ensureParent(entry.path()));
@@ -137,33 +132,19 @@ public final class DisplacedTree {
   }
 
   private static void removeUnchangedFiles(
-      Directory root,
-      ExecutableBit executableBit,
-      List<IndexEntry> entries,
-      Map<RepositoryPath, FileStatus> verifiedStatuses) {
-    try (var _ = MemoryCharge.openScope();
+      Directory root, ExecutableBit executableBit, Directory metadata) {
+    try (IndexReader entries = Transaction.openOutgoing(metadata);
         FilePipeline pipeline = root.openPipeline()) {
-      TreeListing listing = TreeListing.scanFiles(root, executableBit, entries, verifiedStatuses);
-      for (TreeListing.Tracked file : listing.getTrackedFiles()) {
-        if (file.isUnchanged()) {
-          pipeline.removeFile(file.getEntry().path());
-        }
-      }
+      TreeListing.visitFiles(
+          root,
+          executableBit,
+          entries.iterateEntries(),
+          file -> {
+            if (file.isUnchanged()) {
+              pipeline.removeFile(file.getEntry().path());
+            }
+          });
       pipeline.flush();
-    }
-  }
-
-  /** Without a readable list, every file is saved. */
-  private static List<IndexEntry> readEntries(Directory displaced) {
-    try (Directory metadata = displaced.findDirectory(Layout.METADATA)) {
-      if (metadata == null || metadata.findStatus(Transaction.OUTGOING) == null) {
-        return List.of();
-      }
-      try (IndexReader reader = Transaction.openOutgoing(metadata)) {
-        return reader.readRemainingEntries();
-      }
-    } catch (CorruptDataException _) {
-      return List.of();
     }
   }
 }

@@ -57,7 +57,8 @@ final class IncomingFiles {
               destination,
               path,
               () -> FileMoves.moveChild(source, name, destination, name))) {
-        try (Directory sourceChild = source.findDirectory(name);
+        try (var _ = MemoryCharge.openScope();
+            Directory sourceChild = source.findDirectory(name);
             Directory destinationChild = destination.findDirectory(name)) {
           if (sourceChild != null && destinationChild != null) {
             installChildren(workspace, sourceChild, destinationChild, path.resolve(name));

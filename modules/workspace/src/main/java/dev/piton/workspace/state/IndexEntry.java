@@ -20,10 +20,23 @@ public record IndexEntry(RepositoryPath path, FileVersion version, long fingerpr
 
   /** Returns a positive value. It covers the boot id, so a reboot invalidates every fingerprint. */
   public static long computeFingerprint(FileStatus status) {
+    return (mixValue(hashContentStatus(status), status.changedNanos()) >>> 1) | 1;
+  }
+
+  /** As {@link #computeFingerprint}, but a link or a rename keeps it. No index has such a value. */
+  static long computeContentFingerprint(FileStatus status) {
+    return (hashContentStatus(status) >>> 1) | 1;
+  }
+
+  private static long hashContentStatus(FileStatus status) {
     long hash = mixValue(BootId.getCurrent().text().hashCode(), status.inode());
     hash = mixValue(mixValue(hash, status.sizeBytes()), status.mode());
-    hash = mixValue(mixValue(hash, status.modifiedNanos()), status.changedNanos());
-    return (hash >>> 1) | 1;
+    return mixValue(hash, status.modifiedNanos());
+  }
+
+  /** Identifies the file with {@code status} to a {@link TreeListing} after an exchange. */
+  public IndexEntry withContentStatus(FileStatus status) {
+    return new IndexEntry(path, version, computeContentFingerprint(status));
   }
 
   // The finalizer of SplitMix64.

@@ -1,14 +1,15 @@
 package dev.piton.workspace.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.OpenFile;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +63,19 @@ public final class IndexReader implements AutoCloseable {
     return entry;
   }
 
-  List<IndexEntry> readRemainingEntries() {
-    List<IndexEntry> entries = new ArrayList<>();
-    for (IndexEntry entry; (entry = readEntry()) != null; ) {
-      MemoryCharge.addFile(entry.path());
-      entries.add(entry);
-    }
-    return entries;
+  /** Consumes the remaining entries. */
+  public Iterator<IndexEntry> iterateEntries() {
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return peekEntry() != null;
+      }
+
+      @Override
+      public IndexEntry next() {
+        return requireNonNull(readEntry(), "the index has no more entries");
+      }
+    };
   }
 
   private void readBlock() {

@@ -36,8 +36,10 @@ final class InheritedAccess {
     }
     try {
       original.discardEmptyDirectory(TEMPORARY_NAME);
-      if (original.createDirectory(TEMPORARY_NAME, 0777)) {
-        original.renameChild(TEMPORARY_NAME, stagedParent, name, Directory.RenameMode.REPLACE);
+      if (original.createDirectory(TEMPORARY_NAME, 0777)
+          && !original.renameChild(
+              TEMPORARY_NAME, stagedParent, name, Directory.RenameMode.REPLACE)) {
+        original.discardEmptyDirectory(TEMPORARY_NAME);
       }
     } catch (SystemCallException e) {
       original.discardEmptyDirectory(TEMPORARY_NAME);
@@ -48,7 +50,7 @@ final class InheritedAccess {
     }
   }
 
-  /** Prepares the directories above {@code paths} in {@code staging}, which has none yet. */
+  /** Prepares the directories above {@code paths} in {@code staging}, which has no files yet. */
   static void createParents(Directory root, Directory staging, Stream<RepositoryPath> paths) {
     try (var _ = MemoryCharge.openScope();
         DirectoryCursor originalCursor = new DirectoryCursor(root);

@@ -18,7 +18,6 @@ import dev.piton.workspace.files.SystemCallException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -255,17 +254,6 @@ public final class LockedWorkspace implements AutoCloseable {
                   }));
     }
     return new IndexReader(getMetadata(), Layout.INDEX, state.generation());
-  }
-
-  /** Returns every entry of {@link #openIndex}. */
-  public List<IndexEntry> readIndex(WorkspaceState state, Supplier<Repository> repository) {
-    try (IndexReader reader = new IndexReader(getMetadata(), Layout.INDEX, state.generation())) {
-      return reader.readRemainingEntries();
-    } catch (CorruptDataException | SystemCallException _) {
-      try (IndexReader reader = openIndex(state, repository)) {
-        return reader.readRemainingEntries();
-      }
-    }
   }
 
   /** Returns whether the base is a draft that was made here, rather than only checked out. */

@@ -10,7 +10,6 @@ import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.files.SystemCallException;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -202,7 +201,7 @@ public final class Transaction implements AutoCloseable {
       DiscardedFiles.removeFiles(workspace, metadata, true);
     }
     if (names.contains(EXCHANGING) || names.contains(DisplacedTree.NAME)) {
-      DisplacedTree.removeFiles(workspace, Map.of());
+      DisplacedTree.removeFiles(workspace);
     }
   }
 

@@ -11,13 +11,21 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is on disk in the directories that hold a list of tracked files. It takes two passes of a
- * {@link FilePipeline}, so no request waits for another. Not thread-safe.
+ * What is on disk in the directories that hold a list of tracked files. Each batch of files takes
+ * two passes of a {@link FilePipeline}, so no request waits for another. Memory depends only on the
+ * untracked files and on the directories along one path. Not thread-safe.
  */
 public final class TreeListing {
   /** A child of a tracked directory that is not tracked, or not as the same kind of file. */
@@ -33,6 +41,7 @@ public final class TreeListing {
     private final IndexEntry entry;
     private @Nullable FileStatus status;
     private boolean isUnchanged;
+    private RepositoryPath existingParent = RepositoryPath.ROOT;
 
     private Tracked(IndexEntry entry) {
       this.entry = entry;
@@ -47,53 +56,195 @@ public final class TreeListing {
       return status;
     }
 
+    /** Returns the deepest directory above the file that exists. */
+    public RepositoryPath getExistingParent() {
+      return existingParent;
+    }
+
     public boolean isUnchanged() {
       return isUnchanged;
     }
   }
 
-  private record Members(RepositoryPath path, List<Tracked> files, List<String> directoryNames) {
-    Members(RepositoryPath path) {
-      this(path, new ArrayList<>(), new ArrayList<>());
-    }
-  }
+  /** A directory above the current entry, with its children that no entry has matched yet. */
+  private record Level(
+      RepositoryPath path, RepositoryPath existingPath, Map<String, FileStatus> children) {}
 
-  private final List<Tracked> trackedFiles = new ArrayList<>();
+  private final Directory root;
+  private final ExecutableBit executableBit;
   private final List<Untracked> untrackedFiles = new ArrayList<>();
-  private final Map<RepositoryPath, FileStatus> directories = new HashMap<>();
+  private final Deque<Level> levels = new ArrayDeque<>();
+  private RepositoryPath lastParent = RepositoryPath.ROOT;
 
-  private TreeListing() {}
+  /** The heap size of {@link #levels} and {@link #untrackedFiles}. */
+  private long retainedBytes;
+
+  private long peakBytes;
+
+  private TreeListing(Directory root, ExecutableBit executableBit) {
+    this.root = root;
+    this.executableBit = executableBit;
+  }
 
   /**
    * Compares the disk below {@code root} with {@code entries}, which are in order. A file is not
-   * read if it has its entry's fingerprint, or differs from its status in {@code verifiedStatuses}
-   * only as a link or a rename would make it.
+   * read if it has its entry's fingerprint.
+   *
+   * @param fileListener receives one element for each entry, in order
+   * @param directoryListener receives, in order, the submodules and the directories above an entry
+   *     that exist, but not the root
    */
   public static TreeListing scanFiles(
       Directory root,
       ExecutableBit executableBit,
-      List<IndexEntry> entries,
-      Map<RepositoryPath, FileStatus> verifiedStatuses) {
-    TreeListing listing = new TreeListing();
-    try (FilePipeline pipeline = root.openPipeline()) {
-      for (Members members : listing.groupEntries(entries)) {
-        pipeline.listDirectory(
-            members.path(), children -> listing.matchChildren(members, children));
-      }
-      pipeline.flush();
-      for (Tracked file : listing.trackedFiles) {
-        verifyContent(file, verifiedStatuses.get(file.entry.path()), executableBit, pipeline);
-      }
-      pipeline.flush();
+      Iterator<IndexEntry> entries,
+      Consumer<Tracked> fileListener,
+      BiConsumer<RepositoryPath, FileStatus> directoryListener) {
+    TreeListing listing = new TreeListing(root, executableBit);
+    do {
+      long earlierBytes = listing.retainedBytes;
+      Map<RepositoryPath, FileStatus> directories = new LinkedHashMap<>();
+      List<Tracked> files = listing.scanBatch(entries, directories);
+      MemoryCharge.addBytes(listing.retainedBytes - earlierBytes);
+      WorkspaceException.checkNotInterrupted();
+      directories.forEach(directoryListener);
+      files.forEach(fileListener);
+    } while (entries.hasNext());
+    while (!listing.levels.isEmpty()) {
+      listing.leaveDirectory();
     }
-    listing.verifySubstitutes(root);
-    WorkspaceException.checkNotInterrupted();
     return listing;
   }
 
-  private void verifySubstitutes(Directory root) {
+  /** As above, for a caller that needs only the tracked files. */
+  public static void visitFiles(
+      Directory root,
+      ExecutableBit executableBit,
+      Iterator<IndexEntry> entries,
+      Consumer<Tracked> listener) {
+    try (var _ = MemoryCharge.openScope()) {
+      scanFiles(root, executableBit, entries, listener, (_, _) -> {});
+    }
+  }
+
+  private List<Tracked> scanBatch(
+      Iterator<IndexEntry> entries, Map<RepositoryPath, FileStatus> directories) {
+    List<Tracked> files = new ArrayList<>();
+    SortedSet<RepositoryPath> listedPaths = new TreeSet<>();
+    if (levels.isEmpty()) {
+      listedPaths.add(RepositoryPath.ROOT);
+    }
+    try (var _ = MemoryCharge.openScope();
+        FilePipeline pipeline = root.openPipeline()) {
+      long batchBytes = readBatch(entries, files, listedPaths);
+      Map<RepositoryPath, Map<String, FileStatus>> listings = new HashMap<>();
+      listedPaths.forEach(
+          path -> pipeline.listDirectory(path, children -> listings.put(path, children)));
+      pipeline.flush();
+      listings
+          .values()
+          .forEach(children ->
+              children
+                  .keySet()
+                  .forEach(name -> retainedBytes += MemoryCharge.estimateNameBytes(name)));
+      peakBytes = Math.max(peakBytes, batchBytes + retainedBytes);
+      if (levels.isEmpty()) {
+        levels.add(
+            new Level(
+                RepositoryPath.ROOT,
+                RepositoryPath.ROOT,
+                listings.getOrDefault(RepositoryPath.ROOT, Map.of())));
+      }
+      for (Tracked file : files) {
+        matchFile(file, listings, directories);
+        verifyContent(file, pipeline);
+      }
+      pipeline.flush();
+    }
+    verifySubstitutes(files);
+    return files;
+  }
+
+  /** Collects the next files and the directories that they enter, and returns their heap size. */
+  private long readBatch(
+      Iterator<IndexEntry> entries, List<Tracked> files, Set<RepositoryPath> listedPaths) {
+    long batchBytes = 0;
+    while (batchBytes < EntrySpool.MAX_BATCH_BYTES && entries.hasNext()) {
+      IndexEntry entry = entries.next();
+      files.add(new Tracked(entry));
+      long entryBytes = MemoryCharge.estimateFileBytes(entry.path());
+      RepositoryPath parent = entry.path().getParent();
+      for (RepositoryPath path = parent; !lastParent.isWithin(path); path = path.getParent()) {
+        listedPaths.add(path);
+        entryBytes += MemoryCharge.estimateFileBytes(path);
+      }
+      lastParent = parent;
+      if (entry.version().mode() == FileMode.SUBMODULE) {
+        listedPaths.add(entry.path());
+      }
+      MemoryCharge.addBytes(entryBytes);
+      batchBytes += entryBytes;
+    }
+    return batchBytes;
+  }
+
+  private void matchFile(
+      Tracked file,
+      Map<RepositoryPath, Map<String, FileStatus>> listings,
+      Map<RepositoryPath, FileStatus> directories) {
+    RepositoryPath path = file.entry.path();
+    while (!path.isBelow(levels.getLast().path())) {
+      leaveDirectory();
+    }
+    while (!path.isChildOf(levels.getLast().path())) {
+      RepositoryPath ancestor = levels.getLast().path();
+      enterDirectory(ancestor.resolve(path.getComponentBelow(ancestor)), listings, directories);
+    }
+    file.existingParent = levels.getLast().existingPath();
+    if (file.entry.version().mode() == FileMode.SUBMODULE) {
+      enterDirectory(path, listings, directories);
+      file.status = directories.get(path);
+    } else {
+      file.status = matchChild(path.getName(), false);
+    }
+  }
+
+  private void enterDirectory(
+      RepositoryPath path,
+      Map<RepositoryPath, Map<String, FileStatus>> listings,
+      Map<RepositoryPath, FileStatus> directories) {
+    FileStatus status = matchChild(path.getName(), true);
+    if (status != null) {
+      directories.put(path, status);
+    }
+    levels.add(
+        new Level(
+            path,
+            status == null ? levels.getLast().existingPath() : path,
+            listings.getOrDefault(path, Map.of())));
+  }
+
+  private void leaveDirectory() {
+    Level level = levels.removeLast();
+    level
+        .children()
+        .forEach((name, status) -> untrackedFiles.add(new Untracked(level.path(), name, status)));
+  }
+
+  /** Returns null unless the current directory has {@code name} as that kind of file. */
+  private @Nullable FileStatus matchChild(String name, boolean isDirectory) {
+    Map<String, FileStatus> children = levels.getLast().children();
+    FileStatus status = children.get(name);
+    if (status == null || status.getFileMode() == null || status.isDirectory() != isDirectory) {
+      return null;
+    }
+    retainedBytes -= MemoryCharge.estimateNameBytes(name);
+    return children.remove(name);
+  }
+
+  private void verifySubstitutes(List<Tracked> files) {
     try (DirectoryCursor cursor = new DirectoryCursor(root)) {
-      for (Tracked file : trackedFiles) {
+      for (Tracked file : files) {
         FileStatus status = file.status;
         FileVersion version = file.entry.version();
         if (!file.isUnchanged && status != null && version.mayBeSubstitutedBy(status)) {
@@ -106,56 +257,7 @@ public final class TreeListing {
     }
   }
 
-  /** Returns every directory above an entry and every submodule, each before its descendants. */
-  private List<Members> groupEntries(List<IndexEntry> entries) {
-    List<Members> groups = new ArrayList<>(List.of(new Members(RepositoryPath.ROOT)));
-    Deque<Members> ancestors = new ArrayDeque<>(groups);
-    for (IndexEntry entry : entries) {
-      RepositoryPath path = entry.path();
-      while (!path.isBelow(ancestors.getLast().path())) {
-        ancestors.removeLast();
-      }
-      while (!path.isChildOf(ancestors.getLast().path())) {
-        Members ancestor = ancestors.getLast();
-        String name = path.getComponentBelow(ancestor.path());
-        ancestor.directoryNames().add(name);
-        ancestors.add(new Members(ancestor.path().resolve(name)));
-        MemoryCharge.addFile(ancestors.getLast().path());
-        groups.add(ancestors.getLast());
-      }
-      trackedFiles.add(new Tracked(entry));
-      ancestors.getLast().files().add(trackedFiles.getLast());
-      if (entry.version().mode() == FileMode.SUBMODULE) {
-        groups.add(new Members(path));
-      }
-    }
-    return groups;
-  }
-
-  private void matchChildren(Members members, Map<String, FileStatus> children) {
-    for (Tracked file : members.files()) {
-      String name = file.entry.path().getName();
-      FileStatus status = children.get(name);
-      boolean isSubmodule = file.entry.version().mode() == FileMode.SUBMODULE;
-      if (status != null && status.getFileMode() != null && status.isDirectory() == isSubmodule) {
-        file.status = children.remove(name);
-      }
-    }
-    for (String name : members.directoryNames()) {
-      FileStatus status = children.get(name);
-      if (status != null && status.isDirectory()) {
-        directories.put(members.path().resolve(name), children.remove(name));
-      }
-    }
-    children.forEach(
-        (name, status) -> untrackedFiles.add(new Untracked(members.path(), name, status)));
-  }
-
-  private static void verifyContent(
-      Tracked file,
-      @Nullable FileStatus verifiedStatus,
-      ExecutableBit executableBit,
-      FilePipeline pipeline) {
+  private void verifyContent(Tracked file, FilePipeline pipeline) {
     FileStatus status = file.status;
     IndexEntry entry = file.entry;
     if (status == null) {
@@ -163,7 +265,7 @@ public final class TreeListing {
     }
     if (status.isDirectory()
         || IndexEntry.computeFingerprint(status) == entry.fingerprint()
-        || status.isSameContent(verifiedStatus)) {
+        || IndexEntry.computeContentFingerprint(status) == entry.fingerprint()) {
       file.isUnchanged = true;
     } else if (entry.hasModeAndSizeOf(status, executableBit)) {
       pipeline.hashFile(
@@ -173,18 +275,13 @@ public final class TreeListing {
     }
   }
 
-  /** Returns one element for each entry, in the same order. */
-  public List<Tracked> getTrackedFiles() {
-    return trackedFiles;
-  }
-
   /** Includes the names that {@link Layout#isReserved} reserves. */
   public List<Untracked> getUntrackedFiles() {
     return untrackedFiles;
   }
 
-  /** Returns the directories below the root that exist and are above an entry. */
-  public Map<RepositoryPath, FileStatus> getDirectories() {
-    return directories;
+  /** Returns the most memory that the scan held. */
+  public long getPeakBytes() {
+    return peakBytes;
   }
 }
