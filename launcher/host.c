@@ -19,6 +19,9 @@ static const char *const HOSTED_COMMANDS[] = {"checkout", "cat", "blame", "ls", 
 
 enum { CONNECTION_LOST = -2, HOST_UNAVAILABLE = -3, CHANGESET_ID_LENGTH = 64, MAX_RETAINED_HEAP_BYTES = 16 << 20 };
 
+/* Tells the host that this launcher has original.c. */
+enum { FLAG_ALLOWS_SUBSTITUTE = 16 };
+
 static struct {
   const char *url, *token, *working_directory;
   char **arguments;
@@ -63,7 +66,8 @@ static void encode_request(void) {
     if (file >= 0 && read(file, boot_id, sizeof boot_id - 1) < 0) boot_id[0] = '\0';
     close(file);
   }
-  int flags = isatty(STDOUT_FILENO) | isatty(STDERR_FILENO) << 1 | target.has_parent << 2 | target.is_absent << 3;
+  int flags = isatty(STDOUT_FILENO) | isatty(STDERR_FILENO) << 1 | target.has_parent << 2 | target.is_absent << 3 |
+              FLAG_ALLOWS_SUBSTITUTE;
   snprintf(numbers, sizeof numbers, "%u", geteuid());
   size_t start = begin_reply(&pending_replies);
   const char *fields[] = {numbers,     boot_id,         job.pinned_main, getenv("PITON_DEBUG"), job.working_directory,
@@ -132,6 +136,8 @@ static int run_attempt(void) {
   encode_request();
   int result = COMMAND_NOT_STARTED;
   int status = open_exchange(job.url + strlen("unix://"), job.token, job.arguments[0], job.is_checkout);
+  /* The previous attempt may have ended between two exchanges. */
+  if (status == 200 && job.is_checkout) restore_original_root();
   if (status == STATUS_UNREACHABLE) {
     /* A JVM for each job would only learn the same, and take the processor from a host that is starting. */
     set_failure(EXIT_UNAVAILABLE, "no response from the host cache: ", strerror(errno));
@@ -193,6 +199,7 @@ int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
   bool is_unavailable = result == EXIT_UNAVAILABLE || result == HOST_UNAVAILABLE || result == CONNECTION_LOST;
   bool has_other_url = strchr(getenv("PITON_URL"), ',') != NULL;
   if (has_jvm && job.printed_size == 0 && (result == COMMAND_NOT_STARTED || (is_unavailable && has_other_url))) {
+    if (job.is_checkout) restore_original_root();
     return COMMAND_NOT_STARTED;
   }
   if (result >= 0) return result;

@@ -26,6 +26,9 @@ void set_cancelled_connection(int connection, int mode);
 _Noreturn void exit_by_signal(int signal_number);
 bool write_output(int descriptor, const char *bytes, size_t length);
 
+/* original.c: returns the working directory to its path, if an interrupted checkout moved it. */
+void restore_original_root(void);
+
 /* host.c: returns the exit code. Without has_jvm, a host that cannot run the command is an error. */
 int run_on_host(char **arguments, const char *working_directory, bool has_jvm);
 

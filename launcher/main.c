@@ -82,6 +82,25 @@ static bool names_other_directory(const char *working_directory) {
          (actual.st_dev != named.st_dev || actual.st_ino != named.st_ino);
 }
 
+/* Java decodes other bytes as U+FFFD, which would select another file or match other text. */
+static bool is_utf8(const char *text) {
+  static const uint32_t MIN_CODE_POINTS[] = {0, 0x80, 0x800, 0x10000};
+  for (const unsigned char *next = (const unsigned char *)text; *next != '\0';) {
+    unsigned char first = *next++;
+    if (first < 0x80) continue;
+    if (first < 0xc0 || first >= 0xf8) return false;
+    int continuation_count = first < 0xe0 ? 1 : first < 0xf0 ? 2 : 3;
+    uint32_t code_point = first & (0x3fu >> continuation_count);
+    for (int index = 0; index < continuation_count; index++) {
+      if ((*next & 0xc0) != 0x80) return false;
+      code_point = code_point << 6 | (*next++ & 0x3fu);
+    }
+    bool is_surrogate = code_point >= 0xd800 && code_point <= 0xdfff;
+    if (code_point < MIN_CODE_POINTS[continuation_count] || code_point > 0x10ffff || is_surrogate) return false;
+  }
+  return true;
+}
+
 /* Otherwise a socket or a jar could get the number of a closed standard stream. */
 static void open_closed_standard_streams(void) {
   for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; descriptor++) {
@@ -96,6 +115,13 @@ int main(int argument_count, char **arguments) {
   if (find_home(arguments[0], home)) strcpy(stpcpy(java_script, home), "/libexec/piton-java");
   bool has_jvm = is_part_of_distribution(java_script);
   open_closed_standard_streams();
+  for (int index = 1; index < argument_count; index++) {
+    if (!is_utf8(arguments[index])) {
+      fprintf(stderr, "piton: argument %d is not UTF-8 text, or its file is not named in UTF-8\n", index);
+      return EXIT_ERROR;
+    }
+  }
+  restore_original_root();
   char working_directory[PATH_MAX];
   bool has_working_directory = getcwd(working_directory, sizeof working_directory) != NULL;
   if (!has_working_directory && errno == ENOENT) {

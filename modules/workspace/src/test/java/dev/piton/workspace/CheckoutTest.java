@@ -289,16 +289,24 @@ class CheckoutTest {
   @ParameterizedTest
   @EnumSource
   void faultAtAnyCallLeavesTheOldCheckoutOrTheNewOne(Failpoint.Fault fault) throws IOException {
-    runFaults(fault, false);
+    runFaults(fault, false, true);
   }
 
   @ParameterizedTest
   @EnumSource
   void faultAtAnyCallInPlaceNeverMixesChangesets(Failpoint.Fault fault) throws IOException {
-    runFaults(fault, true);
+    runFaults(fault, true, false);
   }
 
-  private void runFaults(Failpoint.Fault fault, boolean isInPlace) throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void faultAtAnyCallFromInsideLeavesOneChangesetAtThePath(Failpoint.Fault fault)
+      throws IOException {
+    runFaults(fault, true, true);
+  }
+
+  private void runFaults(Failpoint.Fault fault, boolean isInPlace, boolean canExchange)
+      throws IOException {
     List<Map<String, String>> versions =
         List.of(
             Map.of("a/x", "file:0", "a/y/z", "file:0", "b", "symlink:0", "c/gone", "file:0"),
@@ -314,9 +322,12 @@ class CheckoutTest {
       wasReached =
           failpoint.runCommand(() ->
               Checkout.checkOut(
-                  repository, createRequest(isInPlace, false), (_, _, _) -> {}, failpoint));
+                  repository,
+                  createRequest(isInPlace, false),
+                  (_, _, _) -> {},
+                  canExchange ? failpoint : rejectLinks(failpoint)));
       Map<String, String> actual = readFiles(target);
-      if (isInPlace && !Files.exists(target.resolve(".piton/state"))) {
+      if (!canExchange && !Files.exists(target.resolve(".piton/state"))) {
         actual.values().removeIf(TestFiles.EMPTY_DIRECTORY::equals);
         assertThat(Stream.of(oldFiles, newFiles))
             .as("call %d", callIndex)
@@ -328,5 +339,12 @@ class CheckoutTest {
       assertThat(readFiles(target)).as("call %d", callIndex).isEqualTo(newFiles);
       assertThat(listNames(parent)).containsExactly("job");
     }
+  }
+
+  private static SystemCalls rejectLinks(SystemCalls calls) {
+    return (call, first, second, third, fourth, fifth) ->
+        call == SystemCalls.Call.LINKAT
+            ? -Errno.EPERM
+            : calls.invoke(call, first, second, third, fourth, fifth);
   }
 }

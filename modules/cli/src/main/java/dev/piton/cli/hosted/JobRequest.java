@@ -80,4 +80,8 @@ record JobRequest(
   boolean isTargetAbsent() {
     return (flags & 8) != 0;
   }
+
+  boolean allowsSubstitute() {
+    return (flags & 16) != 0;
+  }
 }

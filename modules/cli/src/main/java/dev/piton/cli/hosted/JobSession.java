@@ -118,6 +118,11 @@ final class JobSession implements HostedJob, CheckoutTarget {
   }
 
   @Override
+  public boolean allowsSubstitute() {
+    return request.allowsSubstitute();
+  }
+
+  @Override
   public boolean wasAbsent() {
     return request.isTargetAbsent();
   }

@@ -1,9 +1,13 @@
 package dev.piton.systemtests.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.piton.api.Revision;
+import dev.piton.client.PitonClient;
 import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.systemtests.harness.CommandResult;
@@ -14,8 +18,14 @@ import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
+import dev.piton.workspace.checkout.Checkout;
+import dev.piton.workspace.checkout.CheckoutRequest;
+import dev.piton.workspace.files.Errno;
+import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.state.WorkspaceState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -25,6 +35,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -286,6 +297,78 @@ class HostedFaultsTest {
         """;
     createScript(wrapper + "bash -ec \"$SCRIPT\" \"$0\"")
         .withVariable("SCRIPT", script)
+        .runSuccessfully();
+  }
+
+  @Test
+  void argumentThatIsNotUtf8IsRejected() {
+    CLUSTER.getApi().landFiles("m", Map.of("\ufffd", "other", "\uD83D\uDE00", "valid"));
+    for (String program : List.of("\"$0\"", "PITON_DAEMON=off \"$1\"")) {
+      for (String bytes :
+          List.of("\\xff", "\\xe8", "\\xc0\\xaf", "\\xed\\xa0\\x80", "\\xf4\\x90\\x80\\x80")) {
+        assertThat(createScript(program + " cat $'" + bytes + "'").run().assertExitCode(1).stderr())
+            .contains("argument 2 is not UTF-8");
+      }
+    }
+    assertThat(
+            createScript("\"$0\" cat $'\\xef\\xbf\\xbd'; \"$0\" cat $'\\xf0\\x9f\\x98\\x80'")
+                .runSuccessfully()
+                .getStdout())
+        .isEqualTo("othervalid");
+  }
+
+  /** Stops a checkout from inside {@code out} once it has removed a file, as SIGKILL would. */
+  private Path interruptCheckoutFromInside() throws IOException {
+    createScript("\"$0\" checkout out small --rev $OLD").runSuccessfully();
+    Path root = directory.resolve("out");
+    AtomicReference<Path> original = new AtomicReference<>();
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) -> {
+          if (original.get() != null && call != SystemCalls.Call.CLOSE) {
+            return -Errno.EIO;
+          }
+          if (call == SystemCalls.Call.RENAMEAT2) {
+            try {
+              Path source = Files.readSymbolicLink(Path.of("/proc/self/fd/" + first));
+              if (source.endsWith("small/a")) {
+                original.set(source.resolve("../..").normalize());
+              }
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+          return SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+        };
+    CheckoutRequest request =
+        new CheckoutRequest(
+            root,
+            List.of(RepositoryPath.of("small")),
+            Revision.parse(newRevision),
+            false,
+            root.resolve("small"));
+    try (PitonClient client = PitonClient.connect(CLUSTER.getApi().url(), CLUSTER.getToken())) {
+      assertThatThrownBy(() -> Checkout.checkOut(client, request, (_, _, _) -> {}, calls))
+          .isInstanceOf(SystemCallException.class);
+    }
+    return requireNonNull(original.get());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"$0\" checkout .. small --rev $NEW", "PITON_DAEMON=off \"$1\" status"})
+  void callerOfAnInterruptedCheckoutReturnsToItsPath(String command) throws IOException {
+    String script =
+        """
+        test "$(cat out/small/*/file)" = newnew
+        "$0" checkout sibling small; PITON_DAEMON=off "$1" checkout sibling small
+        parent=$(pwd -P); cd "$ORIGINAL/small"
+        eval "$COMMAND"
+        test "$(pwd -P) $(cat */file)" = "$parent/out/small newnew"
+        test ! -e ../.piton/saved
+        test "$(ls -A "$parent" | xargs)" = "out sibling"
+        """;
+    createScript(script)
+        .withVariable("ORIGINAL", interruptCheckoutFromInside())
+        .withVariable("COMMAND", command)
         .runSuccessfully();
   }
 }

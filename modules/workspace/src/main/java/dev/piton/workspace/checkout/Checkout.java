@@ -127,14 +127,15 @@ public final class Checkout {
           target.reserveDownloadMemory();
           workspace.setWorkingDirectory(path, request.workingDirectory());
           workspace.setSaveListener(progress::reportSavedFile);
-          return replaceExisting(parent, name, workspace);
+          return replaceExisting(parent, name, workspace, target.allowsSubstitute());
         }
       }
     }
     throw new WorkspaceException(path + " is repeatedly created and removed by another process");
   }
 
-  private Base replaceExisting(Directory parent, String name, LockedWorkspace workspace) {
+  private Base replaceExisting(
+      Directory parent, String name, LockedWorkspace workspace, boolean allowsSubstitute) {
     boolean isWorkspace = workspace.isWorkspace();
     if (isWorkspace) {
       RootExchange.finishInterrupted(workspace, parent);
@@ -166,7 +167,7 @@ public final class Checkout {
                 state,
                 entries == null ? Collections.emptyIterator() : entries.iterateEntries(),
                 plan)
-            .replaceFiles(parent, name);
+            .replaceFiles(parent, name, allowsSubstitute);
       }
     }
     try {

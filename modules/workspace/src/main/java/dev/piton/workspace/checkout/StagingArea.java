@@ -55,11 +55,16 @@ final class StagingArea implements AutoCloseable {
   }
 
   static StagingArea create(Directory parent) {
+    return create(parent, true);
+  }
+
+  /** Without {@code isCancellable}, the area is part of a publication that has begun. */
+  private static StagingArea create(Directory parent, boolean isCancellable) {
     int userId = parent.getEffectiveUserId();
     String containerName = getContainerName(parent);
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try {
-        StagingArea area = tryCreate(parent, containerName, userId);
+        StagingArea area = tryCreate(parent, containerName, userId, isCancellable);
         if (area != null) {
           return area;
         }
@@ -74,9 +79,11 @@ final class StagingArea implements AutoCloseable {
   }
 
   private static @Nullable StagingArea tryCreate(
-      Directory parent, String containerName, int userId) {
+      Directory parent, String containerName, int userId, boolean isCancellable) {
     String name = Long.toHexString(ThreadLocalRandom.current().nextLong());
-    parent.setCleanup(containerName, name);
+    if (isCancellable) {
+      parent.setCleanup(containerName, name);
+    }
     boolean isNew = parent.createDirectory(containerName, 0700);
     Directory container = parent.openDirectory(containerName);
     Directory directory = null;
@@ -92,7 +99,7 @@ final class StagingArea implements AutoCloseable {
           throw new WorkspaceException(
               parent.describeChild(containerName) + " belongs to another user");
         }
-        removeStaleDirectories(container);
+        removeStaleDirectories(parent, container);
       }
       directory = container.ensureDirectory(name);
       if (container.tryLockChild(name, directory)) {
@@ -124,7 +131,7 @@ final class StagingArea implements AutoCloseable {
     return CONTAINER_PREFIX + Integer.toUnsignedString(parent.getEffectiveUserId());
   }
 
-  private static void removeStaleDirectories(Directory container) {
+  private static void removeStaleDirectories(Directory parent, Directory container) {
     List<String> names = container.listNames();
     Collections.shuffle(names, ThreadLocalRandom.current());
     for (String name : names.subList(0, Math.min(names.size(), MAX_INSPECTED_COUNT))) {
@@ -134,7 +141,13 @@ final class StagingArea implements AutoCloseable {
         }
         if (!RootExchange.isFormerRoot(name, candidate)) {
           container.removeTree(name);
-        } else if (DisplacedTree.tryEmptyRoot(candidate)) {
+          continue;
+        }
+        if (RootExchange.isRetained(parent, name, candidate)) {
+          continue;
+        }
+        RootExchange.abandonOriginal(container, name);
+        if (DisplacedTree.tryEmptyRoot(candidate)) {
           candidate.removeTree(Layout.METADATA);
           container.discardEmptyDirectory(name);
         }
@@ -172,12 +185,13 @@ final class StagingArea implements AutoCloseable {
     }
     boolean isExchanged = false;
     try (StagingArea area = create(parent)) {
-      area.directory.setPermissions(status.getPermissions());
-      if (!area.directory.readAccess().equals(workspace.getRoot().readAccess())
-          || !stageFiles.test(area.directory)) {
+      if (!area.tryCopyAccess(workspace.getRoot(), status) || !stageFiles.test(area.directory)) {
         return false;
       }
-      area.exchangeWith(targetName);
+      String exchangeName =
+          RootExchange.recordIntent(area.containerName, area.name, area.directory);
+      parent.beginCommit();
+      area.exchangeWith(targetName, exchangeName);
       isExchanged = true;
       try (LockedWorkspace published = workspace.createSuccessor(area.directory)) {
         if (RootExchange.adoptRoot(published, area.container, area.name)) {
@@ -193,9 +207,58 @@ final class StagingArea implements AutoCloseable {
     }
   }
 
-  private void exchangeWith(String targetName) {
-    String exchangeName = RootExchange.recordIntent(containerName, name, directory);
-    parent.beginCommit();
+  /**
+   * Runs {@code changeRoot} while the path of {@code workspace} leads to a substitute, which {@code
+   * stageFiles} fills unless it returns false. The substitute ends as a {@link DisplacedTree}.
+   * Returns false, without running {@code changeRoot}, if there can be none.
+   */
+  static boolean trySubstitute(
+      Directory parent,
+      String targetName,
+      LockedWorkspace workspace,
+      Predicate<Directory> stageFiles,
+      Runnable changeRoot) {
+    Directory root = workspace.getRoot();
+    FileStatus status = root.getStatus();
+    if (status.isMountRoot()) {
+      return false;
+    }
+    boolean isExchanged = false;
+    try (StagingArea area = create(parent, false)) {
+      if (!area.tryCopyAccess(root, status) || !stageFiles.test(area.directory)) {
+        return false;
+      }
+      area.exchangeWith(
+          targetName,
+          RootExchange.recordSubstitution(
+              area.containerName, area.name, area.directory, root, targetName));
+      isExchanged = true;
+      try {
+        changeRoot.run();
+      } finally {
+        area.container.renameChild(area.name, parent, targetName, Directory.RenameMode.EXCHANGE);
+      }
+      RootExchange.adoptRoot(workspace, area.container, area.name);
+      return true;
+    } catch (SystemCallException | PitonException | WorkspaceException e) {
+      if (isExchanged) {
+        throw e;
+      }
+      RootExchange.removeRecords(workspace);
+      return false;
+    }
+  }
+
+  /**
+   * Returns whether the staged directory can have the access of {@code root}, which has {@code
+   * status}.
+   */
+  private boolean tryCopyAccess(Directory root, FileStatus status) {
+    directory.setPermissions(status.getPermissions());
+    return directory.readAccess().equals(root.readAccess());
+  }
+
+  private void exchangeWith(String targetName, String exchangeName) {
     container.renameChild(name, container, exchangeName, Directory.RenameMode.REPLACE);
     name = exchangeName;
     // A job may perform the exchange and fail to report it.

@@ -213,9 +213,8 @@ public final class StagingSink implements FileSink, AutoCloseable {
   /** Completes the files so far and moves their entries to the index, so none can be corrected. */
   void writeEntries() {
     pipeline.flush();
-    if (!areEntriesSorted) {
-      entries.sort(Comparator.comparing(file -> file.entry.path()));
-    }
+    // A correction follows the walk, and a fetch begins a submodule before earlier files.
+    entries.sort(Comparator.comparing(file -> file.entry.path()));
     try (DirectoryCursor cursor = new DirectoryCursor(root)) {
       for (BufferedEntry file : entries) {
         IndexEntry entry = file.entry;

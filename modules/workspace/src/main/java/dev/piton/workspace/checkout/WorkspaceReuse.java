@@ -12,6 +12,7 @@ import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
@@ -26,6 +27,7 @@ import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
+import dev.piton.workspace.state.RootExchange;
 import dev.piton.workspace.state.Transaction;
 import dev.piton.workspace.state.TreeListing;
 import dev.piton.workspace.state.WorkspaceException;
@@ -50,7 +52,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A checkout into an existing workspace, which writes only the files that differ. The smallest
  * subtree that holds every change is staged, with hard links to its unchanged files, and exchanged
- * by one rename. Where that is impossible, the changes are made in place. Not thread-safe.
+ * by one rename. Where that is impossible, the changes are made in place, if possible behind a
+ * substitute; see {@link RootExchange}. Not thread-safe.
  */
 final class WorkspaceReuse {
   /** Covers a file system whose times have a resolution of two seconds. */
@@ -167,7 +170,7 @@ final class WorkspaceReuse {
   }
 
   /** The workspace is the child {@code name} of {@code parent}. */
-  Base replaceFiles(Directory parent, String name) {
+  Base replaceFiles(Directory parent, String name, boolean allowsSubstitute) {
     StagingArea.removeStaleAreas(parent);
     RepositoryPath subtree = plan.findChangedSubtree();
     if (subtree == null || !tryExchange(parent, name, subtree)) {
@@ -176,7 +179,21 @@ final class WorkspaceReuse {
             plan.incoming,
             batch -> transaction.prepareParents(batch.stream().map(IndexEntry::path)));
         stageFiles(transaction.getStaging(), List.of());
-        transaction.commit(false, writer -> plan.outgoing.forEach(writer::appendEntry));
+        transaction.recordIntent(false, writer -> plan.outgoing.forEach(writer::appendEntry));
+        if (allowsSubstitute
+            && subtree != null
+            && workspace.holdsWorkingDirectory(subtree.toString())
+            && canExchange(RepositoryPath.ROOT)
+            && StagingArea.trySubstitute(
+                parent,
+                name,
+                workspace,
+                substitute -> stageSubstitute(transaction.getStaging(), substitute),
+                transaction::applyIntent)) {
+          finishExchange(workspace, plan.linked);
+        } else {
+          transaction.applyIntent();
+        }
       }
     }
     if (!request.discardsLocalData()) {
@@ -184,6 +201,38 @@ final class WorkspaceReuse {
     }
     workspace.checkRemovals();
     return base;
+  }
+
+  /**
+   * Makes {@code substitute} the new workspace, of links to the kept files and to {@code staged}.
+   */
+  private boolean stageSubstitute(Directory staged, Directory substitute) {
+    try (Directory intent = staged.openDirectory(Layout.METADATA);
+        Directory metadata = substitute.ensureDirectory(Layout.METADATA)) {
+      if (!canRecreateDirectories(RepositoryPath.ROOT, metadata)) {
+        return false;
+      }
+      FileLinks.linkFiles(workspace.getRoot(), substitute, plan.linked);
+      FileLinks.linkFiles(staged, substitute, plan.incoming);
+      List<String> names =
+          new ArrayList<>(List.of(Layout.CHECKED_OUT_DRAFT, Layout.INDEX, Layout.STATE));
+      names.retainAll(intent.listNames());
+      try (FilePipeline pipeline = metadata.openPipeline()) {
+        pipeline.linkFiles(intent, RepositoryPath.ROOT, names);
+        pipeline.flush();
+      }
+      DisplacedTree.recordEntries(
+          metadata,
+          writer -> {
+            EntryCursor linked = new EntryCursor(plan.linked);
+            for (IndexEntry entry : plan.incoming) {
+              linked.advanceTo(entry.path(), writer::appendEntry);
+              writer.appendEntry(entry);
+            }
+            linked.forEachRemaining(writer::appendEntry);
+          });
+      return true;
+    }
   }
 
   private boolean canExchange(RepositoryPath subtree) {

@@ -9,6 +9,7 @@ import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Files that an atomic exchange took out of a workspace. They wait in {@code .piton/displaced},
@@ -25,9 +26,14 @@ public final class DisplacedTree {
 
   /** Records that the root of {@code workspace} holds {@code entries}, before it is exchanged. */
   public static void recordEntries(LockedWorkspace workspace, Iterable<IndexEntry> entries) {
-    workspace.getMetadata().removeFile(Transaction.OUTGOING);
-    try (IndexWriter writer = Transaction.createOutgoing(workspace.getMetadata())) {
-      entries.forEach(writer::appendEntry);
+    recordEntries(workspace.getMetadata(), writer -> entries.forEach(writer::appendEntry));
+  }
+
+  /** As above, for the root that holds {@code metadata}. */
+  public static void recordEntries(Directory metadata, Consumer<IndexWriter> entries) {
+    metadata.removeFile(Transaction.OUTGOING);
+    try (IndexWriter writer = Transaction.createOutgoing(metadata)) {
+      entries.accept(writer);
       writer.finishIndex();
     }
   }

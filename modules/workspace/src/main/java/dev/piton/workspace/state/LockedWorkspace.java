@@ -45,7 +45,7 @@ public final class LockedWorkspace implements AutoCloseable {
   private Runnable saveListener = () -> {};
   private @Nullable SystemCallException removalFailure;
 
-  private LockedWorkspace(Directory root) {
+  LockedWorkspace(Directory root) {
     this.root = root;
   }
 

@@ -86,10 +86,19 @@ public final class Transaction implements AutoCloseable {
    * isDurable} the intent survives a power failure, which only a workspace with local edits needs.
    */
   public void commit(boolean isDurable, Consumer<IndexWriter> outgoing) {
+    recordIntent(isDurable, outgoing);
+    applyIntent();
+  }
+
+  /** The first half of {@link #commit}, which changes no file of the workspace yet. */
+  public void recordIntent(boolean isDurable, Consumer<IndexWriter> outgoing) {
     writeIntent(isDurable, outgoing);
     OutgoingFiles.checkRemovable(workspace, staging);
     IncomingFiles.checkInstallable(staging, workspace.getRoot());
     enterPhase(REMOVING, isDurable);
+  }
+
+  public void applyIntent() {
     finishPhases(workspace, false);
   }
 

@@ -1,0 +1,68 @@
+/*
+ * A checkout from inside a workspace moves it into the staging directory for a while, and a substitute
+ * takes its path; see RootExchange.java. If that checkout was interrupted, its caller is still there.
+ * No host can reach the substitute from there, so this process moves the original back.
+ */
+#define _GNU_SOURCE
+#include "protocol.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/file.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+/* One minute, as in LockedWorkspace.java. */
+enum { LOCK_POLL_MICROSECONDS = 5000, MAX_LOCK_ATTEMPT_COUNT = 12000 };
+
+/* Stores the content of ROOT/.piton/NAME, or an empty string. */
+static void read_record(int parent, const char *root, const char *name, char text[static PATH_MAX]) {
+  int length = snprintf(text, PATH_MAX, "%s/.piton/%s", root, name);
+  int file = length < PATH_MAX ? openat(parent, text, O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC) : -1;
+  ssize_t size = file < 0 ? 0 : read(file, text, PATH_MAX - 1);
+  text[size < 0 ? 0 : size] = '\0';
+  if (file >= 0) close(file);
+}
+
+/* Returns false if another command holds one of the two roots. */
+static bool try_exchange_roots(int parent, const char *original_path) {
+  char target_name[PATH_MAX], recorded_path[PATH_MAX];
+  read_record(parent, original_path, "substituted", target_name);
+  if (!is_legal_name(target_name)) return true;
+  int original = openat(parent, original_path, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  int substitute = openat(parent, target_name, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  bool is_locked = flock(substitute, LOCK_EX | LOCK_NB) == 0 && flock(original, LOCK_EX | LOCK_NB) == 0;
+  bool is_busy = !is_locked && errno == EWOULDBLOCK;
+  /* A host can write the first record, but this one only in the directory that was its target. */
+  read_record(parent, target_name, "former-root", recorded_path);
+  if (is_locked && strcmp(recorded_path, original_path) == 0) {
+    syscall(SYS_renameat2, parent, original_path, parent, target_name, RENAME_EXCHANGE);
+  }
+  if (original >= 0) close(original);
+  if (substitute >= 0) close(substitute);
+  return !is_busy;
+}
+
+static bool try_restore_root(char *working_directory) {
+  char *container = strstr(working_directory, "/.piton-staging-");
+  char *name = container == NULL ? NULL : strchr(container + 1, '/');
+  if (name == NULL) return true;
+  *strchrnul(name + 1, '/') = '\0';
+  *container = '\0';
+  int parent = open(container == working_directory ? "/" : working_directory, O_PATH | O_DIRECTORY | O_CLOEXEC);
+  if (parent < 0) return true;
+  bool is_done = try_exchange_roots(parent, container + 1);
+  close(parent);
+  return is_done;
+}
+
+void restore_original_root(void) {
+  char path[PATH_MAX];
+  for (int attempt = 0; attempt < MAX_LOCK_ATTEMPT_COUNT && !received_signal; attempt++) {
+    if (getcwd(path, sizeof path) == NULL || try_restore_root(path)) return;
+    usleep(LOCK_POLL_MICROSECONDS);
+  }
+}
