@@ -7,9 +7,12 @@
 **Cause.** They were removed before the intent was recorded.
 
 **Fix.** `DiscardedFiles` lists them with the staged state, and the publication or its recovery removes them. Recovery saves a directory or
-a changed file instead, since it may have been written after the crash. A file that cannot be removed fails the command after the
-publication, so the workspace stays usable.
+a changed file instead, since it may have been written after the crash.
 
-**Cost.** A new optional file in the intent.
+The first version checked only the outermost entries. Another user's build output could then stay in a displaced root, which no later
+command could remove. Each untracked tree is now searched for mounts and such directories before the intent.
 
-**Test.** `PublicationTest.untrackedFilesAreRemovedOnlyWithThePublication`.
+**Cost.** A new optional file in the intent, and one more listing of each untracked directory.
+
+**Test.** `PublicationTest.untrackedFilesAreRemovedOnlyWithThePublication` and
+`HostedFaultsTest.untrackedFileThatCannotBeRemovedFailsWithNothingChanged`.

@@ -279,9 +279,7 @@ class HostedFaultsTest {
   /** The job is not root, and has a volume and a read-only directory in its workspace. */
   @Test
   void checkoutReachesIntoAMountAndAReadOnlyDirectory() {
-    String wrapper =
-        "unshare --mount setpriv --bounding-set=-dac_override --inh-caps=-dac_override ";
-    assumeTrue(createScript(wrapper + "true").run().exitCode() == 0, "needs the right to mount");
+
     String script =
         """
         "$0" checkout out small --rev $OLD
@@ -295,9 +293,7 @@ class HostedFaultsTest {
         test "$(cat out/small/*/file)" = newnew
         "$0" checkout out small --rev $NEW
         """;
-    createScript(wrapper + "bash -ec \"$SCRIPT\" \"$0\"")
-        .withVariable("SCRIPT", script)
-        .runSuccessfully();
+    createUnprivilegedScript(script).runSuccessfully();
   }
 
   @Test
@@ -370,5 +366,39 @@ class HostedFaultsTest {
         .withVariable("ORIGINAL", interruptCheckoutFromInside())
         .withVariable("COMMAND", command)
         .runSuccessfully();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"chown -R 4242 out/build", "mount --bind out/build/deep out/build/deep"})
+  void untrackedFileThatCannotBeRemovedFailsWithNothingChanged(String protection) {
+    String script =
+        """
+        "$0" checkout out small --rev $OLD
+        mkdir -p out/build/deep; touch out/build/deep/output out/other
+        eval "$PROTECTION"
+        if "$0" checkout out small many/new --clean --rev $NEW; then exit 1; fi
+        test "$(cat out/small/*/file out/other out/build/deep/output 2>&1)" = oldold
+        """;
+    createUnprivilegedScript(script).withVariable("PROTECTION", protection).runSuccessfully();
+  }
+
+  @Test
+  void damagedWorkspaceWithAMountCanBeCleaned() {
+    String script =
+        """
+        "$0" checkout out small --rev $OLD
+        cd out; mount --bind small/a small/a; echo damaged >.piton/state
+        "$0" checkout . small --clean --rev $NEW || "$0" checkout . small --clean --rev $NEW
+        test "$(cat small/*/file)" = newnew
+        """;
+    createUnprivilegedScript(script).runSuccessfully();
+  }
+
+  /** The script may mount, but is subject to the modes and owners of files. */
+  private TestCommand createUnprivilegedScript(String script) {
+    String wrapper =
+        "unshare --mount setpriv --bounding-set=-dac_override,-fowner --inh-caps=-dac_override,-fowner ";
+    assumeTrue(createScript(wrapper + "true").run().exitCode() == 0, "needs the right to mount");
+    return createScript(wrapper + "bash -ec \"$SCRIPT\" \"$0\"").withVariable("SCRIPT", script);
   }
 }

@@ -88,6 +88,11 @@ public final class Checkout {
       CheckoutRequest request,
       Download.Progress progress,
       CheckoutTarget target) {
+    // A relative path can lead there from a workspace that another checkout has moved for a while.
+    if (target.getPath().toString().contains("/" + Layout.STAGING_PREFIX)) {
+      throw new WorkspaceException(
+          "directory=" + target.getPath() + " is in the staging directory of another checkout");
+    }
     try (var _ = MemoryCharge.openScope();
         Download download = new Download(repository, request.revision(), request.paths())) {
       Checkout checkout = new Checkout(repository, request, download, progress);
@@ -205,6 +210,7 @@ public final class Checkout {
         stageChecked.accept(transaction.getStaging());
         if (discardsAll) {
           transaction.commitDiscardingAll();
+          workspace.checkRemovals();
         } else {
           transaction.commit(false, _ -> {});
         }

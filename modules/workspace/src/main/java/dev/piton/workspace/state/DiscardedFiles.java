@@ -3,16 +3,23 @@ package dev.piton.workspace.state;
 import dev.piton.model.CorruptDataException;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileNames;
+import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.OpenFile;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -21,6 +28,8 @@ import java.util.Set;
  */
 public final class DiscardedFiles {
   static final String FILE_NAME = "discarded";
+
+  private static final int OWNER_LIST = 0500;
 
   private record Entry(RepositoryPath parent, String name, long inode, long fingerprint) {
     static Entry readFrom(Decoder decoder) {
@@ -43,11 +52,18 @@ public final class DiscardedFiles {
   /** Throws, having changed nothing, if one of {@code files} is certain to resist its removal. */
   public static void recordFiles(
       LockedWorkspace workspace, Directory staging, List<TreeListing.Untracked> files) {
+    checkTrees(workspace.getRoot(), files);
+    FileStatus saved = workspace.getMetadata().findStatus(Layout.SAVED);
+    if (saved != null) {
+      checkTrees(
+          workspace.getMetadata(),
+          List.of(new TreeListing.Untracked(RepositoryPath.ROOT, Layout.SAVED, saved)));
+    }
     Encoder encoder = new Encoder();
     Set<RepositoryPath> checkedPaths = new HashSet<>();
     try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
       for (TreeListing.Untracked file : files) {
-        WriteAccess.checkNotMounted(workspace.getRoot(), file.getPathText(), file.status());
+
         Directory parent =
             checkedPaths.add(file.parent()) ? cursor.findDirectory(file.parent()) : null;
         if (parent != null) {
@@ -68,6 +84,65 @@ public final class DiscardedFiles {
         OpenFile file = intent.createFile(FILE_NAME, false)) {
       file.writeBytes(encoder.toByteArray());
     }
+  }
+
+  /** Throws for a mount point, or for another user's directory that cannot be emptied. */
+  private static void checkTrees(Directory root, List<TreeListing.Untracked> files) {
+    Deque<TreeListing.Untracked> remaining = new ArrayDeque<>(files);
+    long queuedBytes = 0;
+    try (var _ = MemoryCharge.openScope();
+        DirectoryCursor cursor = new DirectoryCursor(root)) {
+      while (!remaining.isEmpty()) {
+        WorkspaceException.checkNotInterrupted();
+        TreeListing.Untracked file = remaining.removeFirst();
+        long earlierBytes = queuedBytes;
+        queuedBytes = Math.max(0, queuedBytes - MemoryCharge.estimateNameBytes(file.name()));
+        for (TreeListing.Untracked child : checkEntry(root, cursor, file)) {
+          remaining.addFirst(child);
+          queuedBytes += MemoryCharge.estimateNameBytes(child.name());
+        }
+        MemoryCharge.addBytes(queuedBytes - earlierBytes);
+      }
+    }
+  }
+
+  /** Returns the children of {@code file} that need the same check. */
+  private static List<TreeListing.Untracked> checkEntry(
+      Directory root, DirectoryCursor cursor, TreeListing.Untracked file) {
+    FileStatus status = file.status();
+    WriteAccess.checkNotMounted(root, file.getPathText(), status);
+    RepositoryPath path =
+        status.isDirectory() ? Layout.resolveIfLegal(file.parent(), file.name()) : null;
+    if (path == null) {
+      return List.of();
+    }
+    boolean isOwned = status.ownerId() == root.getEffectiveUserId();
+    // The removal gives the owner access first.
+    Directory directory =
+        isOwned && (status.getPermissions() & OWNER_LIST) != OWNER_LIST
+            ? null
+            : cursor.findDirectory(path);
+    if (directory == null) {
+      return List.of();
+    }
+    Map<String, FileStatus> children = new HashMap<>();
+    try (var _ = MemoryCharge.openScope();
+        FilePipeline pipeline = directory.openPipeline()) {
+      pipeline.listDirectory(RepositoryPath.ROOT, children::putAll);
+      pipeline.flush();
+    } catch (PitonException e) {
+      // The job removes a directory that is too large for its host to list.
+      if (e.getCode() != ErrorCode.TOO_LARGE) {
+        throw e;
+      }
+    }
+    if (!isOwned && !children.isEmpty()) {
+      WriteAccess.checkWritable(directory);
+    }
+    return children.entrySet().stream()
+        .filter(child -> child.getValue().isDirectory() || child.getValue().isMountRoot())
+        .map(child -> new TreeListing.Untracked(path, child.getKey(), child.getValue()))
+        .toList();
   }
 
   /** Follows an exchange, and precedes the removal of its {@link DisplacedTree}. */

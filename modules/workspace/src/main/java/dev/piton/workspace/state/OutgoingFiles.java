@@ -87,17 +87,24 @@ final class OutgoingFiles {
     Directory root = workspace.getRoot();
     PathMarks.removeAll(workspace);
     if (!isRecovery) {
-      workspace.getMetadata().removeTree(Layout.SAVED);
+      workspace.tryRemoval(() -> workspace.getMetadata().removeTree(Layout.SAVED));
     }
     for (String name : root.listNames()) {
       if (Layout.isReserved(root, name)) {
         continue;
       }
-      if (isRecovery) {
-        workspace.saveFile(root, RepositoryPath.ROOT, name);
-      } else {
-        workspace.removeTree(root, name, name);
-      }
+      workspace.tryRemoval(() ->
+          WriteAccess.runWritable(
+              workspace,
+              root,
+              RepositoryPath.ROOT,
+              () -> {
+                if (isRecovery) {
+                  workspace.saveFile(root, RepositoryPath.ROOT, name);
+                } else {
+                  workspace.removeTree(root, name, name);
+                }
+              }));
     }
   }
 
