@@ -72,11 +72,13 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
 
   @Override
   public Tip readRecentTip() {
+    visibleMain.checkRecovered();
     return visibleMain.readRecentTip();
   }
 
   @Override
   public Tip awaitTip(long afterSequence, Duration timeout) {
+    visibleMain.checkRecovered();
     return visibleMain.awaitTip(afterSequence, Deadline.after(timeout));
   }
 
@@ -99,6 +101,7 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
 
   /** Returns once {@code sequence} has been applied; NOT_FOUND if main has not reached it. */
   private void requireSequence(long sequence) {
+    visibleMain.checkRecovered();
     if (sequence > tips.getTip().sequence()) {
       logClient.awaitReadIndex();
     }
@@ -172,6 +175,7 @@ final class ReadOnlyReplica implements ReadOnlyRepository, FeedSource {
 
   @Override
   public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
+    visibleMain.checkRecovered();
     feed.streamFeed(afterSequence, sink);
   }
 }

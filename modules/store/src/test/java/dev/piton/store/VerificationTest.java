@@ -8,12 +8,15 @@ import static dev.piton.store.Lands.landOnTip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.FileEdit;
+import dev.piton.io.FileOperations;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
 import dev.piton.store.storage.Damage;
 import dev.piton.store.storage.RecordingListener;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.StorageVerifier;
+import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +60,26 @@ class VerificationTest extends ClusterTestBase {
   @Test
   void acceptsIntactStore() throws IOException {
     assertThat(RecordingListener.listProblems(workDirectory)).isEmpty();
+  }
+
+  @Test
+  void acceptsHistoryAheadOfTheTipOnlyBeforeTheReplay() throws IOException {
+    try (Storage storage = Storage.open(workDirectory, cluster.getFatalError()::complete)) {
+      WriteBuffer buffer = storage.createBuffer();
+      storage
+          .getHistory()
+          .addChangeset(
+              buffer,
+              4,
+              Stream.of("d/f1", "new/file")
+                  .map(path -> new FileChange(RepositoryPath.of(path), null, null))
+                  .iterator());
+      buffer.writeRecords();
+    }
+
+    assertThat(RecordingListener.listProblems(workDirectory, false)).isEmpty();
+    FileOperations.deleteRecursively(workDirectory.resolve("expected"));
+    assertThat(RecordingListener.listProblems(workDirectory, true)).hasSize(6);
   }
 
   @ParameterizedTest

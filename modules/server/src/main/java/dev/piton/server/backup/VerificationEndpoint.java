@@ -116,15 +116,26 @@ public final class VerificationEndpoint {
     @Override
     public StorageVerifier.Summary call() throws IOException {
       try {
+        boolean hasWholeEntries = awaitReplay();
         store.saveCheckpoint(
             StorageVerifier.getCheckpointDirectory(Files.createDirectories(workDirectory)));
-        return StorageVerifier.verifyCheckpoint(workDirectory, this);
+        return StorageVerifier.verifyCheckpoint(workDirectory, hasWholeEntries, this);
       } finally {
         try {
           FileOperations.deleteRecursively(workDirectory);
         } finally {
           permit.release();
         }
+      }
+    }
+
+    /** Returns false without a quorum, which a verification does not need. */
+    private boolean awaitReplay() {
+      try {
+        var _ = store.readMain();
+        return true;
+      } catch (PitonException _) {
+        return false;
       }
     }
 

@@ -3,9 +3,11 @@ package dev.piton.server.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
 import dev.piton.client.PitonClient;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.ConsensusException;
+import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.Voter;
 import dev.piton.model.PitonException;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipEndpoints {
   /** Below the time for which {@link PitonClient#postJson} waits. */
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(100);
+
+  /** For a running voter to sync what is already committed. */
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(3);
 
   @FunctionalInterface
   private interface Handler {
@@ -80,7 +85,7 @@ public final class MembershipEndpoints {
     awaitChange(
         switch (operation) {
           case LIST -> CompletableFuture.completedFuture(null);
-          case ADD -> log.addVoter(peers.getConfiguredVoter(requireName(name)));
+          case ADD -> log.addVoter(requireAddable(peers.getConfiguredVoter(requireName(name))));
           case REMOVE -> log.removeVoter(requireRemovable(requireKnownStore(requireName(name))));
           case HANDOVER -> log.transferLeadership(name == null ? null : requireKnownStore(name));
         });
@@ -97,6 +102,39 @@ public final class MembershipEndpoints {
 
   private List<String> listVoterNames() {
     return store.getLog().getStatus().voters().stream().map(Voter::nodeId).sorted().toList();
+  }
+
+  /**
+   * An addition that makes the number of voters odd lets one more of them lose its data. If a voter
+   * had missed the earlier changes, it and those that are restored from images could be a whole
+   * earlier membership.
+   */
+  private Voter requireAddable(Voter voter) {
+    List<String> voters = listVoterNames();
+    if (voters.size() % 2 == 1 || voters.contains(voter.nodeId())) {
+      return voter;
+    }
+    long commitIndex = store.getLog().getStatus().commitIndex();
+    List<String> staleNames = new ArrayList<>(voters);
+    staleNames.remove(config.name());
+    Deadline deadline = Deadline.after(SYNC_TIMEOUT);
+    while (true) {
+      for (NodeStatus status : peers.readStatuses(staleNames)) {
+        LogStatus log = status.raft();
+        if (log != null && Math.min(log.appliedIndex(), log.lastLogIndex()) >= commitIndex) {
+          staleNames.remove(status.name());
+        }
+      }
+      if (staleNames.isEmpty()) {
+        return voter;
+      }
+      if (deadline.isExpired()) {
+        throw PitonException.invalidRequest(
+            "growing to %d voters needs every voter to be current; first start, repair or remove stores=%s"
+                .formatted(voters.size() + 1, staleNames));
+      }
+      Deadline.after(SYNC_TIMEOUT.dividedBy(30)).sleepUntilExpired();
+    }
   }
 
   /** Rejects a removal that would stop main, and leave no quorum that could undo it. */

@@ -45,6 +45,7 @@ public final class VisibleMain implements AutoCloseable {
   private final LeaderRouter router;
   private final long startSequence;
   private final List<Thread> threads;
+  private volatile boolean hasRecovered;
 
   public VisibleMain(
       Storage storage, StoreStateMachine machine, LogClient logClient, LeaderRouter router) {
@@ -77,7 +78,7 @@ public final class VisibleMain implements AutoCloseable {
       Tip known = getTip();
       throw new MainUnavailableException(
           requireNonNull(e.getMessage()),
-          known.sequence() < startSequence ? null : known.changeset(),
+          known.sequence() < startSequence || !hasRecovered() ? null : known.changeset(),
           e);
     }
   }
@@ -95,6 +96,23 @@ public final class VisibleMain implements AutoCloseable {
       return TipBundle.of(getTip());
     }
     throw PitonException.unavailable("the leader is waiting for earlier local reads to expire");
+  }
+
+  /**
+   * Throws UNAVAILABLE until the replica has recovered once. Before that its order of main may be
+   * of another history, as after a restore from another backup.
+   */
+  public void checkRecovered() {
+    if (!hasRecovered()) {
+      throw PitonException.unavailable("the store is recovering");
+    }
+  }
+
+  private boolean hasRecovered() {
+    if (!hasRecovered && logClient.isParticipating()) {
+      hasRecovered = true;
+    }
+    return hasRecovered;
   }
 
   /** Returns the newest tip that this store may show. It may be stale. */

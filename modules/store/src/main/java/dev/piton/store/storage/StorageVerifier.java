@@ -26,6 +26,7 @@ import dev.piton.model.TreeId;
 import dev.piton.store.storage.RecordStreams.KeyRange;
 import dev.piton.store.storage.RecordStreams.KeyValue;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -81,9 +82,12 @@ public final class StorageVerifier {
   private final Findings findings;
   private final LongAdder draftCount = new LongAdder();
   private final LongAdder objectCount = new LongAdder();
+  private final boolean hasWholeEntries;
   private long tipSequence;
 
-  private StorageVerifier(Storage actual, Storage expected, Listener listener) {
+  private StorageVerifier(
+      Storage actual, Storage expected, boolean hasWholeEntries, Listener listener) {
+    this.hasWholeEntries = hasWholeEntries;
     this.actual = actual;
     this.expected = expected;
     this.objects = actual.getObjects();
@@ -97,11 +101,20 @@ public final class StorageVerifier {
 
   /** Verifies the checkpoint in {@code workDirectory}, which the caller deletes afterwards. */
   public static Summary verifyCheckpoint(Path workDirectory, Listener listener) throws IOException {
+    return verifyCheckpoint(workDirectory, true, listener);
+  }
+
+  /**
+   * @param hasWholeEntries false until a store has replayed its log, since a crash can leave
+   *     history records that were written ahead of the tip
+   */
+  public static Summary verifyCheckpoint(
+      Path workDirectory, boolean hasWholeEntries, Listener listener) throws IOException {
     // Corruption also reaches the verifying thread as an exception.
     Consumer<Throwable> fatalErrorHandler = _ -> {};
     try (Storage actual = Storage.open(workDirectory, fatalErrorHandler);
         Storage expected = Storage.open(workDirectory.resolve("expected"), fatalErrorHandler)) {
-      return new StorageVerifier(actual, expected, listener).verifyAll();
+      return new StorageVerifier(actual, expected, hasWholeEntries, listener).verifyAll();
     } catch (CorruptLogException e) {
       listener.onProblem(String.valueOf(e.getMessage()));
       return new Summary(0, 0, 0, 1);
@@ -387,11 +400,24 @@ public final class StorageVerifier {
         column,
         column,
         KeyRange.ofPrefix(prefix),
-        (_, actualValue, expectedValue) -> {
+        (key, actualValue, expectedValue) -> {
+          if (!hasWholeEntries
+              && actualValue != null
+              && isAheadOfTip(column, prefix, key, actualValue)) {
+            return;
+          }
           Decoder.check(actualValue != null, "the record is missing");
           Decoder.check(expectedValue != null, "no changeset or manifest produces this record");
           Decoder.check(Arrays.equals(actualValue, expectedValue), "the record has a wrong value");
         });
+  }
+
+  private boolean isAheadOfTip(Column column, byte[] prefix, byte[] key, byte[] value) {
+    return column == Column.HISTORY
+        ? key.length > Long.BYTES && Keys.decodeSequence(key, key) > tipSequence
+        : Arrays.equals(prefix, Keys.FILE_TOUCH_PREFIX)
+            && value.length == Long.BYTES
+            && ByteBuffer.wrap(value).getLong() > tipSequence;
   }
 
   private void joinRecords(

@@ -15,8 +15,14 @@ public final class RecordingListener implements StorageVerifier.Listener {
 
   /** Returns the problems of the checkpoint in {@code workDirectory}. */
   public static List<String> listProblems(Path workDirectory) throws IOException {
+    return listProblems(workDirectory, true);
+  }
+
+  public static List<String> listProblems(Path workDirectory, boolean hasWholeEntries)
+      throws IOException {
     RecordingListener listener = new RecordingListener();
-    StorageVerifier.Summary summary = StorageVerifier.verifyCheckpoint(workDirectory, listener);
+    StorageVerifier.Summary summary =
+        StorageVerifier.verifyCheckpoint(workDirectory, hasWholeEntries, listener);
     assertThat(summary.problemCount()).isEqualTo(listener.problems.size());
     return listener.problems;
   }

@@ -99,7 +99,7 @@ class CallerContextTest {
         """
         PITON_DAEMON=off python3 - "$0" <<'END'
         import os, select, subprocess, sys, time
-        is_cancelled = %s
+        is_cancelled = os.environ["IS_CANCELLED"] == "True"
         reader, writer = os.pipe()
         os.set_blocking(writer, is_cancelled)
         process = subprocess.Popen([sys.argv[1], "cat", "large"], stdout=writer)
@@ -113,7 +113,12 @@ class CallerContextTest {
         END
         """;
 
-    assertThat(createScript(script.formatted(isCancelled)).runSuccessfully().getStdout().strip())
+    assertThat(
+            createScript(script)
+                .withVariable("IS_CANCELLED", isCancelled)
+                .runSuccessfully()
+                .getStdout()
+                .strip())
         .isEqualTo(expected);
   }
 

@@ -1,6 +1,8 @@
 package dev.piton.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
@@ -57,13 +59,16 @@ class MissedStoreChangeTest {
   }
 
   @Test
-  void keepsLandWhenTwoOfFiveDisksAreLost() throws Exception {
+  void refusesAFifthVoterAndKeepsLandWhenTwoDisksAreLost() throws Exception {
     cluster.killNode("store-2");
     configureStores(0, 5);
     configureStores(1, 5);
     startStores(3, 4);
     changeMembership(Operation.ADD, 3);
-    changeMembership(Operation.ADD, 4);
+    try (PitonClient client = connectStore(0)) {
+      assertThatThrownBy(() -> Operation.ADD.sendRequest(client, client.getCaller(), "store-4"))
+          .hasMessageContaining("stores=[store-2]");
+    }
     LandResult.Landed expected = landFile(0, "acknowledged");
     cluster.kill();
     FileOperations.deleteRecursively(cluster.getNode("store-0").dataDirectory());
@@ -73,8 +78,17 @@ class MissedStoreChangeTest {
     for (int index = 0; index < 3; index++) {
       waitForLog(index, "awaits [store-3, store-4]");
     }
+    try (PitonClient client = connectStore(2)) {
+      Polling.waitUntil(
+          "a refusal of the recovering store",
+          () ->
+              String.valueOf(catchThrowable(() -> client.resolveSequence(0)))
+                  .contains("is recovering"));
+    }
     startStores(3, 4);
-    waitUntilReady(0, 1, 2, 3, 4);
+    waitUntilReady(0, 1, 2, 3);
+    changeMembership(Operation.HANDOVER, 0);
+    changeMembership(Operation.ADD, 4);
 
     try (PitonClient client = connectStore(0)) {
       assertThat(client.readMain().changeset()).isEqualTo(expected.changeset());

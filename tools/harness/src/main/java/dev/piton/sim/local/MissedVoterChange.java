@@ -49,12 +49,16 @@ record MissedVoterChange(
     }
   }
 
+  /** While a voter is absent, the stores refuse to grow to an odd number, so that is left out. */
   private void changeVoters() throws IOException, InterruptedException {
-    for (NodeProcess spare : membership.getSpares().subList(0, change.addedCount())) {
-      membership.addVoter(spare, listOtherVoters());
-    }
-    for (int index = 0; index < change.removedCount(); index++) {
-      membership.removeVoter(listOtherVoters().getFirst(), listOtherVoters());
+    List<NodeProcess> spares = List.copyOf(membership.getSpares());
+    for (int index = 0; index < VoterChange.MAX_CHANGE_COUNT; index++) {
+      if (index < change.addedCount() && membership.getVoters().size() % 2 == 1) {
+        membership.addVoter(spares.get(index), listOtherVoters());
+      }
+      if (index < change.removedCount()) {
+        membership.removeVoter(listOtherVoters().getFirst(), listOtherVoters());
+      }
     }
   }
 

@@ -45,6 +45,7 @@ public final class CompactionBarrier {
   }
 
   /** Returns once every read that began before the call has ended. */
+  @SuppressWarnings("LockNotBeforeTry") // Nothing runs under the lock.
   public void awaitReads() {
     lock.writeLock().lock();
     lock.writeLock().unlock();
