@@ -141,3 +141,154 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Independent check of local reads](local-reads-check.md)
 - [Design review](design-review.md)
 - [The duration of the checks](test-duration.md)
+
+## Bugs
+
+One file for each bug: who found it, its cause, the fix, what that cost, and its test.
+
+- [S1. A leader replicates a truncated entry in place of a committed one](bug-s1-truncated-entry.md)
+- [S4. A change of leader during a snapshot load stalls the follower](bug-s4-snapshot-ahead-of-leader.md)
+- [S5. A leader with a hung disk never hands over](bug-s5-hung-leader.md)
+- [S8. Two of five stores, restored from machine images, lose an acknowledged land](bug-s8-machine-images.md)
+- [S9. A torn write of an upload that contains log records is taken for damage](bug-s9-torn-upload.md)
+- [S10. A leader whose log is far longer than its snapshot never commits](bug-s10-long-uncommitted-log.md)
+- [S11. An upload that a leader dates by its own wrong clock is deleted a minute later](bug-s11-upload-time.md)
+- [S19. `raft.lost_stores` loses later lands](bug-s19-stale-lost-stores.md)
+- [M1. A rebase applies a change again that landed as its rebase](bug-m1-landed-rebase-applied-again.md)
+- [M2. The lower draft of a resolved stack overwrites a line of main](bug-m2-lower-draft-overwrites-main.md)
+- [M3. A conflict in one file drops main's edit from another](bug-m3-conflict-drops-edit-of-other-file.md)
+- [M4. A stack's rebase removes every edit of a file from the lower draft](bug-m4-lower-draft-loses-edits.md)
+- [M5. The `merged` blob of a rename on both sides lacks the other side's edit](bug-m5-rename-rename-lacks-edit.md)
+- [M6. An edit goes to the file that reuses its path](bug-m6-edit-goes-to-reused-path.md)
+- [M7. An edit of a deleted file goes to a file that has another recorded source](bug-m7-edit-goes-to-other-source.md)
+- [M8. A rename that the `onto` draft records is ignored](bug-m8-rename-in-onto-draft.md)
+- [M9. Renames are traced from before a stack's landed drafts](bug-m9-trace-starts-too-early.md)
+- [M10. Unrelated files of one name redirect a detected rename](bug-m10-unrelated-files-redirect-rename.md)
+- [M11. Past a budget, recorded renames are ignored and deletions vanish](bug-m11-renames-past-budget.md)
+- [M12. With `merge=union`, a landed draft counts as reverted](bug-m12-union-counts-as-revert.md)
+- [M13. A wholly reverted lower draft is dropped if another landed with it](bug-m13-reverted-lower-draft-dropped.md)
+- [M14. Two kinds of directory rename give no conflict](bug-m14-directory-rename-missed.md)
+- [M15. A lower draft overrides the merge attributes of `onto`](bug-m15-lower-draft-overrides-attributes.md)
+- [M17. A resolution for a file that merged restores its old path](bug-m17-resolution-restores-merged-path.md)
+- [M18. A resolution loses the mode of its `copy_from`](bug-m18-resolution-loses-mode.md)
+- [M20. Valid resolutions of a stack are rejected](bug-m20-valid-resolutions-rejected.md)
+- [M24. A rebase drops the deletion of a file that main split](bug-m24-deletion-of-split-file.md)
+- [M25. A change that was reverted and landed again is applied a third time](bug-m25-relanded-change-applied-again.md)
+- [M26. A rebase loses a copy's source, or records a wrong one](bug-m26-wrong-copy-source.md)
+- [M27. A directory move misses conflicts past 100,000](bug-m27-directory-move-past-limit.md)
+- [D7. A request gets 429, and its draft is created](bug-d7-overloaded-draft.md)
+- [D8. A draft's check can read the example merge queue's token](bug-d8-queue-token.md)
+- [D9. `piton land` exits 0 for a change that has not landed](bug-d9-repeated-message.md)
+- [D10. After a restore, a repeated land prints a lost changeset](bug-d10-land-after-restore.md)
+- [D11. The rerun of a killed land lands a second changeset](bug-d11-killed-land.md)
+- [D12. A gateway's JSON 502 is taken as proof that nothing landed](bug-d12-gateway-error.md)
+- [D13. A 400 for a retry hides an attempt that landed](bug-d13-retry-400.md)
+- [D14. A rerun with another subject says "nothing landed"](bug-d14-rerun-by-another-subject.md)
+- [D15. A pending land exits 5 for ever](bug-d15-pending-land-never-settles.md)
+- [D18. A land of a draft drops `message` and `author`](bug-d18-draft-land-fields.md)
+- [D21. A workspace stays blocked if the update after its land always fails](bug-d21-landed-workspace-blocked.md)
+- [D22. `land --draft` of a landed draft fails on a key that the user never chose](bug-d22-draft-land-key.md)
+- [W1. `commit --resolved PATH` resolves every other conflict too](bug-w1-partial-resolve.md)
+- [W2. A rename clears `unresolved`](bug-w2-rename-clears-unresolved.md)
+- [W3. `discard` deletes ignored files when it restores their .gitignore](bug-w3-discard-deletes-ignored.md)
+- [W4. `discard NAME` in a subdirectory erases the root's file](bug-w4-ambiguous-deleted-path.md)
+- [W5. An unrelated ignored file is taken for a move](bug-w5-unrelated-ignored-file.md)
+- [W6. A new .gitignore above the paths hides main's](bug-w6-outside-gitignore.md)
+- [W7. `--keep-ignored` keeps files by the old rules](bug-w7-keep-ignored-old-rules.md)
+- [W8. The mark of a conflict or of `add --force` outlives it](bug-w8-stale-forced-mark.md)
+- [W9. After a power failure, truncated files land empty](bug-w9-truncated-files-land.md)
+- [W10. After a power failure, a land deletes another author's file](bug-w10-lost-file-lands-as-deletion.md)
+- [W11. A tracked file that moves to an ignored path lands as a deletion](bug-w11-ignored-move-lands-as-deletion.md)
+- [W12. A write during `update` is deleted with the outgoing file](bug-w12-write-during-update.md)
+- [W14. A killed checkout leaves neither the old changeset nor the new one](bug-w14-killed-checkout-lacks-files.md)
+- [W15. A change below a mount point deletes files, and then every command fails](bug-w15-mount-point.md)
+- [W16. A read-only tracked directory deletes files, and then every command fails](bug-w16-read-only-directory.md)
+- [W17. `checkout --clean` leaves a directory that the changeset lacks](bug-w17-obsolete-directory.md)
+- [W18. `update --merge` fails on its own staging directory](bug-w18-merged-file-collision.md)
+- [W19. With only bin/piton, a workspace of 50,000 files cannot be reused](bug-w19-large-workspace-reuse.md)
+- [W20. After a restore, `--clean --keep-ignored` fails in every reused directory](bug-w20-keep-ignored-after-restore.md)
+- [W21. An empty path selects everything](bug-w21-empty-path.md)
+- [W22. `add --force NAME` in a subdirectory publishes the root's file](bug-w22-add-in-subdirectory.md)
+- [W23. `update` exposes ignored files, and they land](bug-w23-update-exposes-ignored.md)
+- [W24. `--clean --keep-ignored` deletes a nested repository](bug-w24-nested-repository-deleted.md)
+- [W25. Moving an unresolved file that main deleted clears its mark](bug-w25-moved-untracked-conflict.md)
+- [W26. A kept ignored file that main begins to track blocks later checkouts](bug-w26-kept-file-blocks-checkout.md)
+- [W27. A `--clean` checkout that exits 4 has already deleted files](bug-w27-failed-clean-deletes.md)
+- [J1. Two chroots share one daemon](bug-j1-daemon-in-another-chroot.md)
+- [J2. In an unreadable working directory, a JVM writes its files elsewhere](bug-j2-unreadable-working-directory.md)
+- [J3. Two signals interrupt the publication of a checkout](bug-j3-repeated-signal.md)
+- [J4. A JVM exits 1 after a successful land if standard error is full](bug-j4-full-standard-error.md)
+- [J5. The daemon keeps trusting a replaced authority](bug-j5-replaced-authority.md)
+- [J6. The daemon cannot read `PITON_CA_FILE` from a descriptor](bug-j6-authority-from-descriptor.md)
+- [J7. A JVM fails on a nonblocking standard output](bug-j7-nonblocking-output.md)
+- [J8. A JVM with blocked output runs for 60 s after SIGTERM](bug-j8-blocked-output.md)
+- [J9. A checkout through an absent parent throws in a JVM](bug-j9-absent-parent.md)
+- [N1. Small requests to land one large draft end every store](bug-n1-draft-lands.md)
+- [N2. One landed file makes the blame follower end every store](bug-n2-blame-follower.md)
+- [N3. Requests with long lists of paths end a host or a store](bug-n3-path-lists.md)
+- [N4. Concurrent blames end a store](bug-n4-concurrent-blames.md)
+- [N5. Two rebases or patches of a large file end a host](bug-n5-large-comparisons.md)
+- [N6. `log --name-status` ends a host](bug-n6-log-name-status.md)
+- [N7. Concurrent `cat --json` end a host](bug-n7-cat-json.md)
+- [N8. Unread 409s of a large land end a host](bug-n8-unread-conflicts.md)
+- [N9. One subject's upload starves other subjects' lands](bug-n9-upload-starves-lands.md)
+- [N10. One subject's idle watches of drafts delay every read of main](bug-n10-draft-watches.md)
+- [N11. An upload through a cache fails if its client pauses for 20 s](bug-n11-paused-upload.md)
+- [N12. One diff of a renamed file with many lines ends a host](bug-n12-rename-fingerprint.md)
+- [N13. One valid land of 480,000 files ends a host](bug-n13-large-land.md)
+- [N14. Finished commands' arguments fill a host's heap](bug-n14-idle-parsers.md)
+- [C1. With local reads, main is stale or goes back after a system suspend](bug-c1-system-suspend.md)
+- [C2. With local reads, main goes back inside a region](bug-c2-shorter-path.md)
+- [C3. With local reads, main is stale after a pause that stops every clock](bug-c3-stopped-clocks.md)
+- [C4. A cache with a wrong clock accepts an expired token, or rejects a valid one](bug-c4-cache-clock.md)
+- [C5. `last_known` is inside a stack](bug-c5-feed-event-end.md)
+- [C6. A dead connection for large writes or fetches is never replaced](bug-c6-dead-connection.md)
+- [C7. A cache's hung disk blocks later requests](bug-c7-hung-cache-disk.md)
+- [C8. A slow upstream outlasts the request's deadline](bug-c8-slow-upstream.md)
+- [C10. In an outage, a cached blob above 1 MiB cannot be read by its id](bug-c10-large-blob-by-id.md)
+- [C11. Shared caches lose objects of the tip, and never reload them](bug-c11-tip-eviction.md)
+- [C12. No cache loads the trees that a feed event left out](bug-c12-omitted-trees.md)
+- [C13. A subject's unservable misses fail its reads that the region can serve](bug-c13-miss-flood.md)
+- [C17. A long fetch cannot resume on a cold host](bug-c17-resumed-fetch.md)
+- [C18. One job's short timeout fails another job's read](bug-c18-shared-timeout.md)
+- [Q1. `grep --exclude ""` hides every match](bug-q1-empty-exclude.md)
+- [Q2. Unicode classes in grep miss characters newer than Unicode 6.0](bug-q2-unicode-classes.md)
+- [Q3. `piton blame` replaces bytes that are not UTF-8](bug-q3-blame-bytes.md)
+- [Q4. An argument that is not UTF-8 selects another file or line](bug-q4-argument-not-utf8.md)
+- [Q5. A blame that outlasts its deadline makes no progress on a retry](bug-q5-blame-progress.md)
+- [Q6. A followed log lists other files](bug-q6-followed-log.md)
+- [Q7. Concurrent blames through a host's socket exit 4 without waiting](bug-q7-hosted-blame.md)
+- [Q11. Grep truncates lines of supplementary characters early](bug-q11-grep-truncation.md)
+- [G1. An import drops a directory that one old tree listed twice](bug-g1-repeated-tree-entries.md)
+- [G2. The mirror omits lands that precede the last import](bug-g2-mirror-omits-lands.md)
+- [G3. An export onto the wrong parent builds a wrong mirror](bug-g3-wrong-export-parent.md)
+- [G4. A resumed import builds on a replaced parent](bug-g4-replaced-import-parent.md)
+- [G5. `Blobs` does not compare received ids with requested ones](bug-g5-unchecked-object-ids.md)
+- [G6. An import garbles authors and messages in declared encodings](bug-g6-declared-encodings.md)
+- [G7. Git accepts a failed export as complete](bug-g7-failed-export-accepted.md)
+- [G8. An accepted land makes the mirror fail `git fsck` for good](bug-g8-mirror-fails-fsck.md)
+- [G9. An export changes the ids of plain commits](bug-g9-changed-commit-ids.md)
+- [G10. The mirror fails on another cluster's trailer](bug-g10-foreign-trailer.md)
+- [G11. An import stops at a short name that escaping makes long](bug-g11-long-escaped-names.md)
+- [G12. An import does not retry its first reads](bug-g12-import-retries.md)
+- [G13. An import does not count the empty directories that it drops](bug-g13-uncounted-empty-directories.md)
+- [G14. A resumed import from a shallow clone does not name the cause](bug-g14-shallow-resume-message.md)
+- [G15. An import accepts the mirror's own commits](bug-g15-import-of-mirror-commits.md)
+- [G16. The mirror keeps a deleted file whose name starts with `%git%`](bug-g16-prefixed-names.md)
+- [G17. After a restore, a mirror that is ahead never continues](bug-g17-mirror-after-restore.md)
+- [O1. `restore` accepts a damaged backup](bug-o1-restore-of-damaged-backup.md)
+- [O2. A second restore reuses the epoch](bug-o2-reused-epoch.md)
+- [O3. `verify` calls an intact store damaged after a crash](bug-o3-verify-after-crash.md)
+- [O4. A cache that runs through a restore serves the lost history](bug-o4-cache-through-restore.md)
+- [O5. A store that is restored from a newer backup serves another history](bug-o5-store-from-newer-backup.md)
+- [O6. `cluster status` misses a voter that the topology lacks](bug-o6-status-of-voters.md)
+- [O7. After an interrupted `deploy`, changed nodes get the action `none`](bug-o7-interrupted-deploy.md)
+- [O8. `cluster status` reports an outage during a key rotation](bug-o8-status-during-rotation.md)
+- [O10. `deploy` never repairs raft-trust.p12 or ca.pem](bug-o10-unrepaired-trust-files.md)
+- [O11. Backup generations made by `cp -al` share one lock](bug-o11-shared-backup-lock.md)
+- [O12. A lost `backup.lock` blocks its directory](bug-o12-unsynced-backup-lock.md)
+- [O13. The first backup after an upgrade deletes the one that a rollback needs](bug-o13-rollback-backup.md)
+- [O14. An interrupted `cluster up` blocks its directory](bug-o14-interrupted-cluster-up.md)
+- [O15. A killed `cluster up` leaves a node that `cluster down` does not stop](bug-o15-orphaned-node.md)
+- [O16. A revoked token keeps working after one failed read of the key file](bug-o16-failed-key-reload.md)
+- [A leader may exit with "Corrupted entry" during a compaction](bug-compaction-race.md)
