@@ -17,3 +17,11 @@ truncated slots. Removing the cache was rejected, since every heartbeat would re
 
 **Test.** `RaftLogStorageTest`, a property test of truncation, reuse of an index and compaction, which modifies ids as the library does
 and compares the data.
+
+## Detecting a store that has diverged
+
+The fix repairs nothing, and skipping a land cannot become an error, since it is also the regular result after a rejected batch. So each
+probe response carries the applied index, the tip and the count of collections, and `DivergenceDetector` compares them with the local
+`StateHistory`. A store serves only while no voter differs, or a majority is known to agree with it. It is never discarded by itself: the
+majority can have copied the wrong state. With one of three voters down and the other two different, both stop serving, which is better
+than a guess. `DivergenceTest` shows it. The history takes up to about 3 MB of heap.

@@ -206,6 +206,18 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       if (status.path("below_disk_reserve").asBoolean(false)) {
         problems.add("its free disk space is below the reserve, at which a leader rejects writes");
       }
+      JsonNode differingStores = status.at("/raft/differing_peer_ids");
+      if (!differingStores.isEmpty()) {
+        problems.add(
+            "its main differs from that of stores="
+                + differingStores
+                + "; keep every store's data, and follow \"Stores that differ\" in docs/consensus.md");
+      }
+      JsonNode snapshotError = status.at("/raft/snapshot_error");
+      if (snapshotError.isString()) {
+        problems.add(
+            "it cannot save a snapshot, so its Raft log grows: " + snapshotError.asString());
+      }
       long skewMillis = status.at("/raft/clock_skew_millis").asLong(0);
       if (skewMillis != 0) {
         problems.add(

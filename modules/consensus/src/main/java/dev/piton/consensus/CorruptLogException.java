@@ -1,6 +1,7 @@
 package dev.piton.consensus;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,5 +17,12 @@ public final class CorruptLogException extends IOException {
 
   public CorruptLogException(String message, @Nullable Throwable cause) {
     super(message, cause);
+  }
+
+  /** Returns damage if a read of {@code file} failed with EIO, and otherwise {@code failure}. */
+  public static IOException classifyReadFailure(Path file, IOException failure) {
+    return SystemError.EIO.isCauseOf(failure)
+        ? new CorruptLogException("cannot read file=" + file + ": " + failure.getMessage(), failure)
+        : failure;
   }
 }

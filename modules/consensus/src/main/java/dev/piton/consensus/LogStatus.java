@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param clockSkewMillis the result of {@link ReplicatedLog#findClockSkew}, or null if it is empty
  * @param lagMillis how long the oldest committed entry has waited for the local log write or apply
  * @param peakLagMillis the maximum of {@code lagMillis} over the last 10 s
+ * @param hasCompleteState false if the replica started empty and has not yet caught up as a voter.
+ *     It and the later fields are null in the status of a release before 0.3.0
+ * @param snapshotError why the last save of a snapshot failed; null if it succeeded
+ * @param differingPeerIds the voters whose state differs from this replica's at the same index
+ * @param diverged the result of {@link ReplicatedLog#isDiverged}
  */
 public record LogStatus(
     Role role,
@@ -24,7 +29,11 @@ public record LogStatus(
     List<String> awaitedPeerIds,
     @Nullable Long clockSkewMillis,
     long lagMillis,
-    long peakLagMillis) {
+    long peakLagMillis,
+    @Nullable Boolean hasCompleteState,
+    @Nullable String snapshotError,
+    @Nullable List<String> differingPeerIds,
+    @Nullable Boolean diverged) {
   /** Two clocks agree if they differ by at most this. */
   public static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(10);
 

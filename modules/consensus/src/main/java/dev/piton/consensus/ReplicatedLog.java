@@ -80,6 +80,15 @@ public interface ReplicatedLog extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Returns whether this replica's state differs from a voter's at the same index, and no majority
+   * is known to share it. Such a replica stores entries and votes, but rejects reads and proposals,
+   * and starts no election. Contacts no peer.
+   */
+  default boolean isDiverged() {
+    return false;
+  }
+
   /** Returns the replica's state, for metrics and operators. */
   LogStatus getStatus();
 

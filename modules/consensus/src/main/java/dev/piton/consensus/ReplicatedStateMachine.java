@@ -11,7 +11,7 @@ import java.util.List;
  * one at a time, and may start before {@code Replica.open} returns. They must not wait for a future
  * of the log. An exception from {@link #applyEntries} or {@link #loadSnapshot} is fatal.
  */
-public interface ReplicatedStateMachine {
+public interface ReplicatedStateMachine extends SnapshotVerifier {
   /**
    * Returns the index of the last entry in the machine's own persistent state, or 0. It is read at
    * start and after {@link #loadSnapshot}. Entries up to it are not delivered again, and a snapshot
@@ -19,6 +19,22 @@ public interface ReplicatedStateMachine {
    * entries' effects, but need not sync either: the log replays what a crash lost.
    */
   long getAppliedIndex();
+
+  /**
+   * Returns false for a machine that keeps no state. Its replica stores entries and votes, but
+   * serves nothing and saves no snapshot.
+   */
+  default boolean hasState() {
+    return true;
+  }
+
+  /**
+   * Returns the machine's record of its recent states, which replicas compare. Called once, at
+   * start.
+   */
+  default StateHistory getStateHistory() {
+    return new StateHistory();
+  }
 
   /** Applies committed entries. Indexes ascend, with gaps where Raft has entries of its own. */
   void applyEntries(List<CommittedEntry> entries) throws IOException;

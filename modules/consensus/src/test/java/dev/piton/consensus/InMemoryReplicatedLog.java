@@ -98,7 +98,11 @@ public final class InMemoryReplicatedLog implements ReplicatedLog {
         List.of(),
         0L,
         0,
-        0);
+        0,
+        true,
+        null,
+        List.of(),
+        false);
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** A list of lines. Reusing the instance after a restart models persistent state. Thread-safe. */
 final class ListStateMachine implements ReplicatedStateMachine {
   static final String FAILING_VALUE = "fail to apply";
+  static final String DAMAGED_CONTENT = "damaged";
 
   final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   final List<Object> attachments = new CopyOnWriteArrayList<>();
@@ -35,6 +36,24 @@ final class ListStateMachine implements ReplicatedStateMachine {
 
   private final List<String> values = new ArrayList<>();
   private long appliedIndex;
+  private final StateHistory history = new StateHistory();
+
+  @Override
+  public StateHistory getStateHistory() {
+    return history;
+  }
+
+  @Override
+  public void verifySnapshotFile(String name, Path file) throws IOException {
+    if (Files.size(file) == DAMAGED_CONTENT.length()
+        && Files.readString(file).equals(DAMAGED_CONTENT)) {
+      throw new CorruptLogException("file=" + file + " is damaged");
+    }
+  }
+
+  synchronized void loseLastValue() {
+    values.removeLast();
+  }
 
   synchronized List<String> getValues() {
     return List.copyOf(values);
@@ -59,6 +78,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
       }
       values.add(value);
       appliedIndex = entry.index();
+      history.recordState(appliedIndex, Integer.toString(values.hashCode()));
       if (entry.attachment() != null) {
         attachments.add(entry.attachment());
       }
@@ -97,6 +117,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
     values.addAll(Files.readAllLines(directory.resolve("values")));
     appliedIndex = Long.parseLong(values.removeLast());
     loadCount++;
+    history.resetState(appliedIndex, Integer.toString(values.hashCode()));
   }
 
   @Override

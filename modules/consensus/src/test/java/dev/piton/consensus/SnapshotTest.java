@@ -202,4 +202,65 @@ class SnapshotTest {
       assertThat(readValues(leader)).isEqualTo(expected);
     }
   }
+
+  @Test
+  void damageThatPrecedesTheSaveStopsLeaderAndIsNotLoaded() throws Exception {
+    try (var cluster = createCluster(3)) {
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode follower = cluster.listOthers(leader).getFirst();
+      leader.machine.tableFile =
+          Files.writeString(directory.resolve("table"), ListStateMachine.DAMAGED_CONTENT);
+      cluster.stopNode(follower);
+      commitUntilCompacted(cluster, leader);
+      cluster.startNode(follower);
+      waitUntil(
+          "a failure or a load",
+          () -> leader.machine.fatalError.isDone() || follower.machine.loadCount > 0);
+      assertThat(leader.machine.fatalError.getNow(null)).isInstanceOf(CorruptLogException.class);
+    }
+  }
+
+  @Test
+  void secondDownloadReplacesFileThatWasDamagedSinceTheFirst() throws Exception {
+    try (var cluster = createCluster(3)) {
+      Path table = Files.writeString(directory.resolve("table"), "intact");
+      cluster.nodes.forEach(node -> node.machine.tableFile = table);
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode follower = cluster.listOthers(leader).getFirst();
+      cluster.stopNode(follower);
+      commitUntilCompacted(cluster, leader);
+      cluster.snapshotThresholdBytes = 64 << 20; // The follower saves no snapshot of its own.
+      cluster.startNode(follower);
+      readValues(follower);
+      expected.add("after the download");
+      cluster.commitValue(expected.getLast());
+      readValues(follower);
+      Files.writeString(resolveSnapshotTable(follower), "broken");
+      int port = follower.port;
+      follower.port = 0;
+      cluster.nodes.forEach(node -> cluster.getLink(node, follower).dropConnections());
+      commitUntilCompacted(cluster, leader);
+      follower.port = port;
+      assertThat(readValues(follower)).isEqualTo(expected);
+      assertThat(resolveSnapshotTable(follower)).hasContent("intact");
+    }
+  }
+
+  private static Path resolveSnapshotTable(RaftTestNode node) {
+    return node.directory.resolve(
+        "snapshots/%019d/files/table".formatted(node.log.getStatus().snapshotIndex()));
+  }
+
+  @Test
+  void reportsFailedSaveUntilOneSucceeds() throws Exception {
+    try (var cluster = createCluster(1)) {
+      RaftTestNode node = cluster.startAll();
+      node.machine.tableFile = directory.resolve("absent");
+      IntStream.range(0, 5).forEach(_ -> commitNextValue(cluster));
+      waitUntil("the report", () -> node.log.getStatus().snapshotError() != null);
+      node.machine.tableFile = null;
+      waitUntil("a save", () -> node.log.getStatus().snapshotError() == null);
+      assertThat(node.log.getStatus().snapshotIndex()).isPositive();
+    }
+  }
 }

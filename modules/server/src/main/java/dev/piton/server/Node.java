@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -139,7 +140,7 @@ public final class Node {
         if (lastRecovery.plus(MIN_RECOVERY_INTERVAL).isAfter(Instant.now())) {
           throw e;
         }
-        StoreRecovery.discardState(config, stateDirectory, transport, e);
+        StoreRecovery.discardState(this::reloadConfig, stateDirectory, transport, e);
         lastRecovery = Instant.now();
       } catch (IOException e) {
         StoreRecovery.awaitFreeSpace(config, stateDirectory, e);
@@ -179,7 +180,7 @@ public final class Node {
       try {
         return failure.get(RELOAD_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        reloadPeers(backend);
+        reloadPeers(backend::updatePeers);
       }
     }
   }
@@ -193,7 +194,12 @@ public final class Node {
     }
   }
 
-  private void reloadPeers(Backend backend) {
+  private NodeConfig reloadConfig() {
+    reloadPeers(_ -> {});
+    return config;
+  }
+
+  private void reloadPeers(Consumer<NodeConfig> peerUpdater) {
     NodeConfig newConfig = configFile.reloadIfChanged();
     if (newConfig.equals(lastReadConfig)) {
       return;
@@ -210,7 +216,7 @@ public final class Node {
     if (newConfig.name().equals(config.name()) && newConfig.role() == config.role()) {
       NodeConfig reloadedConfig = config.withReloadedKeysOf(newConfig);
       try {
-        backend.updatePeers(reloadedConfig);
+        peerUpdater.accept(reloadedConfig);
         config = reloadedConfig;
       } catch (IllegalArgumentException | PitonException e) {
         LOG.warn("keeping the previous peers: {}", e.getMessage());

@@ -23,6 +23,7 @@ import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.GitCommitId;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
@@ -150,26 +151,31 @@ final class ReplicatedStore implements Store {
 
   @Override
   public TipBundle readMain(MainRequest request) {
+    checkNotDiverged();
     return replica.readMain(request);
   }
 
   @Override
   public Tip readRecentTip() {
+    checkNotDiverged();
     return replica.readRecentTip();
   }
 
   @Override
   public Tip awaitTip(long afterSequence, Duration timeout) {
+    checkNotDiverged();
     return replica.awaitTip(afterSequence, timeout);
   }
 
   @Override
   public ChangesetId resolveSequence(long sequence) {
+    checkNotDiverged();
     return replica.resolveSequence(sequence);
   }
 
   @Override
   public ChangesetId resolveGitCommit(GitCommitId commit) {
+    checkNotDiverged();
     return replica.resolveGitCommit(commit);
   }
 
@@ -195,6 +201,7 @@ final class ReplicatedStore implements Store {
 
   @Override
   public List<HistoryEntry> readHistory(HistoryQuery query) {
+    checkNotDiverged();
     replica.requireVisibleSequence(query.throughSequence());
     return historyLimiter.runQuery(() -> replica.readHistory(query));
   }
@@ -206,7 +213,20 @@ final class ReplicatedStore implements Store {
 
   @Override
   public void streamFeed(long afterSequence, Consumer<FeedEvent> sink) {
-    replica.streamFeed(afterSequence, sink);
+    replica.streamFeed(
+        afterSequence,
+        event -> {
+          checkNotDiverged();
+          sink.accept(event);
+        });
+  }
+
+  /** A read by id needs no check: an id determines its content in every history. */
+  private void checkNotDiverged() {
+    if (log.isDiverged()) {
+      throw PitonException.unavailable(
+          "this store's main differs from that of other stores; see `piton cluster status`");
+    }
   }
 
   @Override
@@ -234,6 +254,7 @@ final class ReplicatedStore implements Store {
   @Override
   public LandResult land(Caller caller, LandRequest request) {
     caller.checkCanLand();
+    checkNotDiverged();
     return lander.land(caller, request);
   }
 
@@ -267,7 +288,7 @@ final class ReplicatedStore implements Store {
             || (status.role() == LogStatus.Role.FOLLOWER && status.leaderId() != null);
     long visibleSequence = visibleMain.getTip().sequence();
     return new StoreStatus(
-        isReady,
+        isReady && !log.isDiverged(),
         logClient.isLeader(),
         visibleSequence,
         Math.min(blameFollower.getDerivedSequence(), visibleSequence),

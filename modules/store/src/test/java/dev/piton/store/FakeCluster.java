@@ -254,7 +254,22 @@ final class FakeCluster implements AutoCloseable {
     public LogStatus getStatus() {
       LogStatus.Role role = index == leaderIndex ? LogStatus.Role.LEADER : LogStatus.Role.FOLLOWER;
       return new LogStatus(
-          role, 0, getLeaderId().orElseThrow(), 0, 0, 0, 0, List.of(), List.of(), 0L, 0, 0);
+          role,
+          0,
+          getLeaderId().orElseThrow(),
+          0,
+          0,
+          0,
+          0,
+          List.of(),
+          List.of(),
+          0L,
+          0,
+          0,
+          true,
+          null,
+          List.of(),
+          false);
     }
 
     @Override

@@ -103,6 +103,7 @@ final class Administration {
           probes.remove(candidateId);
           if (!probe.isCompletedExceptionally()
               && probe.resultNow().recovered()
+              && !probe.resultNow().passive()
               && probe.resultNow().lastPosition().index() >= commitIndex) {
             return candidateId;
           }

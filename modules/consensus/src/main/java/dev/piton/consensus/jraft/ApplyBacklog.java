@@ -77,6 +77,7 @@ final class ApplyBacklog {
             gate.probePeer(peerId)
                 .thenAccept(peer -> {
                   if (peer.recovered()
+                      && !peer.passive()
                       && peer.term() == own.term()
                       && peer.appliedIndex() >= own.lastPosition().index()
                       && !stateMachine.isLeading()

@@ -8,11 +8,13 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.piton.consensus.ReplicatedLog;
+import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.Voter;
 import dev.piton.consensus.jraft.workaround.CompactionBarrier;
 import dev.piton.consensus.jraft.workaround.Elections;
 import dev.piton.consensus.jraft.workaround.ForgedRequests;
 import dev.piton.consensus.jraft.workaround.RaftTimers;
+import dev.piton.consensus.recovery.DivergenceDetector;
 import dev.piton.consensus.recovery.GatedReplica;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.storage.LogPosition;
@@ -33,12 +35,20 @@ final class RaftNode implements GatedReplica {
   final Elections elections;
   final ReadStalls readStalls = new ReadStalls();
   private final CompactionBarrier compactionBarrier = new CompactionBarrier();
+  final DivergenceDetector divergence;
+  private final boolean hasState;
   private final ReplicaStorage storage;
   private volatile List<String> configuredIds = List.of();
 
-  RaftNode(String nodeId, ReplicaStorage storage, Duration electionTimeout) {
+  RaftNode(
+      String nodeId,
+      ReplicaStorage storage,
+      Duration electionTimeout,
+      ReplicatedStateMachine machine) {
     this.nodeId = nodeId;
     this.storage = storage;
+    hasState = machine.hasState();
+    divergence = new DivergenceDetector(machine.getStateHistory());
     elections = new Elections(nodeId, electionTimeout, System::nanoTime);
     node = new NodeImpl("piton-" + GROUP_COUNT.incrementAndGet(), PeerIds.toPeerId(nodeId));
   }
@@ -101,7 +111,9 @@ final class RaftNode implements GatedReplica {
             System.currentTimeMillis(),
             synced,
             configuredIds,
-            ReplicatedLog.CURRENT_RELEASE);
+            ReplicatedLog.CURRENT_RELEASE,
+            divergence.getLocalSample(),
+            !hasState || isDiverged());
       }
     }
   }
@@ -140,5 +152,17 @@ final class RaftNode implements GatedReplica {
   @Override
   public void allowCandidacy() {
     node.getServerId().setPriority(ElectionPriority.Disabled);
+  }
+
+  void forbidCandidacy() {
+    node.getServerId().setPriority(ElectionPriority.NotElected);
+  }
+
+  boolean isDiverged() {
+    return divergence.isDiverged(storage.getMembership().voterIds());
+  }
+
+  List<String> listDifferingPeers() {
+    return divergence.listDifferingPeers(storage.getMembership().voterIds());
   }
 }

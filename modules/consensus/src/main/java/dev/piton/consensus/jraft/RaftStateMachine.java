@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.piton.consensus.CommittedEntry;
+import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.jraft.Proposals.Proposal;
 import dev.piton.consensus.jraft.workaround.CommitNotifier;
@@ -51,6 +52,7 @@ final class RaftStateMachine extends StateMachineAdapter {
   private long lastDataIndex;
 
   private volatile boolean leading;
+  private volatile @Nullable String snapshotError;
 
   RaftStateMachine(
       ReplicatedStateMachine machine,
@@ -70,7 +72,12 @@ final class RaftStateMachine extends StateMachineAdapter {
 
   /** Thread-safe. */
   long getBytesSinceSnapshot() {
-    return bytesSinceSnapshot.get();
+    return machine.hasState() ? bytesSinceSnapshot.get() : 0;
+  }
+
+  /** Returns why the last save of a snapshot failed, or null if it succeeded. Thread-safe. */
+  @Nullable String getSnapshotError() {
+    return snapshotError;
   }
 
   /** Returns whether the machine has been told that it leads. Thread-safe. */
@@ -80,6 +87,7 @@ final class RaftStateMachine extends StateMachineAdapter {
 
   @Override
   public void onApply(Iterator iterator) {
+    snapshots.recordDeliveredEntry();
     try {
       while (iterator.hasNext() && !lifecycle.isStopped()) {
         applyBatch(iterator);
@@ -148,7 +156,11 @@ final class RaftStateMachine extends StateMachineAdapter {
             snapshots.saveSnapshot(machine, position, dataIndex, membership);
             bytesSinceSnapshot.addAndGet(-coveredBytes);
             status = Status.OK();
+            snapshotError = null;
+          } catch (CorruptLogException e) {
+            lifecycle.reportFatalError(e);
           } catch (IOException | RuntimeException e) {
+            snapshotError = e.toString();
             LOG.warn("saving the snapshot of index={} failed", position.index(), e);
           } finally {
             done.run(status);
@@ -168,7 +180,7 @@ final class RaftStateMachine extends StateMachineAdapter {
       StoredSnapshot snapshot = ((RaftSnapshotReader) reader).snapshot;
       lastDataIndex = snapshot.getLastDataIndex();
       if (machineIndex < lastDataIndex) {
-        machine.loadSnapshot(snapshot.getVerifiedFiles());
+        machine.loadSnapshot(snapshot.getVerifiedFiles(machine));
         machineIndex = machine.getAppliedIndex();
         if (machineIndex < lastDataIndex) {
           throw new IllegalStateException(
@@ -176,6 +188,8 @@ final class RaftStateMachine extends StateMachineAdapter {
         }
       }
       bytesSinceSnapshot.set(0);
+      snapshotError = null;
+      snapshots.recordLoad();
       return true;
     } catch (IOException | RuntimeException | Error e) {
       lifecycle.reportFatalError(e);
@@ -185,6 +199,9 @@ final class RaftStateMachine extends StateMachineAdapter {
 
   @Override
   public void onLeaderStart(long term) {
+    if (!machine.hasState()) {
+      return; // ApplyBacklog hands leadership to a follower once that has applied the log.
+    }
     if (machineIndex > lastDataIndex) {
       // A leader has every committed entry. Continuing would assign used indexes to new entries.
       lifecycle.reportFatalError(

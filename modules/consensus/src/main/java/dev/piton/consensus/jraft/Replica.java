@@ -63,6 +63,8 @@ public final class Replica implements ReplicatedLog {
 
   private volatile boolean savingSnapshot;
   private volatile long nextSnapshotNanos = System.nanoTime();
+  private boolean markingComplete;
+  private List<String> loggedDifferingIds = List.of();
   private boolean closed;
 
   /**
@@ -135,15 +137,16 @@ public final class Replica implements ReplicatedLog {
     this.options = options;
     this.storage = storage;
     this.lifecycle = lifecycle;
+    storage.snapshots.setVerifier(machine);
     var tls = new MutualTls(options.tls());
     addressBook = new AddressBook(options.dataDirectory().resolve("addresses"), options.voters());
     client = new TransportClient(options.nodeId(), tls, addressBook);
-    raftNode = new RaftNode(options.nodeId(), storage, options.electionTimeout());
+    raftNode = new RaftNode(options.nodeId(), storage, options.electionTimeout(), machine);
     raftNode.setConfiguredStores(options.voters());
     client.suspendLeadershipWhile(raftNode.readStalls::hasStalledRead);
     proposals = new Proposals(lifecycle);
     reads = new PendingReadIndexes(lifecycle);
-    gate = new RecoveryGate(options, raftNode, client);
+    gate = new RecoveryGate(options, raftNode, client, raftNode.divergence);
     administration = new Administration(raftNode, addressBook, lifecycle, gate::probePeer);
     gateThread = Thread.ofPlatform().daemon().name("raft-recovery-gate").unstarted(this::runGate);
     var commitNotifier = new CommitNotifier(client);
@@ -209,9 +212,59 @@ public final class Replica implements ReplicatedLog {
     if (!lifecycle.isStopped()) {
       startSnapshotIfDue();
       backlog.checkBacklog();
+      recordCompleteState();
+      checkDivergence();
       raftNode.recordProgress(lag);
       nodeOptions.electionTimeout.recordTerm(storage.term.getTerm(), System.nanoTime());
     }
+  }
+
+  private void recordCompleteState() {
+    if (markingComplete
+        || storage.isComplete()
+        || !backlog.hasCaughtUp()
+        || !storage.getMembership().voterIds().contains(options.nodeId())) {
+      return;
+    }
+    markingComplete = true;
+    // The maintenance thread must not wait for the disk.
+    Thread.ofPlatform()
+        .daemon()
+        .name("raft-marker")
+        .start(() -> {
+          try {
+            storage.markComplete();
+          } catch (IOException e) {
+            lifecycle.reportFatalError(e);
+          }
+        });
+  }
+
+  private void checkDivergence() {
+    if (isDiverged()) {
+      raftNode.forbidCandidacy();
+    } else if (gate.isOpen()) {
+      raftNode.allowCandidacy();
+    }
+    List<String> differingIds = raftNode.listDifferingPeers();
+    if (!differingIds.isEmpty() && !differingIds.equals(loggedDifferingIds)) {
+      LOG.error(
+          "the state of nodeId={} differs from that of peerIds={} at the same log index",
+          options.nodeId(),
+          differingIds);
+    }
+    loggedDifferingIds = differingIds;
+  }
+
+  @Override
+  public boolean isDiverged() {
+    return raftNode.isDiverged();
+  }
+
+  private CompletableFuture<Long> rejectAsDiverged() {
+    return CompletableFuture.failedFuture(
+        new ConsensusException(
+            Reason.UNAVAILABLE, "nodeId=" + options.nodeId() + " has diverged from its peers"));
   }
 
   private void startSnapshotIfDue() {
@@ -232,11 +285,16 @@ public final class Replica implements ReplicatedLog {
   @Override
   public CompletableFuture<Long> propose(
       long expectedTerm, byte[] data, @Nullable Object attachment) {
-    return proposals.submitProposal(raftNode.node, expectedTerm, data, attachment);
+    return isDiverged()
+        ? rejectAsDiverged()
+        : proposals.submitProposal(raftNode.node, expectedTerm, data, attachment);
   }
 
   @Override
   public CompletableFuture<Long> readIndex() {
+    if (isDiverged()) {
+      return rejectAsDiverged();
+    }
     // A leader's gate is open, except in the first moments of a single voter, which needs none.
     if (raftNode.isLeader() ? raftNode.isOutgoingLeader() : isRecovering(getLeaderId())) {
       return CompletableFuture.failedFuture(
@@ -282,7 +340,11 @@ public final class Replica implements ReplicatedLog {
         gate.getAwaitedPeerIds(),
         findClockSkew().map(Duration::toMillis).orElse(null),
         lag.getLagMillis(),
-        lag.getPeakLagMillis());
+        lag.getPeakLagMillis(),
+        storage.isComplete(),
+        stateMachine.getSnapshotError(),
+        raftNode.listDifferingPeers(),
+        isDiverged());
   }
 
   @Override
@@ -313,7 +375,7 @@ public final class Replica implements ReplicatedLog {
 
   /** Without a leader nothing can be applied, so a replica with an open gate is not behind. */
   private boolean isRecovering(Optional<String> leaderId) {
-    return !gate.isOpen() || (!backlog.hasCaughtUp() && leaderId.isPresent());
+    return !gate.isOpen() || isDiverged() || (!backlog.hasCaughtUp() && leaderId.isPresent());
   }
 
   private Role getRole(Optional<String> leaderId) {

@@ -1,6 +1,7 @@
 package dev.piton.consensus.recovery;
 
 import dev.piton.consensus.ReplicatedLog;
+import dev.piton.consensus.StateHistory;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.consensus.storage.RecordCodec;
@@ -18,6 +19,9 @@ import java.util.List;
  * @param timeMillis the replica's wall clock
  * @param configuredIds the stores in the replica's configuration
  * @param release the replica's {@link ReplicatedLog#CURRENT_RELEASE}
+ * @param sample the state machine's latest state
+ * @param passive whether the replica has diverged or has no state, so that it would serve nothing
+ *     as the leader
  */
 public record PeerState(
     long term,
@@ -29,7 +33,9 @@ public record PeerState(
     long timeMillis,
     LogPosition syncedPosition,
     List<String> configuredIds,
-    int release) {
+    int release,
+    StateHistory.Sample sample,
+    boolean passive) {
   public byte[] encode() {
     return RecordCodec.encode(output -> {
       output.writeLong(term);
@@ -45,6 +51,9 @@ public record PeerState(
       output.writeLong(syncedPosition.index());
       RecordCodec.writeList(output, configuredIds, output::writeUTF);
       output.writeInt(release);
+      output.writeLong(sample.index());
+      output.writeUTF(sample.fingerprint());
+      output.writeBoolean(passive);
     });
   }
 
@@ -86,6 +95,10 @@ public record PeerState(
         timeMillis,
         syncedPosition,
         configuredIds,
-        release);
+        release,
+        release >= 3
+            ? new StateHistory.Sample(input.readLong(), input.readUTF())
+            : StateHistory.Sample.EMPTY,
+        release >= 3 && input.readBoolean());
   }
 }

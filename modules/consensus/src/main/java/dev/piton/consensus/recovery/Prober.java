@@ -17,19 +17,26 @@ import org.slf4j.LoggerFactory;
 /** Sends probes. Thread-safe. */
 final class Prober {
   private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final String nodeId;
   private final LossDeclarations declarations;
   private final TransportClient client;
   private final PeerClocks clocks;
+  private final DivergenceDetector divergence;
   private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> releases = new ConcurrentHashMap<>();
 
-  Prober(String nodeId, TransportClient client, PeerClocks clocks, LossDeclarations declarations) {
+  Prober(
+      String nodeId,
+      TransportClient client,
+      PeerClocks clocks,
+      LossDeclarations declarations,
+      DivergenceDetector divergence) {
     this.nodeId = nodeId;
     this.declarations = declarations;
     this.clocks = clocks;
+    this.divergence = divergence;
     this.client = client;
   }
 
@@ -57,6 +64,7 @@ final class Prober {
           PeerState state = receiveResponse(peerId, response);
           clocks.recordSample(peerId, state.timeMillis(), startNanos, System.nanoTime());
           releases.put(peerId, state.release());
+          divergence.recordSample(peerId, state.sample());
           return state;
         });
   }

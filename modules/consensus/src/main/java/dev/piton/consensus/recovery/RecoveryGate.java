@@ -63,7 +63,11 @@ public final class RecoveryGate {
   private volatile boolean open;
   private volatile List<String> awaitedPeerIds = List.of();
 
-  public RecoveryGate(ReplicatedLogOptions options, GatedReplica replica, TransportClient client)
+  public RecoveryGate(
+      ReplicatedLogOptions options,
+      GatedReplica replica,
+      TransportClient client,
+      DivergenceDetector divergence)
       throws IOException {
     this.options = options;
     this.initialVoterIds = options.voters().stream().map(Voter::nodeId).toList();
@@ -71,7 +75,7 @@ public final class RecoveryGate {
     this.clocks = new PeerClocks(options.nodeId());
     this.declarations =
         new LossDeclarations(options.dataDirectory().resolve("lost-stores"), options.lostPeerIds());
-    this.prober = new Prober(options.nodeId(), client, clocks, declarations);
+    this.prober = new Prober(options.nodeId(), client, clocks, declarations, divergence);
   }
 
   /** Returns whether the replica may process Raft messages: the probing phase is over. */

@@ -29,6 +29,8 @@ public final class ChecksummedFile {
       return verifyChecksum(Files.readAllBytes(file), file);
     } catch (NoSuchFileException e) {
       throw new CorruptLogException("file=" + file + " is missing", e);
+    } catch (IOException e) {
+      throw CorruptLogException.classifyReadFailure(file, e);
     }
   }
 

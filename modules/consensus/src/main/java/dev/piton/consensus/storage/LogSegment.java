@@ -57,7 +57,12 @@ final class LogSegment implements AutoCloseable {
    * torn write, which was never acknowledged, and is dropped. Any other damage is corruption.
    */
   void recoverRecords(boolean lastSegment, Consumer<byte[]> payloadConsumer) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    ByteBuffer bytes;
+    try {
+      bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+    } catch (IOException e) {
+      throw CorruptLogException.classifyReadFailure(file, e);
+    }
     if (hasHeaderChecksum(bytes, 0, 0)) {
       salt = NO_SALT;
     }
@@ -179,7 +184,11 @@ final class LogSegment implements AutoCloseable {
       }
       fileOffset = offsets[position];
       reader.seek(fileOffset);
-      reader.readFully(bytes);
+      try {
+        reader.readFully(bytes);
+      } catch (IOException e) {
+        throw CorruptLogException.classifyReadFailure(file, e);
+      }
     }
     if (!isValidRecord(ByteBuffer.wrap(bytes), 0, fileOffset, index)) {
       throw createCorruptionError(index);

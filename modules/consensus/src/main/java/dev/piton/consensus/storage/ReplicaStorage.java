@@ -17,11 +17,14 @@ import java.util.function.Consumer;
 public final class ReplicaStorage implements AutoCloseable {
   private static final int FORMAT_VERSION = 2;
   private static final long MAX_SEGMENT_BYTES = 32 << 20;
+  private static final String INCOMPLETE_MARKER_NAME = "incomplete";
 
   public final TermStorage term;
   public final SegmentedLog log;
   public final SnapshotStore snapshots;
   private final FileChannel lockFile;
+  private final Path incompleteMarker;
+  private volatile boolean complete;
 
   /**
    * Locks and verifies the data directory, and creates it if it is missing.
@@ -34,8 +37,10 @@ public final class ReplicaStorage implements AutoCloseable {
     Path directory = options.dataDirectory();
     FileOperations.createDirectory(directory);
     lockFile = lockDirectory(directory);
+    incompleteMarker = directory.resolve(INCOMPLETE_MARKER_NAME);
     try {
       long salt = checkIdentity(directory, options.nodeId());
+      complete = Files.notExists(incompleteMarker);
       term = new TermStorage(directory.resolve("term"), failureHandler);
       snapshots = new SnapshotStore(directory.resolve("snapshots"));
       long segmentBytes = Math.clamp(options.snapshotThresholdBytes() / 4, 1, MAX_SEGMENT_BYTES);
@@ -85,6 +90,7 @@ public final class ReplicaStorage implements AutoCloseable {
   private static long checkIdentity(Path directory, String nodeId) throws IOException {
     Path file = directory.resolve("identity");
     if (!Files.exists(file) && !Files.exists(directory.resolve("log"))) {
+      ChecksummedFile.write(directory.resolve(INCOMPLETE_MARKER_NAME), new byte[1]);
       TermStorage.createFile(directory.resolve("term"));
       writeIdentity(directory, nodeId);
     }
@@ -119,7 +125,26 @@ public final class ReplicaStorage implements AutoCloseable {
       storage.term.writeVote(1, options.nodeId());
       storage.snapshots.saveSnapshot(
           machine, new LogPosition(1, index), index, new RaftConfiguration(voterIds, List.of()));
+      storage.markComplete();
     }
+  }
+
+  /**
+   * Returns false from a start with an empty directory until {@link #markComplete}, across
+   * restarts.
+   */
+  public boolean isComplete() {
+    return complete;
+  }
+
+  /** Records that this replica has caught up as a voter. */
+  public synchronized void markComplete() throws IOException {
+    if (!lockFile.isOpen()) {
+      return; // The directory may belong to another replica by now.
+    }
+    Files.deleteIfExists(incompleteMarker);
+    FileOperations.syncParent(incompleteMarker);
+    complete = true;
   }
 
   public LogPosition getSnapshotPosition() {
@@ -144,7 +169,7 @@ public final class ReplicaStorage implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     try (lockFile;
         snapshots) {
       log.close();

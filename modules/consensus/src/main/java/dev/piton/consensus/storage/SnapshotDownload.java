@@ -1,5 +1,6 @@
 package dev.piton.consensus.storage;
 
+import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -68,7 +69,7 @@ public final class SnapshotDownload {
     Set<SnapshotFile> localFiles = local == null ? Set.of() : new HashSet<>(local.manifest.files());
     // A long download is followed by another, for what the leader's log has dropped meanwhile. If
     // that one also read the whole state, the log could move on again each time.
-    boolean isLocalVerified = local != null && local.getPosition().index() == store.downloadedIndex;
+    boolean isLocalVerified = local != null && store.continuesDownload(local);
     Path filesDirectory = Files.createDirectory(store.resetStaging());
     for (int fileIndex = 0; fileIndex < manifest.files().size(); fileIndex++) {
       checkCancellation();
@@ -76,13 +77,20 @@ public final class SnapshotDownload {
       Path source =
           local != null
                   && localFiles.contains(file)
-                  && (isLocalVerified || file.matchesContent(local.resolveFile(file)))
+                  && (isLocalVerified
+                      || file.matchesContent(local.resolveFile(file), store.getVerifier()))
               ? local.resolveFile(file)
               : downloadFile(fileIndex, file);
       Files.createLink(filesDirectory.resolve(file.name()), source);
     }
+    try {
+      store.getVerifier().verifySnapshot(filesDirectory, manifest.lastDataIndex());
+    } catch (CorruptLogException e) {
+      awaitResponse(sendRequest(SnapshotRequest.MANIFEST, SnapshotRequest.VERIFY));
+      throw e;
+    }
     store.publishStaging(manifest);
-    store.downloadedIndex = manifest.position().index();
+    store.recordDownload(manifest.position().index());
   }
 
   private Path resolveComplete(SnapshotFile file) {
@@ -96,7 +104,7 @@ public final class SnapshotDownload {
 
   private Path downloadFile(int fileIndex, SnapshotFile file) throws IOException {
     Path completePath = resolveComplete(file);
-    if (file.matchesContent(completePath)) {
+    if (file.matchesContent(completePath, store.getVerifier())) {
       return completePath;
     }
     Path path = resolvePartial(file);
@@ -114,7 +122,7 @@ public final class SnapshotDownload {
       }
       output.getFD().sync();
     }
-    if (!file.matchesContent(path)) {
+    if (!file.matchesContent(path, store.getVerifier())) {
       Files.delete(path);
       awaitResponse(sendRequest(fileIndex, SnapshotRequest.VERIFY));
       throw new IOException("downloaded file=" + path + " fails its checksum");

@@ -1,5 +1,7 @@
 package dev.piton.consensus.storage;
 
+import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.SnapshotVerifier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -24,14 +26,31 @@ record SnapshotFile(String name, long sizeBytes, int checksum) {
         checksum.update(buffer, 0, count);
         sizeBytes += count;
       }
+    } catch (IOException e) {
+      throw CorruptLogException.classifyReadFailure(file, e);
     }
     return new SnapshotFile(file.getFileName().toString(), sizeBytes, (int) checksum.getValue());
   }
 
-  /** Returns whether {@code file} exists and has the expected content. */
-  boolean matchesContent(Path file) throws IOException {
-    return Files.isRegularFile(file)
-        && Files.size(file) == sizeBytes
-        && describeFile(file).checksum == checksum;
+  /**
+   * Throws {@link CorruptLogException} unless {@code file} exists and has the expected, intact
+   * content.
+   */
+  void verifyContent(Path file, SnapshotVerifier verifier) throws IOException {
+    if (!Files.isRegularFile(file)
+        || Files.size(file) != sizeBytes
+        || describeFile(file).checksum != checksum) {
+      throw new CorruptLogException("snapshot file=" + file + " fails its checksum");
+    }
+    verifier.verifySnapshotFile(name, file);
+  }
+
+  boolean matchesContent(Path file, SnapshotVerifier verifier) throws IOException {
+    try {
+      verifyContent(file, verifier);
+      return true;
+    } catch (CorruptLogException e) {
+      return false;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.piton.consensus.storage;
 
+import dev.piton.consensus.CorruptLogException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -15,7 +16,7 @@ public record SnapshotRequest(long snapshotIndex, int fileIndex, long offset) {
   static final int CHUNK_BYTES = 1 << 20;
   static final int MANIFEST = -1;
 
-  /** Asks the leader to check its copy of a file that arrived damaged. */
+  /** Asks the leader to check its copy of a file, or of the whole state, that arrived damaged. */
   static final long VERIFY = -1;
 
   byte[] encode() {
@@ -39,18 +40,23 @@ public record SnapshotRequest(long snapshotIndex, int fileIndex, long offset) {
     }
     try {
       if (fileIndex == MANIFEST) {
+        if (offset == VERIFY) {
+          snapshot.verifyState(store.getVerifier());
+        }
         return snapshot.manifest.encode();
       }
       SnapshotFile file = snapshot.manifest.files().get(fileIndex);
       Path path = snapshot.resolveFile(file);
       if (offset == VERIFY || !Files.exists(path) || Files.size(path) != file.sizeBytes()) {
-        snapshot.verifyFile(file);
+        file.verifyContent(path, store.getVerifier());
         return new byte[0];
       }
       byte[] chunk = new byte[Math.clamp(file.sizeBytes() - offset, 0, CHUNK_BYTES)];
       try (var input = new RandomAccessFile(path.toFile(), "r")) {
         input.seek(offset);
         input.readFully(chunk);
+      } catch (IOException e) {
+        throw CorruptLogException.classifyReadFailure(path, e);
       }
       return chunk;
     } finally {

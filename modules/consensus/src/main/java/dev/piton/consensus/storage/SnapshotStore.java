@@ -1,11 +1,13 @@
 package dev.piton.consensus.storage;
 
 import dev.piton.consensus.ReplicatedStateMachine;
+import dev.piton.consensus.SnapshotVerifier;
 import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+  private static final Duration MAX_DOWNLOAD_GAP = Duration.ofMinutes(1);
 
   final Path downloadDirectory;
   private final Path directory;
@@ -35,9 +38,13 @@ public final class SnapshotStore implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("raft-snapshot-deletion").factory());
 
-  /** The last snapshot that this process downloaded, and thereby read in full; -1 for none. */
-  volatile long downloadedIndex = -1;
+  /**
+   * The snapshot that was last downloaded, and thereby verified; -1 once an entry has followed it.
+   */
+  private volatile long downloadedIndex = -1;
 
+  private volatile long lastLoadNanos;
+  private volatile SnapshotVerifier verifier = new SnapshotVerifier() {};
   private volatile @Nullable StoredSnapshot latest;
 
   SnapshotStore(Path directory) throws IOException {
@@ -53,6 +60,35 @@ public final class SnapshotStore implements AutoCloseable {
           new StoredSnapshot(existing.getLast(), SnapshotManifest.decode(manifest), false));
       existing.subList(0, existing.size() - 1).forEach(this::scheduleDeletion);
     }
+  }
+
+  public void setVerifier(SnapshotVerifier verifier) {
+    this.verifier = verifier;
+  }
+
+  SnapshotVerifier getVerifier() {
+    return verifier;
+  }
+
+  void recordDownload(long index) {
+    recordLoad();
+    downloadedIndex = index;
+  }
+
+  public void recordLoad() {
+    lastLoadNanos = System.nanoTime();
+  }
+
+  public void recordDeliveredEntry() {
+    downloadedIndex = -1;
+  }
+
+  /**
+   * Returns whether a download that starts now continues the one that verified {@code snapshot}.
+   */
+  boolean continuesDownload(StoredSnapshot snapshot) {
+    return snapshot.getPosition().index() == downloadedIndex
+        && System.nanoTime() - lastLoadNanos < MAX_DOWNLOAD_GAP.toNanos();
   }
 
   /** Returns the latest snapshot without a reference, so its files may disappear. */

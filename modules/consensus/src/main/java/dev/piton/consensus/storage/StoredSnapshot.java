@@ -1,6 +1,6 @@
 package dev.piton.consensus.storage;
 
-import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.SnapshotVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -37,20 +37,19 @@ public final class StoredSnapshot {
   }
 
   /** Returns the state machine's files, after checking them unless they were just written. */
-  public Path getVerifiedFiles() throws IOException {
+  public Path getVerifiedFiles(SnapshotVerifier verifier) throws IOException {
     if (!verified) {
       for (SnapshotFile file : manifest.files()) {
-        verifyFile(file);
+        file.verifyContent(resolveFile(file), verifier);
       }
+      verifyState(verifier);
       verified = true;
     }
     return directory.resolve(FILES_NAME);
   }
 
-  void verifyFile(SnapshotFile file) throws IOException {
-    if (!file.matchesContent(resolveFile(file))) {
-      throw new CorruptLogException("snapshot file=" + resolveFile(file) + " fails its checksum");
-    }
+  void verifyState(SnapshotVerifier verifier) throws IOException {
+    verifier.verifySnapshot(directory.resolve(FILES_NAME), getLastDataIndex());
   }
 
   Path resolveFile(SnapshotFile file) {

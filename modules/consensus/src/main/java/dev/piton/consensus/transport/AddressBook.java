@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps node ids to addresses. The log identifies a voter by its id alone, so a store can move.
@@ -19,15 +20,18 @@ import java.util.Optional;
  * Thread-safe; lookups never wait for the disk.
  */
 public final class AddressBook {
-  private final Path file;
+  private final @Nullable Path file;
   private List<Voter> configuredAddresses;
   private volatile Map<String, Voter> addresses;
 
-  public AddressBook(Path file, List<Voter> configuredAddresses) throws IOException {
+  /**
+   * @param file null to keep learned addresses in memory only
+   */
+  public AddressBook(@Nullable Path file, List<Voter> configuredAddresses) throws IOException {
     this.file = file;
     this.configuredAddresses = configuredAddresses;
     Map<String, Voter> loaded = new HashMap<>();
-    if (Files.exists(file)) {
+    if (file != null && Files.exists(file)) {
       readAddresses(RecordCodec.openInput(ChecksummedFile.read(file)))
           .forEach(voter -> loaded.put(voter.nodeId(), voter));
     }
@@ -66,8 +70,11 @@ public final class AddressBook {
     }
     configuredAddresses.forEach(voter -> merged.put(voter.nodeId(), voter));
     if (!merged.equals(addresses)) {
-      ChecksummedFile.write(
-          file, RecordCodec.encode(output -> writeAddresses(output, List.copyOf(merged.values()))));
+      if (file != null) {
+        ChecksummedFile.write(
+            file,
+            RecordCodec.encode(output -> writeAddresses(output, List.copyOf(merged.values()))));
+      }
       addresses = Map.copyOf(merged);
     }
   }

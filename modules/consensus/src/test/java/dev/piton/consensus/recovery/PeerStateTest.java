@@ -2,6 +2,7 @@ package dev.piton.consensus.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.consensus.StateHistory;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.RaftConfiguration;
 import java.io.IOException;
@@ -31,7 +32,9 @@ class PeerStateTest {
                 3,
                 position,
                 ids,
-                3)
+                3,
+                StateHistory.Sample.EMPTY,
+                false)
             .encode();
 
     assertThat(PeerState.decode(response).release()).isEqualTo(3);

@@ -2,6 +2,7 @@ package dev.piton.consensus.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.consensus.StateHistory;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.RaftConfiguration;
 import java.io.IOException;
@@ -30,7 +31,9 @@ class PossibleVotersTest {
         0,
         position,
         splitIds(configured),
-        3);
+        3,
+        StateHistory.Sample.EMPTY,
+        false);
   }
 
   private static ProbeRound createRound(Map<String, PeerState> states) {
@@ -60,7 +63,9 @@ class PossibleVotersTest {
             0,
             new LogPosition(1, 5),
             List.of(),
-            3);
+            3,
+            StateHistory.Sample.EMPTY,
+            false);
     ProbeRound round = createRound(Map.of("a", leader, "b", createState(8, 0, "abcd", "")));
 
     assertThat(round.getMissingPeerIds()).containsExactly("c", "d");
@@ -94,10 +99,11 @@ class PossibleVotersTest {
     PeerState full = createState(5, 4, "abc", "abcd");
     PeerState plain = createState(5, 4, "abc", "");
     byte[] bytes = plain.encode();
-    int optionalBytes = 2 * Long.BYTES + Integer.BYTES;
+    // Four longs, a list of three ids and an empty one, two booleans and the time.
+    int firstReleaseBytes = 32 + 13 + 4 + 2 + 8;
 
     assertThat(PeerState.decode(full.encode())).isEqualTo(full);
-    assertThat(PeerState.decode(Arrays.copyOf(bytes, bytes.length - Integer.BYTES - optionalBytes)))
+    assertThat(PeerState.decode(Arrays.copyOf(bytes, firstReleaseBytes)))
         .usingRecursiveComparison()
         .ignoringFields("release")
         .isEqualTo(plain);

@@ -2,6 +2,7 @@ package dev.piton.consensus.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.consensus.StateHistory;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.RaftConfiguration;
 import java.util.HashMap;
@@ -24,11 +25,25 @@ class RecoveryRulesTest {
           0,
           LogPosition.EMPTY,
           VOTER_IDS,
-          3);
+          3,
+          StateHistory.Sample.EMPTY,
+          false);
 
   private static PeerState createRecoveredState(long term, boolean leader) {
     var position = new LogPosition(2, 10);
-    return new PeerState(term, position, 0, MEMBERSHIP, true, leader, 0, position, List.of(), 3);
+    return new PeerState(
+        term,
+        position,
+        0,
+        MEMBERSHIP,
+        true,
+        leader,
+        0,
+        position,
+        List.of(),
+        3,
+        StateHistory.Sample.EMPTY,
+        false);
   }
 
   private static ProbeRound createRound(PeerState... states) {
@@ -56,7 +71,20 @@ class RecoveryRulesTest {
   void awaitsOldAndNewVotersOfMostRecentLog() {
     var joint = new RaftConfiguration(List.of("a", "b", "f"), List.of("a", "b", "c"));
     var position = new LogPosition(3, 5);
-    var recent = new PeerState(3, position, 0, joint, true, false, 0, position, List.of(), 3);
+    var recent =
+        new PeerState(
+            3,
+            position,
+            0,
+            joint,
+            true,
+            false,
+            0,
+            position,
+            List.of(),
+            3,
+            StateHistory.Sample.EMPTY,
+            false);
 
     assertThat(createRound(createRecoveredState(2, false), recent).getMissingPeerIds())
         .containsExactly("c", "f");

@@ -12,6 +12,7 @@ import java.util.Optional;
 
 /** Why a leader should hand leadership over, and which stores may take it. */
 enum HandoverReason {
+  DIVERGED("the state differs from that of other stores"),
   DISK_RESERVE("the disk is below its reserve"),
   CLOCK_SKEW("the clock disagrees with a majority of the stores"),
   DISK_STALL("disk reads are stalled"),
@@ -34,7 +35,9 @@ enum HandoverReason {
 
   static Optional<HandoverReason> findReason(NodeStatus store) {
     LogStatus log = getLogStatus(store);
-    if (store.belowDiskReserve()) {
+    if (Boolean.TRUE.equals(log.diverged())) {
+      return Optional.of(DIVERGED);
+    } else if (store.belowDiskReserve()) {
       return Optional.of(DISK_RESERVE);
     } else if (log.clockSkewMillis() != null && log.clockSkewMillis() != 0) {
       return Optional.of(CLOCK_SKEW);

@@ -3,13 +3,22 @@ package dev.piton.server.store;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.recovery.PeerState;
+import dev.piton.consensus.recovery.PeerSurvey;
 import dev.piton.io.FileOperations;
+import dev.piton.server.endpoint.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,48 +65,77 @@ public final class StoreRecovery {
   }
 
   /**
-   * Moves damaged state aside, so that the store starts empty and copies its peers. First waits
-   * until a majority of the stores run with intact state, so that every committed change survives
-   * in one of them. Without the wait, a fault that damaged every store would leave an empty cluster
-   * that serves the empty changeset as main.
+   * Moves damaged state aside, so that the store starts empty and copies its peers. First waits for
+   * the {@link DiscardRule}, as a {@link Witness} if its log is intact.
+   *
+   * @param configSource returns the configuration with the current peers
    */
   public static void discardState(
-      NodeConfig config, Path stateDirectory, HttpTransport transport, CorruptLogException damage)
+      Supplier<NodeConfig> configSource,
+      Path stateDirectory,
+      HttpTransport transport,
+      CorruptLogException damage)
       throws IOException, InterruptedException {
-    int majority = config.getRaft().stores().size() / 2 + 1;
-    try (StorePeers peers = new StorePeers(config, transport)) {
-      if (peers.getNames().size() < majority) {
-        throw new IOException(
-            "directory="
-                + stateDirectory
-                + " is damaged and no other stores can replace it; restore a backup: "
-                + damage.getMessage(),
-            damage);
-      }
-      for (int probeCount = 0; countRunningPeers(peers) < majority; probeCount++) {
+    try (StorePeers peers = new StorePeers(configSource.get(), transport);
+        Witness witness = new Witness()) {
+      for (int probeCount = 0; ; probeCount++) {
+        NodeConfig config = configSource.get();
+        peers.updatePeers(config);
+        if (peers.getNames().isEmpty()) {
+          throw new IOException(
+              "directory="
+                  + stateDirectory
+                  + " is damaged and no other stores can replace it; restore a backup: "
+                  + damage.getMessage(),
+              damage);
+        }
+        ReplicatedLogOptions options = StoreSettings.createLogOptions(config, stateDirectory);
+        List<NodeStatus> statuses = peers.readStatuses(peers.getNames());
+        if (DiscardRule.allowsDiscard(config.name(), statuses, Set.of())) {
+          break;
+        }
         if (probeCount % PROBES_PER_WARNING == 0) {
           LOG.error(
-              "directory={} is damaged; waiting until {} other stores run: {}",
+              "directory={} is damaged; waiting until half of the voters run with complete state: {}",
               stateDirectory,
-              majority,
               damage.getMessage());
+        }
+        if (!statuses.isEmpty()) {
+          witness.keepRunning(options);
+          if (DiscardRule.allowsDiscard(config.name(), statuses, findWitnessNames(options))) {
+            break;
+          }
         }
         Thread.sleep(PROBE_INTERVAL);
       }
     }
-    // One rename, so that a crash cannot leave a log without its database or the reverse.
-    Path damagedDirectory = stateDirectory.resolveSibling("damaged");
-    FileOperations.deleteRecursively(damagedDirectory);
-    Files.move(stateDirectory, damagedDirectory, StandardCopyOption.ATOMIC_MOVE);
-    Files.createDirectory(stateDirectory);
+    Path target = moveStateAside(stateDirectory);
     LOG.error(
-        "moved damaged state to directory={}; recovering from the other stores",
-        damagedDirectory,
-        damage);
+        "moved damaged state to directory={}; recovering from the other stores", target, damage);
   }
 
-  /** A store listens only while its database and its log are open. */
-  private static int countRunningPeers(StorePeers peers) {
-    return peers.readStatuses(peers.getNames()).size();
+  private static Set<String> findWitnessNames(ReplicatedLogOptions options)
+      throws IOException, InterruptedException {
+    Map<String, PeerState> states = new HashMap<>(PeerSurvey.probePeers(options));
+    states
+        .values()
+        .removeIf(state -> !state.recovered() || !state.passive() || state.sample().index() > 0);
+    return states.keySet();
+  }
+
+  /** Keeps earlier copies, since this state may be only part of a download. */
+  private static Path moveStateAside(Path stateDirectory) throws IOException {
+    Path damagedDirectory = stateDirectory.resolveSibling("damaged");
+    FileOperations.createDirectory(damagedDirectory);
+    int copyNumber = 1;
+    while (Files.exists(damagedDirectory.resolve(Integer.toString(copyNumber)))) {
+      copyNumber++;
+    }
+    Path target = damagedDirectory.resolve(Integer.toString(copyNumber));
+    // One rename, so that a crash cannot leave a log without its database or the reverse.
+    Files.move(stateDirectory, target, StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.syncPath(damagedDirectory);
+    FileOperations.createDirectory(stateDirectory);
+    return target;
   }
 }

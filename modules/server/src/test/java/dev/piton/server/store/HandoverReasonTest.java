@@ -68,7 +68,11 @@ class HandoverReasonTest {
             List.of(),
             skewMillis,
             lagMillis,
-            peakLagMillis);
+            peakLagMillis,
+            true,
+            null,
+            List.of(),
+            false);
     return new NodeStatus(name, "store", 0, "epoch", true, false, false, 0, 0, 0, log, null);
   }
 }

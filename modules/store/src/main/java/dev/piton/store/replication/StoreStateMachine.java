@@ -8,11 +8,13 @@ import dev.piton.api.VisibilityPolicy;
 import dev.piton.api.visibility.PolicyRecord;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ReplicatedStateMachine;
+import dev.piton.consensus.StateHistory;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.model.TreeId;
+import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
@@ -38,6 +40,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   private final Consumer<Throwable> fatalErrorHandler;
   private final Visibility visibility;
   private final BatchPipeline batches;
+  private final StateHistory history = new StateHistory();
 
   /**
    * Keeps a checkpoint between two entries. History written ahead of its tip would be wrong in a
@@ -59,7 +62,29 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         new Visibility(storage.getMain().readVisibilityPolicy(), storage.getMain().readTip());
     this.collectionCount = storage.getUploads().readCollectionCount();
     this.batches = new BatchPipeline(storage, visibility, counters);
+    history.resetState(
+        storage.getMain().readAppliedIndex(), formatFingerprint(storage.getMain().readTip()));
     storage.startIndexing();
+  }
+
+  /** A changeset's id covers its ancestors. Stores of different releases compare this text. */
+  private String formatFingerprint(Tip tip) {
+    return tip.changeset() + "/" + collectionCount;
+  }
+
+  @Override
+  public StateHistory getStateHistory() {
+    return history;
+  }
+
+  @Override
+  public void verifySnapshotFile(String name, Path file) throws IOException {
+    CheckpointFiles.verifyFile(name, file);
+  }
+
+  @Override
+  public void verifySnapshot(Path directory, long lastDataIndex) throws IOException {
+    CheckpointFiles.verifyDirectory(directory, lastDataIndex);
   }
 
   public AppliedTips getTips() {
@@ -106,7 +131,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   public void applyEntries(List<CommittedEntry> entries) {
     applyLock.lock();
     try {
-      entries.forEach(this::applyEntry);
+      for (CommittedEntry entry : entries) {
+        applyEntry(entry);
+        history.recordState(entry.index(), formatFingerprint(batches.getTip()));
+      }
       batches.awaitBatches();
     } finally {
       applyLock.unlock();
@@ -273,6 +301,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     try {
       storage.loadSnapshot(directory);
       collectionCount = storage.getUploads().readCollectionCount();
+      history.resetState(getAppliedIndex(), formatFingerprint(storage.getMain().readTip()));
     } finally {
       applyLock.unlock();
     }

@@ -3,10 +3,12 @@ package dev.piton.store.storage;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.SystemError;
 import dev.piton.io.BlockingCalls;
 import dev.piton.io.DiskReads;
 import dev.piton.model.PitonException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -59,6 +63,11 @@ final class Database implements AutoCloseable {
 
   /** Below the time for which a cache waits, so that it can still ask another store. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The contexts in which RocksDB's POSIX layer reports a failure to open or read a file. */
+  private static final Pattern READ_FAILURE =
+      Pattern.compile(
+          "(?i)while (pread|reading|stat a file|open a file for random read|opening a file for sequentially reading)");
 
   private final DiskReads reads = new DiskReads(READ_TIMEOUT);
   private final DatabaseDirectory directory;
@@ -222,13 +231,58 @@ final class Database implements AutoCloseable {
     requireOpen();
     long stamp = lock.readLock();
     try {
-      return operation.run(requireOpen());
-    } catch (RocksDBException e) {
-      throw hasCode(e, Status.Code.Corruption)
-          ? reportCorruption(e)
-          : PitonException.unavailable("the database failed: " + e.getMessage(), e);
+      RocksDB rocks = requireOpen();
+      try {
+        return operation.run(rocks);
+      } catch (RocksDBException e) {
+        throw reportFailure(rocks, e);
+      }
     } finally {
       lock.unlockRead(stamp);
+    }
+  }
+
+  /**
+   * The caller decides what follows from a failed write, or from a lack of descriptors or memory.
+   */
+  private PitonException reportFailure(RocksDB rocks, RocksDBException failure) {
+    if (isDamage(failure) || findMissingFile(rocks).isPresent()) {
+      return reportCorruption(failure);
+    }
+    String message = "the database failed: " + failure.getMessage();
+    boolean isTransient =
+        Stream.of(SystemError.EMFILE, SystemError.ENFILE, SystemError.ENOMEM)
+            .anyMatch(error -> error.isCauseOf(failure));
+    if (isReadFailure(failure) && !isTransient) {
+      fatalErrorHandler.accept(new IOException(message, failure));
+    }
+    return PitonException.unavailable(message, failure);
+  }
+
+  private static boolean isDamage(RocksDBException failure) {
+    return hasCode(failure, Status.Code.Corruption)
+        || (isReadFailure(failure) && SystemError.EIO.isCauseOf(failure));
+  }
+
+  /**
+   * A compaction's failed read is reported by the next write, so only the message identifies one.
+   */
+  private static boolean isReadFailure(RocksDBException failure) {
+    return hasCode(failure, Status.Code.IOError)
+        && READ_FAILURE.matcher(String.valueOf(failure.getMessage())).find();
+  }
+
+  /** RocksDB opens a blob file only when it reads it. */
+  private Optional<String> findMissingFile(RocksDB rocks) {
+    try {
+      List<String> names =
+          CheckpointFiles.listLiveFiles(rocks).stream()
+              .filter(name -> Files.notExists(directory.getCurrent().resolve(name)))
+              .toList();
+      // A compaction may have deleted a file since it was listed.
+      return CheckpointFiles.listLiveFiles(rocks).stream().filter(names::contains).findFirst();
+    } catch (RocksDBException e) {
+      return Optional.empty();
     }
   }
 
@@ -246,6 +300,9 @@ final class Database implements AutoCloseable {
 
   private void openRocks() throws IOException {
     Path path = directory.prepareCurrent();
+    if (Files.exists(path.resolve("CURRENT"))) {
+      CheckpointFiles.verifyManifest(path);
+    }
     try {
       List<ColumnFamilyHandle> opened = new ArrayList<>();
       RocksDB rocks =
@@ -256,10 +313,15 @@ final class Database implements AutoCloseable {
       }
       openCount.incrementAndGet();
       openRocks = rocks;
+      Optional<String> missingName = findMissingFile(rocks);
+      if (missingName.isPresent()) {
+        closeRocks();
+        throw new CorruptLogException(
+            "database file=" + path.resolve(missingName.get()) + " is missing");
+      }
     } catch (RocksDBException e) {
       String message = "cannot open the database in directory=" + path + ": " + e.getMessage();
-      boolean isFileMissing = message.contains("No such file");
-      throw hasCode(e, Status.Code.Corruption) || isFileMissing
+      throw isDamage(e) || SystemError.ENOENT.isCauseOf(e)
           ? new CorruptLogException(message, e)
           : new IOException(message, e);
     }
@@ -282,7 +344,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private static boolean hasCode(RocksDBException error, Status.Code code) {
+  static boolean hasCode(RocksDBException error, Status.Code code) {
     return error.getStatus() != null && error.getStatus().getCode() == code;
   }
 

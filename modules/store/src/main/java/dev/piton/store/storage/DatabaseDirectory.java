@@ -45,7 +45,7 @@ final class DatabaseDirectory {
     Files.createDirectory(partial);
     for (Path source : FileOperations.listDirectory(snapshot)) {
       String name = source.getFileName().toString();
-      if (name.endsWith(".sst") || name.endsWith(".blob")) {
+      if (CheckpointFiles.isDataFile(name)) {
         Files.createLink(partial.resolve(name), source);
       } else {
         Files.copy(source, partial.resolve(name));

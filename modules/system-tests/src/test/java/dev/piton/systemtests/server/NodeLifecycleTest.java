@@ -56,6 +56,26 @@ class NodeLifecycleTest {
   }
 
   @Test
+  void damagedMajorityRecoversFromIntactStoreWhoseLogIsBehind() throws IOException {
+    cluster.getApi().landFiles("first", Map.of("first", "content"));
+    List<TestNode> stores = cluster.getNodes("store");
+    stores.forEach(cluster::waitUntilReady);
+    cluster.stopNode(stores.getFirst(), Signal.TERM);
+    cluster.findLeader();
+    String tip = cluster.getApi().landFiles("second", Map.of("second", "content"));
+    for (TestNode store : stores.subList(1, 3)) {
+      cluster.stopNode(store, Signal.KILL);
+      Files.writeString(findFile(store, "CURRENT"), "damaged");
+    }
+    stores.forEach(cluster::startNode);
+    for (TestNode store : stores) {
+      cluster.waitUntilReady(store);
+    }
+    assertThat(stores)
+        .allSatisfy(store -> assertThat(cluster.getApi(store).readTip()).isEqualTo(tip));
+  }
+
+  @Test
   void clusterWhoseStoresAreAllDamagedDiscardsNothing() throws IOException {
     cluster.getApi().landFiles("add", Map.of("file", "content"));
     List<TestNode> stores = cluster.getNodes("store");

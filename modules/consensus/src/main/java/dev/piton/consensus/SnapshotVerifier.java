@@ -1,0 +1,24 @@
+package dev.piton.consensus;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * Checks a snapshot against the checksums that the state machine wrote with its data. The log's own
+ * checksums date from the save, so they also match damage that preceded it. Thread-safe.
+ */
+public interface SnapshotVerifier {
+  /**
+   * @param name the name that {@code file} has in its snapshot
+   * @throws CorruptLogException if {@code file} is damaged
+   */
+  default void verifySnapshotFile(String name, Path file) throws IOException {}
+
+  /**
+   * Checks that the files in {@code directory} form a state through {@code lastDataIndex}, without
+   * modifying them.
+   *
+   * @throws CorruptLogException if they do not
+   */
+  default void verifySnapshot(Path directory, long lastDataIndex) throws IOException {}
+}

@@ -1,0 +1,51 @@
+package dev.piton.consensus.recovery;
+
+import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.Voter;
+import dev.piton.consensus.storage.RecordCodec;
+import dev.piton.consensus.transport.AddressBook;
+import dev.piton.consensus.transport.MessageType;
+import dev.piton.consensus.transport.MutualTls;
+import dev.piton.consensus.transport.TransportClient;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Probes the configured peers on behalf of a store whose own log may not open. */
+public final class PeerSurvey {
+  private PeerSurvey() {}
+
+  /** Returns the responses by node id, within a few seconds. */
+  public static Map<String, PeerState> probePeers(ReplicatedLogOptions options)
+      throws IOException, InterruptedException {
+    Set<String> peerIds =
+        options.voters().stream()
+            .map(Voter::nodeId)
+            .filter(id -> !id.equals(options.nodeId()))
+            .collect(Collectors.toSet());
+    try (var client =
+        new TransportClient(
+            options.nodeId(),
+            new MutualTls(options.tls()),
+            new AddressBook(null, options.voters()))) {
+      byte[] request = RecordCodec.encode(output -> output.writeInt(0)); // It fences nobody.
+      Map<String, CompletableFuture<byte[]>> calls = new HashMap<>();
+      peerIds.forEach(
+          id -> calls.put(id, client.callPeer(id, MessageType.PROBE, request, Prober.TIMEOUT)));
+      Map<String, PeerState> states = new HashMap<>();
+      for (var call : calls.entrySet()) {
+        while (!call.getValue().isDone()) {
+          Thread.sleep(10);
+          client.expireCalls();
+        }
+        if (!call.getValue().isCompletedExceptionally()) {
+          states.put(call.getKey(), PeerState.decode(call.getValue().resultNow()));
+        }
+      }
+      return states;
+    }
+  }
+}
