@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * the edits, and a read is linear in the size of its result. Thread-safe.
  */
 final class BlameRecords {
-  private static final int VERSION = 1;
+  /** Changes with the result of the diff too. A record of another version is derived again. */
+  private static final int VERSION = 2;
 
   /** Snapshots take at most this multiple of the space that deltas would. */
   private static final int SNAPSHOT_RATIO = 8;

@@ -27,6 +27,7 @@ final class DeferredFiles {
   private final Map<TrackedFile, ConflictReason> conflicts = new LinkedHashMap<>();
   private final Map<RepositoryPath, TrackedFile> filesByTheirPath = new HashMap<>();
   private final Map<RepositoryPath, TrackedFile> deletedFilesByLastPath = new HashMap<>();
+  private final Map<RepositoryPath, TrackedFile> ourAdditions = new HashMap<>();
   private final NavigableSet<RepositoryPath> ourPaths = new TreeSet<>();
   private final Map<FileMerge, MergedFile> mergeCache = new HashMap<>();
 
@@ -50,6 +51,13 @@ final class DeferredFiles {
   /** Returns the file that an addition at {@code path} on their side restores, or null. */
   @Nullable TrackedFile findDeletedAt(RepositoryPath path) {
     return deletedFilesByLastPath.get(path);
+  }
+
+  /**
+   * Returns, by our path, the files that no draft has touched. Our side may have moved them there.
+   */
+  Map<RepositoryPath, TrackedFile> getOurAdditions() {
+    return ourAdditions;
   }
 
   boolean hasOurFileBelow(RepositoryPath directory) {
@@ -85,6 +93,7 @@ final class DeferredFiles {
       }
     }
     filesByTheirPath.clear();
+    ourAdditions.clear();
     deletedFilesByLastPath.clear();
     while (!queue.isEmpty()) {
       TrackedFile file = queue.removeFirst();
@@ -93,6 +102,8 @@ final class DeferredFiles {
         filesByTheirPath.put(file.theirs.path(), file);
       } else if (!file.theirPaths.isEmpty()) {
         deletedFilesByLastPath.put(file.theirPaths.getLast(), file);
+      } else {
+        ourAdditions.put(requireNonNull(file.ours).path(), file);
       }
       if (file.ours != null) {
         ourPaths.add(file.ours.path());

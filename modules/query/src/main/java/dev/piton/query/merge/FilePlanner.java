@@ -90,7 +90,12 @@ final class FilePlanner {
       // Their side has moved or deleted a tracked file that is still at its path of the base.
       if (occupant != null && (other == null || other.hasNewPathInOurs())) {
         occupants.put(file, occupant);
-        if (other != null && displacedFiles.add(other)) {
+        // Deleting the other file conflicts with its rename, unless this is the same move.
+        if (other != null
+            && (other.theirs != null
+                || other.base == null
+                || FileMerge.isSame(occupant, file.theirs.value()))
+            && displacedFiles.add(other)) {
           queue.add(other);
         }
       }

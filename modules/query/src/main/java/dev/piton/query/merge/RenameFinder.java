@@ -31,9 +31,17 @@ record RenameFinder(
     return new RenameFinder(base, onto, Counterparts.readPositions(base, onto), Map.of());
   }
 
-  /** Returns where {@code ours} has the files at {@code sources}. No two share a path. */
+  /**
+   * Returns where our side has the files at {@code sources}. No two share a path.
+   *
+   * @param omittedFiles further files of our side, which {@code ours} lacks
+   */
   FileLocations locateFiles(
-      Set<RepositoryPath> sources, PathValues baseTree, PathValues ours, MergeContent content) {
+      Set<RepositoryPath> sources,
+      PathValues baseTree,
+      PathValues ours,
+      Map<RepositoryPath, TrackedFile> omittedFiles,
+      MergeContent content) {
     Set<RepositoryPath> remaining = new TreeSet<>(sources);
     remaining.removeIf(knownPaths::containsKey);
     FileLocations locations = RenameTrace.traceFiles(remaining, base, onto, counterparts, false);
@@ -56,7 +64,10 @@ record RenameFinder(
         locations.paths().put(source, target);
       }
     }
-    locations.paths().values().removeIf(path -> ours.getFile(path) == null);
+    locations
+        .paths()
+        .values()
+        .removeIf(path -> ours.getFile(path) == null && !omittedFiles.containsKey(path));
     remaining.removeIf(locations.paths()::containsKey);
 
     Set<RepositoryPath> reusedPaths = new HashSet<>(remaining);
@@ -75,7 +86,7 @@ record RenameFinder(
     if (!remaining.isEmpty()) {
       takenPaths.addAll(knownPaths.keySet());
       takenPaths.addAll(locations.paths().keySet());
-      locations.addAll(compareTrees(remaining, takenPaths, baseTree, ours, content));
+      locations.addAll(compareTrees(remaining, takenPaths, baseTree, ours, omittedFiles, content));
     }
     return locations;
   }
@@ -99,6 +110,7 @@ record RenameFinder(
       Set<RepositoryPath> pairedPaths,
       PathValues baseTree,
       PathValues ours,
+      Map<RepositoryPath, TrackedFile> omittedFiles,
       MergeContent content) {
     List<Difference> differences =
         new ArrayList<>(readDifferences(baseTree, ours, List.of(RepositoryPath.ROOT)));
@@ -106,6 +118,8 @@ record RenameFinder(
       // In a partial comparison, the best candidate may be missing.
       return new FileLocations(Map.of(), sources);
     }
+    omittedFiles.forEach((path, file) ->
+        differences.add(new Difference(path, null, TrackedFile.Version.getValue(file.ours))));
     differences.removeIf(
         change -> pairedPaths.contains(change.path()) || sources.contains(change.path()));
     Set<RepositoryPath> addedPaths =

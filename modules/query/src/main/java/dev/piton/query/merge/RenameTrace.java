@@ -1,10 +1,12 @@
 package dev.piton.query.merge;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Repository;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
 import dev.piton.query.merge.Ancestry.Step;
 import dev.piton.query.read.Interruptions;
 import java.util.ArrayList;
@@ -15,6 +17,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows files from one revision to another by their recorded renames alone: backward to the
@@ -24,6 +28,8 @@ import java.util.TreeMap;
 final class RenameTrace {
   private static final int MIN_PAGE_CHANGESET_COUNT = 32;
   private static final int MAX_PAGE_CHANGESET_COUNT = 1024;
+
+  private record RemovedFile(@Nullable TreeValue value, List<RepositoryPath> origins) {}
 
   private final Repository repository;
   private final Ancestry from;
@@ -37,6 +43,9 @@ final class RenameTrace {
   /** By position in {@link #to}: the files whose forward trace starts there. */
   private final NavigableMap<Long, Map<RepositoryPath, List<RepositoryPath>>> starts =
       new TreeMap<>();
+
+  /** The files that the forward trace saw deleted or replaced, which a revert may restore. */
+  private final Map<RepositoryPath, RemovedFile> removedFiles = new HashMap<>();
 
   private final FileLocations result = FileLocations.createEmpty();
 
@@ -90,7 +99,9 @@ final class RenameTrace {
     List<Step> steps;
     do {
       Interruptions.yieldOrCancel("a trace of renames");
-      steps = ancestry.readSteps(files.keySet(), low, high, isBackward, limit);
+      Set<RepositoryPath> paths = new HashSet<>(files.keySet());
+      paths.addAll(removedFiles.keySet());
+      steps = ancestry.readSteps(paths, low, high, isBackward, limit);
       limit = Math.min(2 * limit, MAX_PAGE_CHANGESET_COUNT);
       for (Step step : steps) {
         if (isBackward) {
@@ -100,7 +111,7 @@ final class RenameTrace {
         }
         RecordedRenames records =
             RecordedRenames.readRecords(repository, step.changeset(), files.keySet());
-        if (isBackward ? undoStep(step, records) : applyStep(records)) {
+        if (isBackward ? undoStep(step, records) : applyStep(step, records)) {
           // The page was selected by the old paths.
           limit = MIN_PAGE_CHANGESET_COUNT;
           break;
@@ -110,16 +121,61 @@ final class RenameTrace {
   }
 
   /** Returns whether a file moved. */
-  private boolean applyStep(RecordedRenames records) {
+  private boolean applyStep(Step step, RecordedRenames records) {
     Map<RepositoryPath, List<RepositoryPath>> moved = new HashMap<>();
     records.renames().forEach((source, target) -> moveFile(source, target, moved));
     for (RepositoryPath path : records.ambiguousPaths()) {
       result.unknownPaths().addAll(requireNonNullElse(files.remove(path), List.of()));
     }
-    records.deletedPaths().forEach(files::remove);
-    records.renames().values().forEach(files::remove);
+    restoreFiles(step, records, moved);
+    removeFiles(step, records);
     files.putAll(moved);
     return !moved.isEmpty();
+  }
+
+  private void removeFiles(Step step, RecordedRenames records) {
+    List<RepositoryPath> paths =
+        Stream.concat(records.deletedPaths().stream(), records.renames().values().stream())
+            .filter(files::containsKey)
+            .toList();
+    if (!paths.isEmpty()) {
+      PathValues parent =
+          new PathValues(repository, Delta.readParentRoot(repository, step.changeset()));
+      parent.loadPaths(paths);
+      paths.forEach(path ->
+          removedFiles.put(
+              path, new RemovedFile(parent.getFile(path), requireNonNull(files.remove(path)))));
+    }
+  }
+
+  /** Resumes the trace of each removed file whose path {@code step} gives its last value again. */
+  private void restoreFiles(
+      Step step, RecordedRenames records, Map<RepositoryPath, List<RepositoryPath>> moved) {
+    if (removedFiles.isEmpty()) {
+      return;
+    }
+    Set<RepositoryPath> paths = new HashSet<>();
+    for (FileChange file :
+        RecordedRenames.selectFiles(
+            repository, step.changeset(), each -> removedFiles.containsKey(each.path()))) {
+      RemovedFile removed = requireNonNull(removedFiles.get(file.path()));
+      if (FileMerge.isSame(file.value(), removed.value)
+          && records.findRenameSource(file.path()) == null) {
+        paths.add(file.path());
+        removedFiles.remove(file.path());
+        moved.put(file.path(), removed.origins);
+      }
+    }
+    // The file that had replaced a restored one continues at its copy.
+    paths.retainAll(files.keySet());
+    if (!paths.isEmpty()) {
+      RecordedRenames.selectFiles(
+              repository,
+              step.changeset(),
+              file -> file.copySource() != null && paths.contains(file.copySource().path()))
+          .forEach(file -> moveFile(requireNonNull(file.copySource()).path(), file.path(), moved));
+      paths.forEach(files::remove);
+    }
   }
 
   /** Returns whether a file moved. */

@@ -9,7 +9,9 @@ import dev.piton.model.TreeValue;
 import dev.piton.query.merge.DraftMerge.DeferredState;
 import dev.piton.query.merge.MergeResult.Output;
 import dev.piton.query.merge.TrackedFile.Version;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -53,6 +55,9 @@ final class ResolvedStack {
   /** The new files that appear with each file's first conflict, since they may hold its lines. */
   private final Map<TrackedFile, List<Version>> additions = new HashMap<>();
 
+  /** By our path: the files that share that path with another at the top, and its resolution. */
+  private final Map<RepositoryPath, TrackedFile> displacedFiles = new HashMap<>();
+
   private final Set<RepositoryPath> writtenResolutionPaths = new HashSet<>();
   private final Map<TrackedFile, List<RepositoryPath>> parentPaths = new HashMap<>();
 
@@ -81,6 +86,11 @@ final class ResolvedStack {
           }
           if (state.hasConflicted()) {
             conflictingFiles.add(file);
+          }
+          if (file.ours != null
+              && file.hasNewPathInOurs()
+              && state.findOutput(file.ours.path()) == null) {
+            displacedFiles.put(file.ours.path(), file);
           }
         });
     for (TrackedFile file : conflictingFiles) {
@@ -131,6 +141,7 @@ final class ResolvedStack {
         new ResolvedDraft(
             new MergedTree(repository, merge.ours(), merge.cleanFiles()), new HashMap<>());
     Map<TrackedFile, DeferredState> unplaced = new LinkedHashMap<>();
+    Set<RepositoryPath> sharedPaths = new HashSet<>();
     // The paths that a file has in this draft come before those that another only has at the top.
     merge
         .deferredStates()
@@ -140,15 +151,35 @@ final class ResolvedStack {
                 .outputs()
                 .forEach(output ->
                     draft.putFile(file, output.getPath(), requireNonNull(output.merged().value())));
-          } else if (!resolveCollision(file, state, draft)) {
+          } else if (!resolveCollision(file, state, draft, sharedPaths)) {
             unplaced.put(file, state);
           }
         });
+    // So does a file that replaces those in its way, which must then look elsewhere.
+    unplaced
+        .entrySet()
+        .removeIf(entry ->
+            entry.getValue().outputs().stream()
+                    .anyMatch(output -> isBlocked(entry.getValue(), output.getPath()))
+                && versions.containsKey(entry.getKey())
+                && putAtResolvedPaths(entry.getKey(), entry.getValue(), draft));
+    // A displaced file leaves our path in the draft in which that path takes its resolution.
+    displacedFiles.forEach((path, file) -> {
+      DeferredState state = merge.deferredStates().get(file);
+      if (state != null
+          && state.hasConflicted()
+          && !sharedPaths.contains(path)
+          && draft.tree.isFree(path)) {
+        unplaced.remove(file);
+        draft.putFile(file, path, createVersions(file, state).mergePreferringOurs());
+      }
+    });
     unplaced.entrySet().removeIf(entry -> putAtAgreedPath(entry.getKey(), entry.getValue(), draft));
     unplaced
         .entrySet()
         .removeIf(entry -> putAtResolvedPaths(entry.getKey(), entry.getValue(), draft));
     unplaced.forEach((file, state) -> putAtFreePath(file, state, draft));
+    moveReplacedFiles(merge, draft);
     merge
         .deferredStates()
         .forEach((file, state) -> {
@@ -166,13 +197,14 @@ final class ResolvedStack {
    * Applies the resolution of a path that {@code file} shares with another, here and at the top.
    * Returns whether that is all that remains of the file.
    */
-  private boolean resolveCollision(TrackedFile file, DeferredState state, ResolvedDraft draft) {
+  private boolean resolveCollision(
+      TrackedFile file, DeferredState state, ResolvedDraft draft, Set<RepositoryPath> sharedPaths) {
     for (Output output : state.outputs()) {
       Output topOutput = getTopState(file).findOutput(output.getPath());
       MergedFile resolution = resolved.get(output.getPath());
       if (output.isShared() && topOutput != null && topOutput.isShared() && resolution != null) {
         if (output.hasContent()) {
-          draft.tree.replaceFiles(Map.of(output.getPath(), resolution));
+          resolveSharedPaths(output.getPath(), draft, sharedPaths);
         }
         if (output.hasContent() || state.theirs() == null) {
           return !versions.containsKey(file);
@@ -180,6 +212,41 @@ final class ResolvedStack {
       }
     }
     return false;
+  }
+
+  /** Resolves {@code first}, then the shared path of the file that it displaces, and so on. */
+  private void resolveSharedPaths(
+      RepositoryPath first, ResolvedDraft draft, Set<RepositoryPath> sharedPaths) {
+    Deque<RepositoryPath> paths = new ArrayDeque<>(List.of(first));
+    while (!paths.isEmpty()) {
+      RepositoryPath path = paths.removeFirst();
+      MergedFile resolution = resolved.get(path);
+      if (resolution != null && sharedPaths.add(path)) {
+        draft.tree.replaceFiles(Map.of(path, resolution));
+        Stream.ofNullable(displacedFiles.get(path))
+            .flatMap(file -> getTopState(file).outputs().stream())
+            .filter(Output::isShared)
+            .forEach(output -> paths.add(output.getPath()));
+      }
+    }
+  }
+
+  /** Moves at once each file that a resolution replaced, and that a later draft keeps elsewhere. */
+  private void moveReplacedFiles(DraftMerge merge, ResolvedDraft draft) {
+    MergedTree clean = new MergedTree(repository, merge.ours(), merge.cleanFiles());
+    for (TrackedFile file : top.deferredStates().keySet()) {
+      if (file.ours != null
+          && versions.containsKey(file)
+          && !merge.deferredStates().containsKey(file)) {
+        TreeValue value = clean.getFile(file.ours.path());
+        if (value != null && !FileMerge.isSame(value, draft.tree.getFile(file.ours.path()))) {
+          Stream.concat(versions.get(file).stream().map(Version::path), file.theirPaths.stream())
+              .filter(draft.tree::isFree)
+              .findFirst()
+              .ifPresent(target -> draft.putFile(file, target, value));
+        }
+      }
+    }
   }
 
   /** Keeps a file at this draft's path if that does not conflict, and a later draft moves it. */
@@ -252,7 +319,8 @@ final class ResolvedStack {
     Map<RepositoryPath, RepositoryPath> sources = MergedTree.listCopySources(merge.cleanFiles());
     draft.paths.forEach((file, paths) -> {
       List<RepositoryPath> oldPaths = getParentPaths(file);
-      RepositoryPath recorded = requireNonNull(merge.deferredStates().get(file)).copyFrom();
+      DeferredState state = merge.deferredStates().get(file);
+      RepositoryPath recorded = state == null ? null : state.copyFrom();
       for (RepositoryPath path : paths) {
         sources.compute(
             path,
@@ -276,10 +344,8 @@ final class ResolvedStack {
       }
     });
     sources.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
-    merge
-        .deferredStates()
-        .keySet()
-        .forEach(file -> parentPaths.put(file, draft.paths.getOrDefault(file, List.of())));
+    merge.deferredStates().keySet().forEach(file -> parentPaths.put(file, List.of()));
+    parentPaths.putAll(draft.paths);
     return sources;
   }
 

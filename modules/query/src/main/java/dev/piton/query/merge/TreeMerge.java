@@ -111,7 +111,8 @@ public final class TreeMerge {
     delta.changes().keySet().stream().filter(path -> !delta.isAdded(path)).forEach(sources::add);
     base.loadPaths(sources);
     sources.removeIf(path -> base.getFile(path) == null || deferred.findByTheirPath(path) != null);
-    FileLocations ourLocations = renameFinder.locateFiles(sources, base, ours, content);
+    FileLocations ourLocations =
+        renameFinder.locateFiles(sources, base, ours, deferred.getOurAdditions(), content);
     FileLocations theirRenames = findTheirRenames(ourLocations, directories);
 
     List<TrackedFile> files = trackFiles(ourLocations, theirRenames);
@@ -179,11 +180,8 @@ public final class TreeMerge {
       if (change.oldValue() != null) {
         TrackedFile file = deferred.findByTheirPath(path);
         if (file == null) {
-          RepositoryPath ourPath = ourLocations.paths().get(path);
           file =
-              new TrackedFile(
-                  new Version(path, change.oldValue()),
-                  ourPath == null ? null : Version.ofNullable(ourPath, ours.getFile(ourPath)));
+              trackBaseFile(new Version(path, change.oldValue()), ourLocations.paths().get(path));
         }
         file.isLocationUnknown |=
             ourLocations.unknownPaths().contains(path)
@@ -210,5 +208,18 @@ public final class TreeMerge {
       file.copyFrom = source == null ? null : ourLocations.paths().get(source);
     }
     return new ArrayList<>(files);
+  }
+
+  private TrackedFile trackBaseFile(Version version, @Nullable RepositoryPath ourPath) {
+    if (ourPath == null) {
+      return new TrackedFile(version, null);
+    }
+    TrackedFile file = deferred.getOurAdditions().get(ourPath);
+    if (file == null) {
+      return new TrackedFile(version, Version.ofNullable(ourPath, ours.getFile(ourPath)));
+    }
+    file.base = version;
+    file.setTheirs(version);
+    return file;
   }
 }

@@ -51,6 +51,9 @@ public final class TreeScanner {
   /** Hints cost a few round trips, so they wait until fetches have taken this long in total. */
   private static final Duration MIN_FETCH_TIME_PER_HINT = Duration.ofMillis(30);
 
+  /** After this many fetches, a read walks a one-sided subtree of any size, as far as it fits. */
+  private static final int MAX_LEVEL_FETCH_COUNT = 6;
+
   /** An element of the frontier. */
   sealed interface Item permits TreeSpan, Found {}
 
@@ -74,6 +77,8 @@ public final class TreeScanner {
 
   /** The size of the list that the current read returns. */
   private long resultBytes;
+
+  private int fetchCountOfRead;
 
   private long fetchNanosSinceHint;
   private int fetchCountSinceHint;
@@ -172,6 +177,7 @@ public final class TreeScanner {
   private List<Difference> readDifferences(int maxCount, long maxBytes) {
     List<Difference> differences = new ArrayList<>();
     resultBytes = 0;
+    fetchCountOfRead = 0;
     while (differences.size() < maxCount && resultBytes < maxBytes && !frontier.isEmpty()) {
       if (frontier.getFirst() instanceof Found found) {
         differences.add(found.difference);
@@ -179,6 +185,7 @@ public final class TreeScanner {
         frontierBytes -= estimateBytes(found);
         resultBytes += estimateBytes(found);
       } else {
+        fetchCountOfRead++;
         advanceFrontier(Math.min(maxCount - differences.size(), PageRequest.MAX_LIMIT + 1));
       }
     }
@@ -244,7 +251,10 @@ public final class TreeScanner {
     boolean isWhole = span.selection().isSelected() && !containsStart(span);
     long expectedCount = isWhole ? span.estimateDifferences(isRecursive) : 1;
     boolean isWalked =
-        isWhole && span.isOneSided() && expectedCount <= remainingCount + 4 * Tree.MAX_ENTRY_COUNT;
+        isWhole
+            && span.isOneSided()
+            && (expectedCount <= remainingCount + 4 * Tree.MAX_ENTRY_COUNT
+                || fetchCountOfRead > MAX_LEVEL_FETCH_COUNT);
     Want.Depth depth = isRecursive ? Want.Depth.TREES : Want.Depth.CHILDREN;
     span.getTreeIds()
         .forEach(id ->

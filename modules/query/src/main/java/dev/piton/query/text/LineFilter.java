@@ -23,9 +23,12 @@ final class LineFilter {
     this.start = start;
     this.end = end;
     this.otherCounts = otherCounts;
-    // A power of two near the square root of the line count.
-    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(ids.length);
-    frequencyThreshold = Math.min(MAX_FREQUENCY_THRESHOLD, 1 << Math.ceilDiv(bitCount, 2));
+    frequencyThreshold = Math.min(MAX_FREQUENCY_THRESHOLD, estimateSquareRoot(ids.length));
+  }
+
+  /** Returns the first power of two above the square root of {@code count}. */
+  static int estimateSquareRoot(int count) {
+    return 1 << Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(count), 2);
   }
 
   /** Moves the retained ids to the front of the array, and returns their former indexes. */

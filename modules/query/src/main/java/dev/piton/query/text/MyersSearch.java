@@ -1,50 +1,74 @@
 package dev.piton.query.text;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The linear-space search of Myers, "An O(ND) Difference Algorithm and Its Variations". Past a
- * fixed edit distance it splits at the furthest point reached, so time is linear in the input
- * whatever the content. Not thread-safe.
+ * The linear-space search of Myers, "An O(ND) Difference Algorithm and Its Variations". It cuts an
+ * expensive search short where Git does, so that both give the same edits. Past a budget of work it
+ * cuts sooner, so time is linear in the input whatever the content. Not thread-safe.
  */
 final class MyersSearch {
-  private static final int MAX_DISTANCE = 256;
+  /** Up to this distance from each end, a search within the budget is exact. */
+  private static final int EXACT_DISTANCE = 256;
+
   private static final int MIN_DISTANCE = 16;
 
-  /** Bounds the product of the line count and the distance limit. */
+  /** Past {@link #EXACT_DISTANCE}, a run of this many equal lines can end a search. */
+  private static final int RUN_LINE_COUNT = 20;
+
+  private static final int MIN_PROGRESS_PER_EDIT = 4;
+
+  /** In compared lines. It applies once to Git's distance limit, and once to the reduced one. */
   private static final int WORK_BUDGET = 1 << 28;
 
-  private record Point(int x, int y) {}
+  /** A point on the path. A part that a search has crossed is cheap enough for an exact search. */
+  private record Split(int x, int y, boolean isStartCrossed, boolean isEndCrossed) {}
+
+  private record Task(Edit region, boolean isExact) {}
 
   private final int[] oldIds;
   private final int[] newIds;
   private final BitSet deleted = new BitSet();
   private final BitSet inserted = new BitSet();
   private final int distanceLimit;
+  private final int reducedDistanceLimit;
   private final Frontier forward;
   private final Frontier backward;
+  private long work;
+  private boolean hasLongRun;
 
   /** Compares the first {@code oldCount} old ids with the first {@code newCount} new ids. */
   MyersSearch(int[] oldIds, int oldCount, int[] newIds, int newCount) {
     this.oldIds = oldIds;
     this.newIds = newIds;
-    distanceLimit = Math.clamp(WORK_BUDGET / (oldCount + newCount + 1), MIN_DISTANCE, MAX_DISTANCE);
+    distanceLimit =
+        Math.max(EXACT_DISTANCE, LineFilter.estimateSquareRoot(oldCount + newCount + 3));
+    reducedDistanceLimit =
+        Math.clamp(WORK_BUDGET / (oldCount + newCount + 1), MIN_DISTANCE, EXACT_DISTANCE);
     forward = new Frontier(distanceLimit, -1);
     backward = new Frontier(distanceLimit, Integer.MAX_VALUE);
-    Deque<Edit> regions = new ArrayDeque<>(List.of(new Edit(0, oldCount, 0, newCount)));
-    while (!regions.isEmpty()) {
-      Edit region = trimRegion(oldIds, newIds, regions.pop());
+    Deque<Task> tasks =
+        new ArrayDeque<>(List.of(new Task(new Edit(0, oldCount, 0, newCount), false)));
+    while (!tasks.isEmpty()) {
+      Task task = tasks.pop();
+      Edit region = trimRegion(oldIds, newIds, task.region);
       if (region.oldStart() == region.oldEnd() || region.newStart() == region.newEnd()) {
         deleted.set(region.oldStart(), region.oldEnd());
         inserted.set(region.newStart(), region.newEnd());
       } else {
-        Point split = findSplit(region);
-        regions.push(new Edit(split.x, region.oldEnd(), split.y, region.newEnd()));
-        regions.push(new Edit(region.oldStart(), split.x, region.newStart(), split.y));
+        Split split = findSplit(region, task.isExact);
+        tasks.push(
+            new Task(
+                new Edit(split.x, region.oldEnd(), split.y, region.newEnd()), split.isEndCrossed));
+        tasks.push(
+            new Task(
+                new Edit(region.oldStart(), split.x, region.newStart(), split.y),
+                split.isStartCrossed));
       }
     }
   }
@@ -76,57 +100,98 @@ final class MyersSearch {
         region.newStart() + prefixCount, region.newEnd() - suffixCount);
   }
 
-  private Point findSplit(Edit region) {
+  private Split findSplit(Edit region, boolean isExact) {
     forward.startAt(region.oldStart(), region.newStart());
     backward.startAt(region.oldEnd(), region.newEnd());
-    for (int distance = 1; distance <= distanceLimit; distance++) {
-      Point overlap = advanceForward(region);
-      if (overlap == null) {
-        overlap = advanceBackward(region);
+    for (int distance = 1;
+        distance <= (work < WORK_BUDGET ? distanceLimit : reducedDistanceLimit);
+        distance++) {
+      hasLongRun = false;
+      Split split = advanceForward(region);
+      if (split == null) {
+        split = advanceBackward(region);
       }
-      if (overlap != null) {
-        return overlap;
+      if (split == null && hasLongRun && !isExact && distance > EXACT_DISTANCE) {
+        split = findRun(region, distance, true);
+        split = split != null ? split : findRun(region, distance, false);
+      }
+      if (split != null) {
+        return split;
       }
     }
     return findFurthestPoint(region);
   }
 
-  private @Nullable Point advanceForward(Edit region) {
+  /** Returns the point of one search that has come furthest and ends a run of equal lines. */
+  private @Nullable Split findRun(Edit region, int distance, boolean isForward) {
+    Frontier frontier = isForward ? forward : backward;
+    Split best = null;
+    int bestProgress = MIN_PROGRESS_PER_EDIT * distance;
+    for (int diagonal = frontier.high; diagonal >= frontier.low; diagonal -= 2) {
+      int x = frontier.getX(diagonal);
+      int y = x - diagonal;
+      int oldCount = isForward ? x - region.oldStart() : region.oldEnd() - x;
+      int newCount = isForward ? y - region.newStart() : region.newEnd() - y;
+      int progress = 2 * Math.min(oldCount, newCount);
+      int runX = isForward ? x - RUN_LINE_COUNT : x;
+      int runY = runX - diagonal;
+      if (progress > bestProgress
+          && oldCount < region.oldEnd() - region.oldStart()
+          && newCount < region.newEnd() - region.newStart()
+          && Arrays.equals(
+              oldIds, runX, runX + RUN_LINE_COUNT, newIds, runY, runY + RUN_LINE_COUNT)) {
+        bestProgress = progress;
+        best = new Split(x, y, isForward, !isForward);
+      }
+    }
+    return best;
+  }
+
+  private void recordRun(int lineCount) {
+    work += lineCount + 1;
+    hasLongRun |= lineCount > RUN_LINE_COUNT;
+  }
+
+  private @Nullable Split advanceForward(Edit region) {
     forward.widenRange(region);
     for (int diagonal = forward.high; diagonal >= forward.low; diagonal -= 2) {
-      int x = Math.max(forward.getX(diagonal - 1) + 1, forward.getX(diagonal + 1));
+      int startX = Math.max(forward.getX(diagonal - 1) + 1, forward.getX(diagonal + 1));
+      int x = startX;
       while (x < region.oldEnd()
           && x - diagonal < region.newEnd()
           && oldIds[x] == newIds[x - diagonal]) {
         x++;
       }
+      recordRun(x - startX);
       forward.setX(diagonal, x);
       if (backward.hasDiagonal(diagonal) && backward.getX(diagonal) <= x) {
-        return new Point(x, x - diagonal);
+        return new Split(x, x - diagonal, true, true);
       }
     }
     return null;
   }
 
-  private @Nullable Point advanceBackward(Edit region) {
+  private @Nullable Split advanceBackward(Edit region) {
     backward.widenRange(region);
     for (int diagonal = backward.high; diagonal >= backward.low; diagonal -= 2) {
-      int x = Math.min(backward.getX(diagonal - 1), backward.getX(diagonal + 1) - 1);
+      int startX = Math.min(backward.getX(diagonal - 1), backward.getX(diagonal + 1) - 1);
+      int x = startX;
       while (x > region.oldStart()
           && x - diagonal > region.newStart()
           && oldIds[x - 1] == newIds[x - diagonal - 1]) {
         x--;
       }
+      recordRun(startX - x);
       backward.setX(diagonal, x);
       if (forward.hasDiagonal(diagonal) && x <= forward.getX(diagonal)) {
-        return new Point(x, x - diagonal);
+        return new Split(x, x - diagonal, true, true);
       }
     }
     return null;
   }
 
-  private Point findFurthestPoint(Edit region) {
-    Point best = new Point(region.oldStart(), region.newStart());
+  private Split findFurthestPoint(Edit region) {
+    Split best = new Split(region.oldStart(), region.newStart(), true, false);
     int bestProgress = 0;
     for (int diagonal = backward.high; diagonal >= backward.low; diagonal -= 2) {
       int x =
@@ -135,7 +200,7 @@ final class MyersSearch {
       int progress = region.oldEnd() + region.newEnd() - (2 * x - diagonal);
       if (progress > bestProgress) {
         bestProgress = progress;
-        best = new Point(x, x - diagonal);
+        best = new Split(x, x - diagonal, false, true);
       }
     }
     for (int diagonal = forward.high; diagonal >= forward.low; diagonal -= 2) {
@@ -144,7 +209,7 @@ final class MyersSearch {
       int progress = 2 * x - diagonal - region.oldStart() - region.newStart();
       if (progress > bestProgress) {
         bestProgress = progress;
-        best = new Point(x, x - diagonal);
+        best = new Split(x, x - diagonal, true, false);
       }
     }
     return best;

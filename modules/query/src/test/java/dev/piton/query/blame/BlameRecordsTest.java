@@ -17,7 +17,7 @@ class BlameRecordsTest {
     byte[] runs = new byte[2000];
     Arrays.fill(runs, (byte) 0xff);
     byte[] record =
-        new Encoder().writeRaw(new byte[] {1, 1, 0}).writeVarint(1000).writeRaw(runs).toByteArray();
+        new Encoder().writeRaw(new byte[] {2, 1, 0}).writeVarint(1000).writeRaw(runs).toByteArray();
     BlameRecords records =
         new BlameRecords(
             new BlameStorage() {

@@ -263,6 +263,25 @@ class FileIdentityTest extends MergeTestBase {
     assertThat(listConflicts(draft)).containsExactly("a/new directory_rename");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsAFileThatARevertRestored(boolean isReplaced) {
+    landRevert(
+        isReplaced
+            ? landFiles(deleteFile("next"), copyFile("next", "current", SECOND))
+            : landFiles(deleteFile("current")));
+    landFiles(deleteFile("current"), copyFile("current", "v1", FIRST + SUFFIX));
+
+    assertThat(
+            readFiles(
+                rebaseDraft(
+                    createDraft(
+                        base,
+                        writeText("current", EDITED_FIRST),
+                        writeText("next", EDITED_SECOND)))))
+        .isEqualTo(Map.of("v1", EDITED_FIRST + SUFFIX, "next", EDITED_SECOND));
+  }
+
   @Test
   void copySourceFollowsARename() {
     ChangesetId draft = createDraft(base, copyFile("current", "copy", FIRST));

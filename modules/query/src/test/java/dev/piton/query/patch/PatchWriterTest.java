@@ -27,15 +27,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies each patch to a Git index, and compares the index with the repository. */
 class PatchWriterTest {
@@ -165,6 +169,55 @@ class PatchWriterTest {
         .contains(
             new DiffPage.File(
                 RepositoryPath.of("z/other"), DiffPage.File.RENAMED, RepositoryPath.of("edited")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"current/link", "old"})
+  void gitAppliesARenamedSymlinkThatADirectoryReplaces(String target) throws Exception {
+    repository.landFiles(writeBytes("current", "x".getBytes(UTF_8), FileMode.SYMLINK));
+    assertPatchApplies(0, 1, true);
+    repository.landFiles(
+        deleteFile("current"),
+        writeBytes(target, "x".getBytes(UTF_8), FileMode.SYMLINK),
+        writeText("current/file", "file\n"));
+    assertPatchApplies(1, 2, true);
+    assertPatchApplies(2, 1, true);
+  }
+
+  @Test
+  void diffOfLongFilesWithMovedBlocksChangesTheLinesThatGitChanges() throws Exception {
+    Random random = new Random(3);
+    for (int round = 0; round < 12; round++) {
+      String oldText = createLines("line", 5000 + 25_000 * round);
+      List<String> lines = new ArrayList<>(oldText.lines().toList());
+      for (int count = 2 + random.nextInt(12); count > 0; count--) {
+        int start = random.nextInt(lines.size() - 1000);
+        Collections.rotate(
+            lines.subList(start, random.nextInt(start + 1000, lines.size() + 1)),
+            random.nextInt(-500, 500));
+      }
+      String newText = String.join("\n", lines) + "\n";
+      Files.writeString(directory.resolve("f"), oldText);
+      runGit(new byte[0], "add", "f");
+      Files.writeString(directory.resolve("f"), newText);
+      Revision from = new Revision.Id(repository.landFiles(writeText("f", oldText)).changeset());
+      repository.landFiles(writeText("f", newText));
+      ByteArrayOutputStream patch = new ByteArrayOutputStream();
+      queries.writePatch(from, Revision.main(), List.of(), false, patch);
+
+      assertThat(digestChangedLines(patch.toByteArray()))
+          .as("round=%d", round)
+          .isEqualTo(digestChangedLines(runGit(new byte[0], "diff")));
+    }
+  }
+
+  private static Digest digestChangedLines(byte[] patch) {
+    return Digest.compute(
+        new String(patch, UTF_8)
+            .lines()
+            .filter(line -> line.startsWith("+line") || line.startsWith("-line"))
+            .collect(Collectors.joining())
+            .getBytes(UTF_8));
   }
 
   private static FileEdit writeSubmodule(String digit) {

@@ -11,8 +11,11 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.HistoryEntry;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
+import dev.piton.api.Revision;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
+import dev.piton.api.query.PageRequest;
+import dev.piton.api.query.Queries;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
@@ -23,6 +26,7 @@ import dev.piton.model.Tree;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeId;
+import dev.piton.query.RepositoryQueries;
 import dev.piton.testing.InMemoryRepository;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,6 +68,38 @@ class TreeScannerTest {
     actual.addAll(scanner.readDifferences(Integer.MAX_VALUE));
 
     assertThat(actual).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"list", "rebase", "revert"})
+  void fetchCountDoesNotGrowWithTheDepth(String operation) {
+    assertThat(countFetches(operation, 60)).isEqualTo(countFetches(operation, 15));
+  }
+
+  private static long countFetches(String operation, int depth) {
+    InMemoryRepository repository = new InMemoryRepository();
+    Queries queries = new RepositoryQueries(repository, "epoch");
+    String directory = "d/".repeat(depth);
+    repository.landFiles(
+        IntStream.range(0, depth)
+            .mapToObj(level -> writeText("d/".repeat(level) + "BUILD", ""))
+            .toList());
+    Tip base =
+        repository.landFiles(
+            IntStream.range(0, 3000).mapToObj(index -> writeText(directory + index, "")).toList());
+    ChangesetId draft =
+        repository.createDraft(
+            ADMIN,
+            Change.of(base.changeset(), AUTHOR, "m", List.of(writeText(directory + 0, "draft"))));
+    Tip tip = repository.landFiles(writeText(directory + 1, "main"));
+    long startCount = repository.getFetchCount();
+    switch (operation) {
+      case "rebase" -> queries.rebaseDraft(ADMIN, draft, Revision.main());
+      case "revert" -> queries.revertChangeset(ADMIN, tip.changeset(), Revision.main(), null);
+      default ->
+          queries.listFiles(Revision.main(), RepositoryPath.ROOT, true, PageRequest.of(1000));
+    }
+    return repository.getFetchCount() - startCount;
   }
 
   @Test

@@ -49,6 +49,21 @@ class ThreeWayTextMergeTest {
     assertThat(mergeText("a\r\nb\r\nc", "x\r\nb\r\nc", "a\r\nb\r\ny")).isEqualTo("x\r\nb\r\ny");
   }
 
+  @Test
+  void markersAndUnionsUseTheLineTerminatorOfTheFile() {
+    byte[] base = "a\r\nb".getBytes(UTF_8);
+    byte[] ours = "a\r\nM".getBytes(UTF_8);
+    byte[] theirs = "a\r\nD".getBytes(UTF_8);
+
+    assertThat(TextMerge.mergeWithMarkers(base, ours, theirs, "x", "y"))
+        .asString(UTF_8)
+        .isEqualTo("a\r\n<<<<<<< x\r\nM\r\n=======\r\nD\r\n>>>>>>> y\r\n");
+    assertThat(TextMerge.mergeUnion(base, ours, theirs)).asString(UTF_8).isEqualTo("a\r\nM\r\nD");
+    assertThat(TextMerge.mergeWithMarkers(base, "M\n".getBytes(UTF_8), theirs, "x", "y"))
+        .asString(UTF_8)
+        .startsWith("<<<<<<< x\n");
+  }
+
   private static @Nullable String mergeText(String base, String ours, String theirs) {
     byte[] merged =
         TextMerge.mergeText(base.getBytes(UTF_8), ours.getBytes(UTF_8), theirs.getBytes(UTF_8));

@@ -1,0 +1,305 @@
+package dev.piton.query.merge;
+
+import static dev.piton.api.FileEdit.writeText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.FileEdit;
+import dev.piton.api.Revision;
+import dev.piton.api.query.ConflictException;
+import dev.piton.api.query.PageRequest;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Rebases random stacks with renames, lands, reverts and resolutions, and compares every draft of
+ * the result with {@link ModelTree}. {@code -Dpiton.stack.seedCount} selects more cases.
+ */
+class StackRebasePropertyTest {
+  @Test
+  void everyRebasedDraftHasTheEditsOfBothSides() {
+    int seedCount = Integer.getInteger("piton.stack.seedCount", 2000);
+    List<String> failures = new ArrayList<>();
+    int conflictCount = 0;
+    for (int seed = 0; seed < seedCount; seed++) {
+      Scenario scenario = new Scenario(seed);
+      try {
+        conflictCount += scenario.checkRebase() ? 1 : 0;
+      } catch (AssertionError | RuntimeException e) {
+        failures.add("seed=" + seed + scenario.transcript + "\n" + e);
+      }
+    }
+    assertThat(failures.stream().min(Comparator.comparingInt(String::length)))
+        .as("shortest of %d failures", failures.size())
+        .isEmpty();
+    assertThat(conflictCount).isBetween(seedCount / 4, 3 * seedCount / 4);
+  }
+
+  private static final class Scenario extends MergeTestBase {
+    private static final String MARKER_PREFIX = "marker";
+
+    private final Random random;
+    private final StringBuilder transcript = new StringBuilder();
+
+    /** The base, and then each draft. */
+    private final List<ModelTree> stackTrees = new ArrayList<>();
+
+    private final List<ChangesetId> stackIds = new ArrayList<>();
+    private final List<ModelTree> mainTrees = new ArrayList<>();
+
+    /** The indexes in {@link #stackTrees} of the drafts that the rebase must apply. */
+    private final List<Integer> appliedIndexes = new ArrayList<>();
+
+    private final int sideChoice;
+    private int uniqueNumber;
+
+    Scenario(int seed) {
+      random = new Random(seed * 0x9e3779b97f4a7c15L);
+      sideChoice = 1 + random.nextInt(3);
+    }
+
+    /** Returns whether the rebase had a conflict. */
+    boolean checkRebase() {
+      createStack();
+      ChangesetId onto = advanceMain();
+      Set<Integer> conflictIds = new HashSet<>();
+      Set<Integer> collidingIds = new HashSet<>();
+      boolean mayConflict = false;
+      List<ModelTree> expectedTrees = new ArrayList<>();
+      ModelTree tree = mainTrees.getLast();
+      for (int index : appliedIndexes) {
+        ModelTree base = stackTrees.get(index - 1);
+        ModelTree theirs = stackTrees.get(index);
+        mayConflict |=
+            theirs.addsToRemovedDirectory(base, tree) || tree.addsToRemovedDirectory(base, theirs);
+        tree = tree.mergeChange(base, theirs, conflictIds);
+        collidingIds.addAll(tree.findCollisions());
+        expectedTrees.add(tree);
+      }
+
+      List<ConflictException.Conflict> conflicts = List.of();
+      ChangesetId top;
+      try {
+        top = rebaseOnto(stackIds.getLast(), onto);
+      } catch (ConflictException e) {
+        conflicts = e.getConflicts();
+        FileEdit[] resolutions =
+            conflicts.stream().map(this::resolveConflict).toArray(FileEdit[]::new);
+        assertThat(mayConflict || !conflictIds.isEmpty() || !collidingIds.isEmpty())
+            .as("the model has a conflict")
+            .isTrue();
+        top = rebaseOnto(stackIds.getLast(), onto, resolutions);
+        checkResolutions(top, resolutions);
+      }
+      Set<Integer> reportedIds =
+          conflicts.stream()
+              .flatMap(conflict ->
+                  Stream.of(conflict.base(), conflict.ours(), conflict.theirs(), conflict.merged()))
+              .filter(Objects::nonNull)
+              .flatMap(blob -> parseIds(readBlob(blob)))
+              .collect(Collectors.toCollection(HashSet::new));
+      List<ChangesetId> drafts = new ArrayList<>();
+      for (ChangesetId draft = top; !draft.equals(onto); draft = getParent(draft)) {
+        drafts.addFirst(draft);
+      }
+      // A conflict also concerns main's file at its path, and the files that are in its way.
+      for (ConflictException.Conflict conflict : conflicts) {
+        ModelTree.File probe = new ModelTree.File(-1, conflict.path().toString(), List.of(), false);
+        Stream.concat(Stream.of(mainTrees.getLast()), expectedTrees.stream())
+            .flatMap(each -> each.files().values().stream())
+            .filter(file ->
+                probe.collidesWith(file)
+                    && (conflictIds.contains(file.id())
+                        || collidingIds.contains(file.id())
+                        || !conflict.reason().equals("content")))
+            .forEach(file -> reportedIds.add(file.id()));
+      }
+      assertThat(conflictIds).isSubsetOf(reportedIds);
+      assertThat(drafts).hasSameSizeAs(appliedIndexes);
+      for (int index = 0; index < drafts.size(); index++) {
+        checkMergedFiles(drafts.get(index), expectedTrees.get(index), reportedIds);
+      }
+      checkPrefixes(
+          drafts, conflicts.stream().allMatch(conflict -> conflict.reason().equals("content")));
+      return !conflicts.isEmpty();
+    }
+
+    private void createStack() {
+      mainTrees.add(new ModelTree(Map.of()));
+      for (int count = 0; count < 4; count++) {
+        transcript.setLength(0);
+        landFiles(createChange("base", mainTrees));
+      }
+      stackTrees.add(mainTrees.getLast());
+      mainTrees.subList(0, mainTrees.size() - 1).clear();
+      stackIds.add(readTip());
+      int draftCount = 1 + random.nextInt(5);
+      for (int index = 1; index <= draftCount; index++) {
+        stackIds.add(createDraft(stackIds.getLast(), createChange("draft", stackTrees)));
+        appliedIndexes.add(index);
+      }
+    }
+
+    /**
+     * Lands changes and lower drafts, and reverts some of those. Returns a changeset or a draft.
+     */
+    private ChangesetId advanceMain() {
+      landFiles(createChange("main", mainTrees));
+      while (appliedIndexes.size() > 1 && random.nextBoolean()) {
+        int index = appliedIndexes.getFirst();
+        ChangesetId rebased;
+        try {
+          rebased = rebaseDraft(stackIds.get(index));
+        } catch (ConflictException _) {
+          break;
+        }
+        ModelTree previous = mainTrees.getLast();
+        ChangesetId landed = landDraft(rebased);
+        mainTrees.add(
+            previous.mergeChange(
+                stackTrees.get(index - 1), stackTrees.get(index), new HashSet<>()));
+        transcript.append("\nland ").append(index);
+        checkMergedFiles(landed, mainTrees.getLast(), Set.of());
+        if (random.nextInt(3) == 0) {
+          transcript.append(" and revert");
+          landRevert(landed);
+          mainTrees.add(previous);
+        } else {
+          appliedIndexes.removeFirst();
+        }
+      }
+      ChangesetId onto = createDraft(readTip(), createChange("main", mainTrees));
+      return random.nextBoolean() ? onto : landDraft(onto);
+    }
+
+    /** Appends a tree to {@code history}. A marker file keeps each change from becoming empty. */
+    private FileEdit[] createChange(String label, List<ModelTree> history) {
+      ModelTree parent = history.getLast();
+      ModelTree tree = parent;
+      for (int count = 1 + random.nextInt(3); count > 0; count--) {
+        ModelTree next = tree.mutateTree(random, uniqueNumber++);
+        tree = next.findCollisions().isEmpty() && !takesOverIdentity(next, history) ? next : tree;
+      }
+      history.add(tree);
+      transcript.append("\n").append(label).append(" ").append(tree.files().values());
+      List<FileEdit> edits = tree.listEdits(parent);
+      edits.add(writeText(MARKER_PREFIX + uniqueNumber++, ""));
+      return edits.toArray(FileEdit[]::new);
+    }
+
+    /** A new file that overwrites another, or has a deleted one's path, is that file to a merge. */
+    private boolean takesOverIdentity(ModelTree tree, List<ModelTree> history) {
+      ModelTree parent = history.getLast();
+      if (tree.files().values().stream()
+          .anyMatch(file ->
+              !parent.files().containsKey(file.id())
+                  && parent.listPaths("").contains(file.path()))) {
+        return true;
+      }
+      return history.stream()
+          .flatMap(old -> old.files().values().stream())
+          .anyMatch(file ->
+              !tree.files().containsKey(file.id()) && tree.listPaths("").contains(file.path()));
+    }
+
+    /** Takes the draft's lines, main's or both, or deletes the file. */
+    private FileEdit resolveConflict(ConflictException.Conflict conflict) {
+      int choice = conflict.merged() == null || random.nextInt(6) == 0 ? 0 : sideChoice;
+      transcript.append(
+          "\nresolve %s %s by %d".formatted(conflict.path(), conflict.reason(), choice));
+      if (choice == 0) {
+        return new FileEdit.Delete(conflict.path());
+      }
+      return writeText(
+          conflict.path().toString(),
+          readBlob(conflict.merged())
+              .replaceAll(
+                  "(?s)<{7} local\n(.*?)={7}\n(.*?)>{7} incoming\n",
+                  List.of("$1$2", "$1", "$2").get(choice % 3)));
+    }
+
+    private void checkResolutions(ChangesetId top, FileEdit[] resolutions) {
+      Map<String, String> files = readFiles(top);
+      for (FileEdit edit : resolutions) {
+        assertThat(files.get(edit.path().toString()))
+            .isEqualTo(
+                edit instanceof FileEdit.Write write
+                    ? new String(((FileEdit.Inline) write.content()).bytes(), UTF_8)
+                    : null);
+      }
+    }
+
+    /** A file without a conflict has the model's path, lines and mode, and no other file exists. */
+    private void checkMergedFiles(ChangesetId draft, ModelTree expected, Set<Integer> reportedIds) {
+      assertThat(
+              queries
+                  .listFiles(new Revision.Id(draft), RepositoryPath.ROOT, true, PageRequest.FIRST)
+                  .entries())
+          .filteredOn(entry -> !parseIds(readBlob(entry.id())).allMatch(reportedIds::contains))
+          .map(entry -> entry.path() + " " + entry.mode() + " " + readBlob(entry.id()))
+          .containsExactlyInAnyOrderElementsOf(
+              expected.files().values().stream()
+                  .filter(file -> !reportedIds.contains(file.id()))
+                  .map(file -> file.path() + " " + file.getMode() + " " + file.formatText())
+                  .toList());
+    }
+
+    /** A line of the top is in each lower draft if main has it, or if that draft had it. */
+    private void checkPrefixes(List<ChangesetId> drafts, boolean hasOnlyContentConflicts) {
+      Set<String> topLines = readLines(drafts.getLast());
+      Set<String> mainLines = new HashSet<>(mainTrees.getLast().collectLines());
+      mainLines.retainAll(topLines);
+      Set<String> editedSlots = new HashSet<>();
+      for (int index = 0; index < drafts.size(); index++) {
+        Set<String> oldLines = stackTrees.get(appliedIndexes.get(index) - 1).collectLines();
+        Set<String> newLines = stackTrees.get(appliedIndexes.get(index)).collectLines();
+        mainLines.removeIf(line -> oldLines.contains(line) && !newLines.contains(line));
+        Set<String> lines = readLines(drafts.get(index));
+        assertThat(mainLines)
+            .as("main's lines that draft %d lacks", index)
+            .filteredOn(line -> !lines.contains(line))
+            .isEmpty();
+        newLines.stream()
+            .filter(line -> !oldLines.contains(line))
+            .forEach(line -> editedSlots.add(parseSlot(line)));
+        for (String line : topLines) {
+          // A later edit of a slot that has conflicted moves down with the resolution.
+          boolean mayMoveDown = !newLines.contains(line) && editedSlots.contains(parseSlot(line));
+          if (hasOnlyContentConflicts
+              && !mayMoveDown
+              && line.contains("edit")
+              && !mainTrees.getLast().collectLines().contains(line)) {
+            assertThat(lines.contains(line))
+                .as("draft %d has line=%s", index, line)
+                .isEqualTo(newLines.contains(line));
+          }
+        }
+      }
+    }
+
+    private Set<String> readLines(ChangesetId draft) {
+      return readFiles(draft).values().stream().flatMap(String::lines).collect(Collectors.toSet());
+    }
+
+    private static String parseSlot(String line) {
+      return line.replaceFirst("( slot \\d+) .*", "$1");
+    }
+
+    private static Stream<Integer> parseIds(String text) {
+      return text.lines()
+          .filter(line -> Character.isDigit(line.charAt(0)))
+          .map(line -> Integer.valueOf(line.substring(0, line.indexOf(' '))));
+    }
+  }
+}
