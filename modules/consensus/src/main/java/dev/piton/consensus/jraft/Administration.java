@@ -31,6 +31,8 @@ final class Administration {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final int MAX_TRANSFER_ATTEMPT_COUNT = 2;
+
   /** How long the target of a transfer may take to respond with every committed entry. */
   private static final Duration SUCCESSOR_TIMEOUT = Duration.ofSeconds(2);
 
@@ -68,12 +70,18 @@ final class Administration {
             return;
           }
           String successorId = selectSuccessor(targetId);
-          startTransfer(successorId);
           long startNanos = System.nanoTime();
-          waitUntil(() ->
-              hasSuccessor()
-                  || raftNode.node.isLeader()
-                  || hasElapsed(startNanos, TRANSFER_TIMEOUT));
+          int attemptCount = 0;
+          // The successor loses its election if a store that starts meanwhile has fenced it.
+          do {
+            startTransfer(successorId);
+            waitUntil(() ->
+                hasSuccessor()
+                    || raftNode.node.isLeader()
+                    || hasElapsed(startNanos, TRANSFER_TIMEOUT));
+          } while (++attemptCount < MAX_TRANSFER_ATTEMPT_COUNT
+              && raftNode.node.isLeader()
+              && isReachable(successorId));
           if (!hasSuccessor()
               || (targetId != null && !raftNode.getLeaderId().equals(Optional.of(targetId)))) {
             throw new ConsensusException(
