@@ -11,3 +11,5 @@
 **Cost.** A long history is walked twice.
 
 **Test.** `BlameServiceTest.walkThatRunsOutOfTimeResumes` and `stackWithManyRangesResumes`.
+
+**Open.** On a real store with a busy follower, 150,000 underived versions still had no blame after seven requests in 56 s. How many requests they need was not measured.

@@ -96,9 +96,15 @@ public interface RequestContext {
    * Waits for the memory to compare the contents of files, and throws OVERLOADED at the deadline. A
    * comparison that exceeds the budget runs alone. A nested call is covered by the outer one.
    */
-  default Reservation reserveComparisonMemory(long sizeBytes) {
+  default Reservation reserveComparisonMemory(long contentBytes) {
     return () -> {};
   }
+
+  /**
+   * Throws TOO_LARGE if the node's heap cannot hold {@code sizeBytes} beside the compared contents
+   * and one copy of them.
+   */
+  default void checkFitsAlone(long sizeBytes) {}
 
   /** Memory that is held until {@link #close}. */
   interface Reservation extends AutoCloseable {

@@ -246,6 +246,11 @@ public abstract sealed class CacheRepository implements Repository, AutoCloseabl
     return result;
   }
 
+  /** Drops every object from memory. */
+  public void evictMemory() {
+    objects.evictMemory();
+  }
+
   public CacheStatus getStatus() {
 
     return new CacheStatus(

@@ -79,6 +79,7 @@ final class ApiServer implements AutoCloseable {
                   status.ready(), status.leader(), backend.isIsolated(), backend.findClusterTime());
             },
             new RequestObserver(registry));
+    admission.setCacheEvictor(backend::evictMemory);
     try {
       http = HttpServer.start(config.listeners(), tlsContext, handler);
     } catch (IOException | RuntimeException e) {

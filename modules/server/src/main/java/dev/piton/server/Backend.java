@@ -36,6 +36,9 @@ interface Backend extends AutoCloseable {
     return findTime();
   }
 
+  /** Frees cached memory for one very large request. */
+  default void evictMemory() {}
+
   /** Returns the operations that only this role has. */
   default List<Route> getRoutes() {
     return List.of();

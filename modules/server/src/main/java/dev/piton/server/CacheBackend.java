@@ -128,6 +128,11 @@ final class CacheBackend implements Backend {
   }
 
   @Override
+  public void evictMemory() {
+    cache.evictMemory();
+  }
+
+  @Override
   public boolean isIsolated() {
     return upstream.isIsolated();
   }

@@ -80,4 +80,11 @@ public final class ClockMemory implements ObjectMemory {
   public synchronized long getSizeBytes() {
     return sizeBytes;
   }
+
+  @Override
+  public synchronized void evictAll() {
+    entries.clear();
+    queue.clear();
+    sizeBytes = 0;
+  }
 }

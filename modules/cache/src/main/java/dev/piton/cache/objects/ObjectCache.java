@@ -32,6 +32,7 @@ public final class ObjectCache implements AutoCloseable {
       Caffeine.newBuilder().maximumSize(MAX_MANIFEST_ID_COUNT).executor(Runnable::run).build();
 
   private volatile IntConsumer admissionListener = _ -> {};
+  private volatile Runnable lossListener = () -> {};
   private final ObjectMemory memory;
   private final @Nullable DiskCache disk;
   private final Function<StoredObject, CachedObject> verifier;
@@ -135,10 +136,11 @@ public final class ObjectCache implements AutoCloseable {
 
   /**
    * @param onAdmission gets the size of each new object, which may evict others
-   * @param onLoss runs after a fault of the disk has lost objects
+   * @param onLoss runs after a fault of the disk or {@link #evictMemory} has lost objects
    */
   public void setListeners(IntConsumer onAdmission, Runnable onLoss) {
     admissionListener = onAdmission;
+    lossListener = onLoss;
     if (disk != null) {
       disk.setLossListener(onLoss);
     }
@@ -147,6 +149,13 @@ public final class ObjectCache implements AutoCloseable {
   /** Returns a number that changes whenever the disk evicts objects. */
   public long getDiskEvictionCount() {
     return disk == null ? 0 : disk.getEvictionCount();
+  }
+
+  public void evictMemory() {
+    memory.evictAll();
+    if (disk == null) {
+      lossListener.run();
+    }
   }
 
   public long getMemoryBytes() {

@@ -15,4 +15,6 @@ public interface ObjectMemory {
   boolean addObject(CachedObject cached);
 
   long getSizeBytes();
+
+  void evictAll();
 }

@@ -37,4 +37,9 @@ public final class TinyLfuMemory implements ObjectMemory {
   public long getSizeBytes() {
     return objects.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
+
+  @Override
+  public void evictAll() {
+    objects.invalidateAll();
+  }
 }

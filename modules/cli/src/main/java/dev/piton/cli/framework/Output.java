@@ -2,10 +2,12 @@ package dev.piton.cli.framework;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.api.Deadline;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.function.UnaryOperator;
 
 /**
@@ -15,11 +17,13 @@ import java.util.function.UnaryOperator;
  */
 public final class Output {
   private static final int PART_LENGTH = 2048;
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
 
   private final OutputStream stream;
   private final boolean isTerminal;
   private final Runnable heartbeat;
   private volatile boolean isReaderGone;
+  private volatile Deadline nextReport = Deadline.after(REPORT_INTERVAL);
 
   public Output(OutputStream stream, boolean isTerminal) {
     this(stream, isTerminal, () -> {});
@@ -131,6 +135,14 @@ public final class Output {
   public void reportProgress() {
     flush();
     heartbeat.run();
+  }
+
+  /** Calls {@link #reportProgress} at most once a second. */
+  public void reportProgressIfDue() {
+    if (nextReport.isExpired()) {
+      nextReport = Deadline.after(REPORT_INTERVAL);
+      reportProgress();
+    }
   }
 
   /** Sees failures before a library wraps them in exceptions of its own. */

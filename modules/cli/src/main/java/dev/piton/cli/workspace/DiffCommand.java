@@ -14,6 +14,7 @@ import dev.piton.cli.read.ChangesetText;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.read.Interruptions;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.LocalPatch;
@@ -65,10 +66,14 @@ public final class DiffCommand implements Subcommand {
   @Override
   public void run(Invocation invocation) throws IOException {
     if (from != null) {
-      diffRevisions(
-          invocation,
-          invocation.pinRevision(from),
-          invocation.pinRevision(Objects.requireNonNullElse(to, Revision.main())));
+      Revision oldRevision = invocation.pinRevision(from);
+      Revision newRevision =
+          invocation.pinRevision(Objects.requireNonNullElse(to, Revision.main()));
+      ScopedValue.where(Interruptions.STEP_LISTENER, invocation.getStdout()::reportProgressIfDue)
+          .call(() -> {
+            diffRevisions(invocation, oldRevision, newRevision);
+            return true;
+          });
     } else if (to != null) {
       throw new CommandException(ExitCode.USAGE, "--to needs --from");
     } else {

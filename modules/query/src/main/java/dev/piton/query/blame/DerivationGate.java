@@ -19,8 +19,15 @@ final class DerivationGate {
   private static final int MIN_COST_KIB =
       BUDGET_KIB / Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
 
+  /** Small steps have a budget of their own, so that they do not wait for one that runs alone. */
+  private static final int SMALL_BUDGET_KIB = BUDGET_KIB / 8;
+
+  private static final int SMALL_COST_KIB =
+      SMALL_BUDGET_KIB / Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+
+  private final Semaphore smallBudget = new Semaphore(SMALL_BUDGET_KIB, true);
   private final Map<RepositoryPath, CountDownLatch> flights = new ConcurrentHashMap<>();
-  private final Semaphore budget = new Semaphore(BUDGET_KIB, true);
+  private final Semaphore largeBudget = new Semaphore(BUDGET_KIB, true);
 
   /**
    * Runs {@code derivation} while no other one runs for {@code path}. A waiter returns the result
@@ -60,8 +67,10 @@ final class DerivationGate {
   /** Runs one {@code step} that compares {@code sizeBytes} of content. */
   <T> T runStep(long sizeBytes, Supplier<T> step) {
     Interruptions.yieldOrCancel("blame");
-    int costKib =
-        Math.clamp(BlameMemory.estimateStepBytes(sizeBytes) >> 10, MIN_COST_KIB, BUDGET_KIB);
+    long estimateKib = BlameMemory.estimateStepBytes(sizeBytes) >> 10;
+    boolean isSmall = estimateKib <= SMALL_BUDGET_KIB / 2;
+    Semaphore budget = isSmall ? smallBudget : largeBudget;
+    int costKib = Math.clamp(estimateKib, isSmall ? SMALL_COST_KIB : MIN_COST_KIB, BUDGET_KIB);
     if (!RequestContext.getCurrent().getDeadline().acquirePermits(budget, costKib)) {
       throw PitonException.overloaded(
           "blame of size_bytes=" + sizeBytes + " waited for other derivations until its deadline");

@@ -1,5 +1,7 @@
 package dev.piton.query.grep;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.piton.query.grep.Expression.Repetition;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class Automaton {
   static final int END_OF_LINE = -1;
 
+  /** This plus N, a surrogate, stands for N malformed bytes, which match as one U+FFFD. */
+  static final int MALFORMED = Character.MIN_SURROGATE;
+
+  static final int REPLACEMENT_CHARACTER = 0xfffd;
+
   // The first bits of a state are flags, and the others are indexes of instructions.
   private static final int MATCHED = 0;
   private static final int AT_LINE_START = 1;
@@ -30,6 +37,8 @@ final class Automaton {
 
   private record Consume(IntPredicate characters, int next) implements Instruction {}
 
+  private record ConsumeByte(int next) implements Instruction {}
+
   private record Check(Expression.Assertion assertion, int next) implements Instruction {}
 
   private record Split(int first, int second) implements Instruction {}
@@ -38,6 +47,7 @@ final class Automaton {
   private final Map<Expression.CharacterClass, ClassTester> classes = new HashMap<>();
   private final int startIndex;
   private final int[] stack;
+  private boolean consumesBytes;
 
   /** {@code expression} is that of a valid pattern. */
   Automaton(Expression expression) {
@@ -55,6 +65,10 @@ final class Automaton {
           addInstruction(new Consume(actual -> actual == codePoint, next));
       case Expression.CharacterClass source ->
           addInstruction(new Consume(classes.computeIfAbsent(source, ClassTester::new), next));
+      case Expression.AnyByte _ -> {
+        consumesBytes = true;
+        yield addInstruction(new ConsumeByte(next));
+      }
       case Expression.Assertion assertion -> addInstruction(new Check(assertion, next));
       case Expression.Sequence(List<Expression> items) -> {
         int first = next;
@@ -104,6 +118,24 @@ final class Automaton {
 
   /** Returns the state after {@code codePoint}, in time proportional to the instruction count. */
   BitSet advanceState(BitSet state, int codePoint) {
+    boolean isMalformed = codePoint > MALFORMED && codePoint <= Character.MAX_SURROGATE;
+    int character = isMalformed ? REPLACEMENT_CHARACTER : codePoint;
+    BitSet nextState = runStep(state, character, false);
+    if (!consumesBytes || codePoint == END_OF_LINE || nextState.equals(MATCHED_STATE)) {
+      return nextState;
+    }
+    int byteCount =
+        isMalformed ? codePoint - MALFORMED : Character.toString(codePoint).getBytes(UTF_8).length;
+    BitSet byteState = state;
+    for (int index = 0; index < byteCount; index++) {
+      byteState = runStep(byteState, character, true);
+    }
+    nextState.or(byteState);
+    return nextState;
+  }
+
+  /** Consumes one byte of {@code codePoint} if {@code isByte}, and otherwise all of it. */
+  private BitSet runStep(BitSet state, int codePoint, boolean isByte) {
     BitSet nextState = new BitSet(instructions.size());
     boolean isWordCharacter =
         codePoint == '_' || (codePoint < 0x80 && Character.isLetterOrDigit(codePoint));
@@ -122,9 +154,11 @@ final class Automaton {
       Instruction instruction = isVisited[index] ? null : instructions.get(index);
       isVisited[index] = true;
       if (instruction instanceof Consume(IntPredicate characters, int next)) {
-        if (codePoint != END_OF_LINE && characters.test(codePoint)) {
+        if (!isByte && codePoint != END_OF_LINE && characters.test(codePoint)) {
           nextState.set(next);
         }
+      } else if (isByte && instruction instanceof ConsumeByte(int next)) {
+        nextState.set(next);
       } else if (instruction instanceof Split(int first, int second)) {
         stack[depth++] = first;
         stack[depth++] = second;

@@ -21,6 +21,9 @@ sealed interface Expression {
   /** {@code source} is an RE2 pattern for one character. Case is folded before it is negated. */
   record ClassItem(String source, boolean isNegated) {}
 
+  /** Matches one byte, also inside a character. */
+  record AnyByte() implements Expression {}
+
   /** Matches the empty string at some positions. */
   enum Assertion implements Expression {
     LINE_START,

@@ -3,6 +3,10 @@ package dev.piton.query.grep;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.PitonException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,6 +30,7 @@ final class LineMatcher {
   private static final int START_ROW = ASCII_COUNT;
 
   private final Automaton automaton;
+  private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final List<BitSet> states = new ArrayList<>();
   private final Map<BitSet, Integer> rows = new HashMap<>();
   private final Map<Long, Integer> otherTransitions = new HashMap<>();
@@ -69,9 +74,19 @@ final class LineMatcher {
         while (offset < end && content[offset] < 0) {
           offset++;
         }
-        new String(content, runStart, offset - runStart, UTF_8)
-            .codePoints()
-            .forEachOrdered(this::consumeCodePoint);
+        consumeNonAscii(ByteBuffer.wrap(content, runStart, offset - runStart));
+      }
+    }
+  }
+
+  private void consumeNonAscii(ByteBuffer bytes) {
+    CharBuffer text = CharBuffer.allocate(bytes.remaining());
+    while (bytes.hasRemaining()) {
+      CoderResult result = decoder.reset().decode(bytes, text.clear(), true);
+      text.flip().codePoints().forEachOrdered(this::consumeCodePoint);
+      if (result.isError()) {
+        consumeCodePoint(Automaton.MALFORMED + result.length());
+        bytes.position(bytes.position() + result.length());
       }
     }
   }

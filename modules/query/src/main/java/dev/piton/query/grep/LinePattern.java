@@ -18,14 +18,15 @@ public final class LinePattern {
   public LinePattern(String pattern) {
     Limits.checkLimit(
         "pattern length_bytes", Utf8.countBytes("pattern", pattern), MAX_PATTERN_BYTES);
-    Expression expression = PatternParser.parsePattern(pattern);
+    PatternParser.Result parsed = PatternParser.parsePattern(pattern);
+    Expression expression = parsed.expression();
     if (expression.estimateSize() > MAX_PROGRAM_SIZE) {
       throw createError(
           pattern, "its repetitions expand to more than " + MAX_PROGRAM_SIZE + " instructions");
     }
     try {
       // RE2/J defines the syntax.
-      Pattern.compile(pattern);
+      Pattern.compile(parsed.checkedSyntax());
       matcher = new LineMatcher(new Automaton(expression));
     } catch (PatternSyntaxException e) {
       throw createError(pattern, e.getDescription());

@@ -26,7 +26,13 @@ final class PatternParser {
   private static final Pattern CHARACTER =
       Pattern.compile("\\\\(?:x\\{[^}]*\\}|x..|[0-7]{1,3}|.)|.", Pattern.DOTALL);
 
+  /**
+   * {@code checkedSyntax} is the pattern with another class for each {@code \C}, which RE2/J lacks.
+   */
+  record Result(Expression expression, String checkedSyntax) {}
+
   private final String pattern;
+  private final StringBuilder checkedSyntax;
   private int position;
 
   /** The flags m, s and U do not affect whether a single line matches. */
@@ -34,10 +40,12 @@ final class PatternParser {
 
   private PatternParser(String pattern) {
     this.pattern = pattern;
+    checkedSyntax = new StringBuilder(pattern);
   }
 
-  static Expression parsePattern(String pattern) {
-    return new PatternParser(pattern).parseAlternatives();
+  static Result parsePattern(String pattern) {
+    PatternParser parser = new PatternParser(pattern);
+    return new Result(parser.parseAlternatives(), parser.checkedSyntax.toString());
   }
 
   /** Consumes alternatives up to a closing parenthesis or the end. */
@@ -115,6 +123,9 @@ final class PatternParser {
       return Assertion.WORD_BOUNDARY;
     } else if (consumeText("\\B")) {
       return Assertion.NO_WORD_BOUNDARY;
+    } else if (consumeText("\\C")) {
+      checkedSyntax.setCharAt(position - 1, 'd');
+      return new Expression.AnyByte();
     } else if (consumeMatch(ESCAPED_PUNCTUATION) != null) {
       return new Expression.Literal(pattern.charAt(position - 1));
     } else if (consumeText("[")) {

@@ -17,9 +17,6 @@ final class Prefilter {
   private static final int MAX_LITERAL_COUNT = 16;
   private static final int MAX_LITERAL_BYTES = 16;
 
-  /** Also matches malformed bytes. */
-  private static final int REPLACEMENT_CHARACTER = 0xfffd;
-
   /** Every match contains one of these, one byte per char; with none, any line may match. */
   private final List<String> literals;
 
@@ -76,7 +73,9 @@ final class Prefilter {
     StringBuilder run = new StringBuilder();
     for (Expression item : items) {
       List<String> literals;
-      if (item instanceof Expression.Literal(int codePoint) && codePoint != REPLACEMENT_CHARACTER) {
+      // U+FFFD also matches malformed bytes.
+      if (item instanceof Expression.Literal(int codePoint)
+          && codePoint != Automaton.REPLACEMENT_CHARACTER) {
         run.append(new String(Character.toString(codePoint).getBytes(UTF_8), ISO_8859_1));
         literals = List.of(run.substring(Math.max(0, run.length() - MAX_LITERAL_BYTES)));
       } else {

@@ -423,6 +423,7 @@ public final class RenameDetector {
   }
 
   private void acceptCandidates(Stream<Candidate> candidates) {
+    Interruptions.yieldOrCancel("rename detection");
     if (isForBlame) {
       candidates
           .sorted(Candidate.BLAME_ORDER)

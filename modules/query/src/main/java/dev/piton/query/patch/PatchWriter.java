@@ -2,6 +2,7 @@ package dev.piton.query.patch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
@@ -21,6 +22,7 @@ import java.io.OutputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +37,7 @@ public final class PatchWriter {
   private static final String ABSENT_ID = "0".repeat(40);
   private static final String ABSENT_NAME = "/dev/null";
   private static final int BUFFER_BYTES = 32 << 10;
+  private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(1);
   private static final PatchFile EMPTY_FILE = PatchFile.of(FileMode.FILE, new byte[0]);
 
   /** One side with its Git blob id, and its content if that is diffable. */
@@ -66,6 +69,7 @@ public final class PatchWriter {
       Repository repository, TreeScanner scanner, DiffRenames renames, OutputStream output)
       throws IOException {
     BufferedOutputStream buffered = new BufferedOutputStream(output, BUFFER_BYTES);
+    Deadline nextFlush = Deadline.after(FLUSH_INTERVAL);
     for (List<Difference> batch = scanner.readDifferences(TreeScanner.BATCH_COUNT);
         !batch.isEmpty();
         batch = scanner.readDifferences(TreeScanner.BATCH_COUNT)) {
@@ -77,6 +81,10 @@ public final class PatchWriter {
                   .filter(file -> !Objects.equals(file.oldValue(), file.newValue()))
                   .flatMap(file -> Stream.of(file.oldValue(), file.newValue())));
       for (FilePair file : files) {
+        if (nextFlush.isExpired()) {
+          buffered.flush();
+          nextFlush = Deadline.after(FLUSH_INTERVAL);
+        }
         Interruptions.yieldOrCancel("a patch");
         if (Objects.equals(file.oldValue(), file.newValue())) {
           // A file that only moved needs no content.
@@ -232,7 +240,15 @@ public final class PatchWriter {
     try {
       MessageDigest hasher = MessageDigest.getInstance("SHA-1");
       hasher.update(("blob " + file.sizeBytes() + "\0").getBytes(UTF_8));
-      file.content().copyTo(new DigestOutputStream(OutputStream.nullOutputStream(), hasher));
+      file.content()
+          .copyTo(
+              new DigestOutputStream(OutputStream.nullOutputStream(), hasher) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                  Interruptions.yieldOrCancel("a patch");
+                  super.write(bytes, offset, length);
+                }
+              });
       return HexFormat.of().formatHex(hasher.digest());
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the runtime has no SHA-1", e);
@@ -240,7 +256,8 @@ public final class PatchWriter {
   }
 
   /**
-   * Quotes as a C string if the name has a quote, a backslash or a byte outside printable ASCII.
+   * Quotes as a C string if the name has a quote, a backslash or a byte outside printable ASCII, or
+   * a directory that ends with a space, where Git would split the two names.
    */
   private static String quoteName(String name) {
     StringBuilder escaped = new StringBuilder();
@@ -254,7 +271,7 @@ public final class PatchWriter {
         escaped.append((char) value);
       }
     }
-    return name.contentEquals(escaped) ? name : "\"" + escaped + "\"";
+    return name.contentEquals(escaped) && !name.contains(" /") ? name : "\"" + escaped + "\"";
   }
 
   /** A tab tells a parser where a name with spaces ends. */

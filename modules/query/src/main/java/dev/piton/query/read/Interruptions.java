@@ -5,6 +5,9 @@ import dev.piton.model.PitonException;
 
 /** Cancellation of long or blocking work by {@link Thread#interrupt}. */
 public final class Interruptions {
+  /** Runs on the working thread at each step of a query, so that a waiting client can be told. */
+  public static final ScopedValue<Runnable> STEP_LISTENER = ScopedValue.newInstance();
+
   private Interruptions() {}
 
   /** Restores the interrupt status, and returns the error that ends {@code operation}. */
@@ -23,6 +26,9 @@ public final class Interruptions {
       throw createError(operation, new InterruptedException());
     }
     RequestContext.getCurrent().checkDeadline();
+    if (STEP_LISTENER.isBound()) {
+      STEP_LISTENER.get().run();
+    }
     if (Thread.currentThread().isVirtual()) {
       Thread.yield();
     }

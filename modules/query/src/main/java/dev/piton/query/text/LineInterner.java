@@ -63,6 +63,13 @@ final class LineInterner {
     return ids;
   }
 
+  /** Frees the tables. Only {@link #getIdCount} may follow. */
+  void releaseTables() {
+    slots = new int[0];
+    hashes = slots;
+    representatives = slots;
+  }
+
   int getIdCount() {
     return idCount;
   }
@@ -90,6 +97,8 @@ final class LineInterner {
   }
 
   private void growTable() {
+    // Frees the old slots before the larger arrays are allocated.
+    slots = new int[0];
     hashes = Arrays.copyOf(hashes, 2 * idCount);
     representatives = Arrays.copyOf(representatives, 2 * idCount);
     slots = new int[4 * idCount];

@@ -1,6 +1,5 @@
 package dev.piton.query.text;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,8 +18,8 @@ public final class TextDiff {
 
   /** Without {@code usesIndentation}, a hunk that can slide takes its lowest position. */
   static List<Edit> findEdits(Lines oldLines, Lines newLines, boolean usesIndentation) {
-    List<Edit> edits = new ArrayList<>();
-    visitEdits(oldLines, newLines, usesIndentation, edits::add);
+    EditList edits = new EditList();
+    visitEdits(oldLines, newLines, usesIndentation, edits::appendEdit);
     return edits;
   }
 
@@ -33,6 +32,7 @@ public final class TextDiff {
 
   private static void visitEdits(
       Lines oldLines, Lines newLines, boolean usesIndentation, Consumer<Edit> visitor) {
+    ComparisonMemory.checkDiff(oldLines.getContent(), newLines.getContent());
     BitSet deleted = new BitSet();
     BitSet inserted = new BitSet();
     markChanges(oldLines, newLines, deleted, inserted);
@@ -59,9 +59,8 @@ public final class TextDiff {
     long lineCount = (long) Lines.countLines(oldContent) + Lines.countLines(newContent);
     long maxDistinctCount =
         Math.min(lineCount, (1L << 16) + countLongLines(oldContent) + countLongLines(newContent));
-    // An offset, an id and some bits for each line; the interner's tables, which double, and two
-    // counts for each id.
-    return 9 * lineCount + 32 * Long.highestOneBit(maxDistinctCount) + 8 * maxDistinctCount;
+    // An offset, an id and some bits for each line, and the interner's tables, which double.
+    return 9 * lineCount + 32 * Long.highestOneBit(maxDistinctCount);
   }
 
   /** Counts the lines of at least 4 bytes. There are under 2^16 distinct shorter ones. */
@@ -81,6 +80,7 @@ public final class TextDiff {
     LineInterner interner = new LineInterner(oldLines, newLines);
     int[] oldIds = interner.internOldLines();
     int[] newIds = interner.internNewLines(oldIds);
+    interner.releaseTables();
     int[] oldCounts = countIds(oldIds, interner.getIdCount());
     int[] newCounts = countIds(newIds, interner.getIdCount());
     Edit region =

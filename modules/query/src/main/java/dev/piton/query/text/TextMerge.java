@@ -67,13 +67,17 @@ public final class TextMerge {
     if (!Lines.isDiffable(base) || !Lines.isDiffable(ours) || !Lines.isDiffable(theirs)) {
       return null;
     }
-    Lines baseLines = new Lines(base);
-    return mergeSides(baseLines, new Side(baseLines, ours), new Side(baseLines, theirs), writer);
+    // The lines and the edits are garbage by the time that the result is copied.
+    MergeOutput output = mergeLines(base, ours, theirs, writer);
+    return output == null ? null : output.toByteArray();
   }
 
-  private static byte @Nullable [] mergeSides(
-      Lines base, Side ours, Side theirs, @Nullable ConflictWriter writer) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream(base.getContent().length);
+  private static @Nullable MergeOutput mergeLines(
+      byte[] baseContent, byte[] ourContent, byte[] theirContent, @Nullable ConflictWriter writer) {
+    Lines base = new Lines(baseContent);
+    Side ours = new Side(base, ourContent);
+    Side theirs = new Side(base, theirContent);
+    MergeOutput output = new MergeOutput();
     int end = 0;
     while (ours.hasNextEdit() || theirs.hasNextEdit()) {
       int start = Math.min(ours.getNextStart(), theirs.getNextStart());
@@ -97,7 +101,7 @@ public final class TextMerge {
       }
     }
     base.copyLines(end, base.getCount(), output);
-    return output.toByteArray();
+    return output;
   }
 
   private static boolean endsWith(Lines lines, int index, String suffix) {

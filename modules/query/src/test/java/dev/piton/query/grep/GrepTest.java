@@ -317,6 +317,18 @@ class GrepTest {
     assertThat(matchesLine(new LinePattern("(?i)[^\\x{1e900}]"), line)).isFalse();
   }
 
+  @Property(tries = 300, seed = "33")
+  void anyByteEscapeCountsBytes(@ForAll long seed) {
+    Random random = new Random(seed);
+    byte[] line = joinTokens(List.of("a", "é", "€", "😀", "\ufffd"), random).getBytes(UTF_8);
+    line[random.nextInt(line.length)] = (byte) random.nextInt(0x70, 0x100);
+
+    for (int count = line.length - 1; count <= line.length + 1; count++) {
+      assertThat(matchesLine(new LinePattern("^\\C{" + count + "}$"), line))
+          .isEqualTo(count == line.length);
+    }
+  }
+
   @Test
   void truncatesByCharacters() {
     String line = Character.toString(0x1f600).repeat(4096);

@@ -20,6 +20,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.query.Fixtures;
 import dev.piton.query.RepositoryQueries;
+import dev.piton.query.read.Interruptions;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -279,5 +280,40 @@ class PatchWriterTest {
     byte[] output = process.getInputStream().readAllBytes();
     assertThat(process.waitFor()).as(() -> new String(output, UTF_8)).isZero();
     return output;
+  }
+
+  @Test
+  void quotesDirectoryThatEndsWithSpace() throws IOException {
+    RepositoryPath path = RepositoryPath.of("notes /empty");
+    ByteArrayOutputStream patch = new ByteArrayOutputStream();
+
+    PatchWriter.writeFile(path, null, path, PatchFile.of(FileMode.FILE, new byte[0]), patch);
+
+    assertThat(patch.toString(UTF_8))
+        .startsWith("diff --git \"a/notes /empty\" \"b/notes /empty\"\n");
+  }
+
+  @Test
+  void reportsStepsBeforeTheFirstByteOfLargeFile() throws IOException {
+    RepositoryPath path = RepositoryPath.of("large");
+    ByteArrayOutputStream patch = new ByteArrayOutputStream();
+    List<Integer> sizesAtSteps = new ArrayList<>();
+    PatchFile file =
+        new PatchFile(
+            FileMode.FILE,
+            17 << 20,
+            output -> {
+              for (int index = 0; index < 17; index++) {
+                output.write(new byte[1 << 20]);
+              }
+            });
+
+    ScopedValue.where(Interruptions.STEP_LISTENER, () -> sizesAtSteps.add(patch.size()))
+        .call(() -> {
+          PatchWriter.writeFile(path, null, path, file, patch);
+          return true;
+        });
+
+    assertThat(Collections.frequency(sizesAtSteps, 0)).isEqualTo(17);
   }
 }

@@ -66,6 +66,7 @@ public final class AdmissionController implements AutoCloseable {
   private int startingCount;
   private int queuedCount;
   private volatile boolean isClosed;
+  private volatile Runnable cacheEvictor = () -> {};
 
   private AdmissionController(AdmissionLimits limits) {
     this.limits = limits;
@@ -202,6 +203,18 @@ public final class AdmissionController implements AutoCloseable {
 
   MemoryBudget getComparisonMemory() {
     return comparisonMemory;
+  }
+
+  /** {@code evictor} frees the heap of the node's cache. */
+  public void setCacheEvictor(Runnable evictor) {
+    cacheEvictor = evictor;
+  }
+
+  /** A request that is larger than the whole pool needs the cache's half of the heap too. */
+  void evictCacheIfNeeded(long requestBytes) {
+    if (requestBytes > limits.getPoolBytes()) {
+      cacheEvictor.run();
+    }
   }
 
   /** Counts what one write holds above the request budget. */

@@ -96,6 +96,11 @@ public record AdmissionLimits(
     return 5 * requestMemoryBytes / 2;
   }
 
+  /** Returns 3/4 of the heap, so that 256 MiB can merge the largest files. */
+  long getMaxComparisonBytes() {
+    return 3 * requestMemoryBytes;
+  }
+
   /** Returns how long a query keeps a contended slot: less than the waiter may wait. */
   Duration getQueryHoldTimeout() {
     return burstTimeout.minus(burstTimeout.dividedBy(7));

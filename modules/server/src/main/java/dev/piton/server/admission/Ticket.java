@@ -36,6 +36,9 @@ public final class Ticket implements RequestContext {
 
   private static final long FREE_STREAM_BYTES = 4 << 10;
 
+  /** The content, its copies, and the tables of a diff of short lines. */
+  private static final int COMPARISON_SIZE_FACTOR = 16;
+
   /** A query's slot covers a comparison of up to this size. */
   private static final long FREE_COMPARISON_BYTES = 4 << 20;
 
@@ -55,7 +58,7 @@ public final class Ticket implements RequestContext {
   private long requestMemoryBytes;
   private long parsedBytes;
   private long excessBytes;
-  private boolean isComparing;
+  private long comparedBytes;
   private boolean hasOfferedSlot;
   private boolean hasCompressor;
   private boolean hasUpload;
@@ -203,6 +206,7 @@ public final class Ticket implements RequestContext {
       excessBytes += addedBytes;
       controller.addExcessBytes(addedBytes);
       controller.checkExcessFits();
+      controller.evictCacheIfNeeded(parsedBytes);
     }
   }
 
@@ -213,15 +217,24 @@ public final class Ticket implements RequestContext {
   }
 
   @Override
-  public Reservation reserveComparisonMemory(long sizeBytes) {
-    if (isComparing || sizeBytes <= FREE_COMPARISON_BYTES) {
+  public void checkFitsAlone(long sizeBytes) {
+    long totalBytes = sizeBytes + 2 * comparedBytes;
+    MemoryLimitException.checkLimit(
+        "comparison memory size_bytes", totalBytes, controller.getLimits().getMaxComparisonBytes());
+    controller.evictCacheIfNeeded(totalBytes);
+  }
+
+  @Override
+  public Reservation reserveComparisonMemory(long contentBytes) {
+    long sizeBytes = COMPARISON_SIZE_FACTOR * contentBytes;
+    if (comparedBytes > 0 || sizeBytes <= FREE_COMPARISON_BYTES) {
       return () -> {};
     }
     beginWait();
     controller.getComparisonMemory().reserveBytes(this, sizeBytes);
-    isComparing = true;
+    comparedBytes = contentBytes;
     return () -> {
-      isComparing = false;
+      comparedBytes = 0;
       controller.getComparisonMemory().releaseBytes(this);
     };
   }

@@ -13,9 +13,11 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Valid requests whose memory is far above their size, at nodes that exit if their heap fills. */
@@ -102,6 +105,28 @@ class StoreMemoryTest {
     assertThat(sendConcurrently(2, _ -> host.startRequest("GET", target, NO_BODY)))
         .contains(200)
         .isSubsetOf(200, 429);
+  }
+
+  @Test
+  void rebaseOfLargestFileFitsBesideFullCache() {
+    byte[] filler = new byte[30 << 20];
+    for (int index = 0; index < 2; index++) {
+      new Random(index).nextBytes(filler);
+      store.landFiles("filler", Map.of("filler", Base64.getEncoder().encodeToString(filler)));
+      assertThat(host.sendRequest("GET", "/v1/file?path=filler", NO_BODY).statusCode())
+          .isEqualTo(200);
+    }
+    String content = createLines(1_990_000, "x%06x\n");
+    String base = store.landFiles("base", Map.of("merged", content));
+    JsonNode draft =
+        store.postJson(
+            "/v1/drafts",
+            Changes.createChange(
+                base, List.of(Map.of("path", "merged", "content", content.replace('x', 'y')))));
+    store.landFiles("onto", Map.of("merged", content.replace('x', 'z')));
+    byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("draft", draft.get("changeset")));
+
+    assertThat(host.sendRequest("POST", "/v1/rebase", body).statusCode()).isEqualTo(409);
   }
 
   @Test
