@@ -174,6 +174,24 @@ public final class Workspace implements AutoCloseable {
         refreshMarks(isCommitted);
       }
     }
+    markCopiedConflicts(isCommitted);
+  }
+
+  /** Precedes the end of a conflict, after which a commit no longer looks for markers. */
+  public void markCopiedConflicts(Predicate<RepositoryPath> isCommitted) {
+    if (state.unresolvedPaths().isEmpty() && findPendingRebase() == null) {
+      return;
+    }
+    Set<RepositoryPath> paths = new TreeSet<>(state.unresolvedPaths());
+    List<LocalChange> changes =
+        WorkspaceScanner.scanChanges(locked, state, repository).changes().stream()
+            .filter(change -> !paths.contains(change.path()) && !isCommitted.test(change.path()))
+            .toList();
+    try (LocalFiles files = openLocalFiles()) {
+      if (paths.addAll(MovedMarks.findCopies(files, changes))) {
+        writeState(state.withUnresolvedPaths(paths));
+      }
+    }
   }
 
   /** Follows a command that may have marked every ignored file. Its outcome stands in any case. */

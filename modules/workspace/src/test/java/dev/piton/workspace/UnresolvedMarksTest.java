@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
+import dev.piton.model.Changeset;
+import dev.piton.model.FileChange;
+import dev.piton.model.RepositoryPath;
 import dev.piton.query.RepositoryQueries;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
@@ -198,5 +201,88 @@ class UnresolvedMarksTest extends WorkspaceFixture {
 
     assertThat(readFiles()).isEqualTo(Map.of(localPath, "file:" + LINES + "8\n"));
     assertThat(listUnresolved()).contains(localPath, mainPath);
+  }
+
+  @Test
+  void unionMergeOfAnIgnoredFileIsAConflict() throws IOException {
+    checkOut(Map.of(".gitignore", "file:.env", ".gitattributes", "file:.env merge=union"));
+    writeFile(".env", "private\n");
+    repository.landFiles(FileEdit.writeText(".env", "public\n"));
+
+    assertThatThrownBy(() -> update(false)).hasMessageContaining(".env");
+    update(true);
+
+    assertLandNeedsReview();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"discard", "land", "update"})
+  void copyWithMarkersOutlivesItsConflict(String command) throws IOException {
+    checkOut(Map.of("a", "file:base\n"));
+    writeFile("a", "local\n");
+    if (command.equals("update")) {
+      runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
+    }
+    repository.replaceFiles(Map.of("a", "file:main\n"));
+    runCommand(workspace -> createRebases(workspace).rebaseStack(Revision.main(), true));
+    Files.copy(getRoot().resolve("a"), getRoot().resolve("a.orig"));
+
+    switch (command) {
+      case "discard" -> discardPaths("a");
+      case "update" -> update(false);
+      default -> {
+        writeFile("a", "both\n");
+        land(createResolution("a"));
+      }
+    }
+
+    assertThatThrownBy(() -> land(createResolution())).hasMessageContainingAll("markers", "a.orig");
+  }
+
+  @Test
+  void conflictOfALocalRenameStaysWhenTheFileMovesBack() throws IOException {
+    checkOut(Map.of("a", "file:" + BINARY));
+    moveFile("a", "b");
+    writeFile("b", BINARY + "local\n");
+    repository.replaceFiles(Map.of("a", "file:" + BINARY + "main\n"));
+    update(true);
+    moveFile("b", "a");
+
+    assertLandNeedsReview();
+  }
+
+  @Test
+  void resolvedLandOfTheConflictingPathsLandsTheDraft() throws IOException {
+    createRebaseConflicts();
+    deleteFile("b");
+    finishRebase(createResolution("a", "b"));
+
+    assertThatThrownBy(() -> land(createCommitOf("m", "typo"))).hasMessageContaining("typo");
+    land(createResolution("a", "b"));
+
+    assertThat(readMainFiles()).isEqualTo(readFiles());
+  }
+
+  @Test
+  void fileThatIsRenamedAgainDuringItsResolutionKeepsItsSource() throws IOException {
+    checkOut(Map.of("a", "file:" + BINARY));
+    moveFile("a", "b");
+    writeFile("b", BINARY + "local\n");
+    runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
+    repository.replaceFiles(Map.of("a", "file:" + BINARY + "main\n"));
+    runCommand(workspace -> createRebases(workspace).rebaseStack(Revision.main(), true));
+    moveFile("b", "c");
+
+    finishRebase(createResolution());
+
+    Changeset draft = repository.readChangeset(runCommand(Workspace::getState).base().changeset());
+    assertThat(
+            draft
+                .files()
+                .iterateFiles(repository::readObject, RepositoryPath.of("c"))
+                .next()
+                .copySource())
+        .extracting(FileChange.CopySource::path)
+        .isEqualTo(RepositoryPath.of("a"));
   }
 }

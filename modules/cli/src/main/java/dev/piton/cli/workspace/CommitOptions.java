@@ -6,7 +6,6 @@ import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.CommitRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -61,8 +60,8 @@ final class CommitOptions {
   }
 
   CommitRequest createRequest(Invocation invocation, Workspace workspace) {
-    Workspaces.checkUnambiguousPaths(
-        invocation, workspace, Stream.concat(paths.stream(), requireUnchanged.stream()).toList());
+    Workspaces.checkUnambiguousPaths(invocation, workspace, paths);
+    Workspaces.checkUnambiguousGuards(invocation, workspace, requireUnchanged);
     return new CommitRequest(
         invocation.getCaller(),
         Workspaces.findAuthor(invocation, author).orElseGet(() -> System.getProperty("user.name")),

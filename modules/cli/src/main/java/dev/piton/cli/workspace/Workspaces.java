@@ -59,6 +59,17 @@ final class Workspaces {
    */
   static void checkUnambiguousPaths(
       Invocation invocation, Workspace workspace, List<RepositoryPath> paths) {
+    checkReadings(invocation, workspace, paths, false);
+  }
+
+  /** As above, for paths that need not exist at the root, where a wrong one would guard nothing. */
+  static void checkUnambiguousGuards(
+      Invocation invocation, Workspace workspace, List<RepositoryPath> paths) {
+    checkReadings(invocation, workspace, paths, true);
+  }
+
+  private static void checkReadings(
+      Invocation invocation, Workspace workspace, List<RepositoryPath> paths, boolean mayBeAbsent) {
     Path directory = invocation.getWorkingDirectory();
     Path root = Workspace.findRoot(directory);
     if (root == null || root.equals(directory) || paths.isEmpty()) {
@@ -77,7 +88,7 @@ final class Workspaces {
     Set<RepositoryPath> trackedPaths = workspace.selectTrackedPaths(readings.values());
     for (RepositoryPath path : paths) {
       Path local = directory.resolve(path.toString());
-      if (Stream.of(local, root.resolve(path.toString()))
+      if (Stream.of(local, mayBeAbsent ? local : root.resolve(path.toString()))
           .allMatch(file ->
               Files.exists(file, NOFOLLOW_LINKS) || trackedPaths.contains(readings.get(file)))) {
         throw new CommandException(

@@ -194,6 +194,7 @@ class WorkspaceCommandsTest {
     Path workspace = checkOut("twice");
     Files.delete(workspace.resolve("twice/twice/a"));
     Files.delete(workspace.resolve("twice/b"));
+    runIn(workspace.resolve("twice"), 2, "land", "-m", "m", "--require-unchanged", "a");
 
     for (String command :
         List.of(

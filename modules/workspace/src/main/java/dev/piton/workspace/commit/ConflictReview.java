@@ -5,6 +5,7 @@ import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
+import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
@@ -37,6 +38,9 @@ final class ConflictReview {
     }
     if (status.unresolvedPaths().isEmpty() && workspace.getState().unresolvedPaths().isEmpty()) {
       return;
+    }
+    if (request.isPartial()) {
+      workspace.markCopiedConflicts(PathSelection.of(request.paths())::contains);
     }
     List<RepositoryPath> markedPaths = findMarkedPaths(workspace, status);
     if (!markedPaths.isEmpty()) {

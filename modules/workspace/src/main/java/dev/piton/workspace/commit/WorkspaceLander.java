@@ -1,5 +1,7 @@
 package dev.piton.workspace.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Blobs;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
@@ -8,6 +10,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
@@ -17,14 +20,17 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.query.merge.DraftRewriter;
+import dev.piton.query.merge.PathValues;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.files.SystemCallException;
+import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.LandRecord;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -197,7 +203,12 @@ public final class WorkspaceLander {
           message);
     }
     if (base.sequence() == null
-        && (!request.isPartial() || hasMessage(base.changeset(), message))) {
+        && (!request.isPartial()
+            || request.isResolved()
+            || hasMessage(base.changeset(), message))) {
+      if (request.isPartial()) {
+        workspace.checkPathsExist(listAbsentPaths(base.changeset()), status.scan());
+      }
       checkRequireUnchanged(base.changeset());
       return sendNew(createDraftRequest(base.changeset()), message);
     }
@@ -216,6 +227,25 @@ public final class WorkspaceLander {
     Repository repository = workspace.getRepository();
     return Blobs.readText(repository, repository.readChangeset(draft).description().message())
         .equals(message);
+  }
+
+  /**
+   * Returns the request's paths that are neither on disk nor deleted by the stack of {@code draft}.
+   */
+  private List<RepositoryPath> listAbsentPaths(ChangesetId draft) {
+    List<RepositoryPath> paths = new ArrayList<>(request.paths());
+    try (LocalFiles files = workspace.openLocalFiles()) {
+      paths.removeIf(files::hasPath);
+    }
+    Repository repository = workspace.getRepository();
+    Changeset changeset = repository.readChangeset(draft);
+    while (!paths.isEmpty() && changeset.sequence() == null) {
+      changeset = repository.readChangeset(requireNonNull(changeset.parent()));
+      PathValues values = new PathValues(repository, changeset.root());
+      values.loadPaths(paths);
+      paths.removeIf(path -> values.getFile(path) != null || values.getDirectory(path) != null);
+    }
+    return paths;
   }
 
   /** A draft is immutable, so it cannot take further paths at land time. */

@@ -3,7 +3,9 @@ package dev.piton.workspace.scan;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Repository;
+import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.merge.ConflictMarkers;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.WorkspaceState;
@@ -52,5 +54,17 @@ public final class MovedMarks {
                   : isConflictMissing || missingNames.contains(path.getName()))
           .toList();
     }
+  }
+
+  /** Returns those of {@code changes} that have conflict markers, as a copy of a conflict does. */
+  public static List<RepositoryPath> findCopies(LocalFiles files, List<LocalChange> changes) {
+    return changes.stream()
+        .filter(change ->
+            change.mode() != null
+                && change.mode() != FileMode.SYMLINK
+                && change.sizeBytes() <= ConflictMarkers.MAX_FILE_BYTES
+                && ConflictMarkers.countMarkers(files.readContent(change)) > 0)
+        .map(LocalChange::path)
+        .toList();
   }
 }

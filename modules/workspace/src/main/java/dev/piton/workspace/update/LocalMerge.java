@@ -56,11 +56,13 @@ import org.jspecify.annotations.Nullable;
 final class LocalMerge implements MergeContent, AutoCloseable {
   /**
    * @param localVersions each local change as the merge saw it; null for a deletion
+   * @param excludedPaths those of them that are no local changes, such as ignored files
    */
   record Result(
       Map<RepositoryPath, MergedFile> files,
-      Map<RepositoryPath, @Nullable FileVersion> localVersions) {
-    static final Result EMPTY = new Result(Map.of(), Map.of());
+      Map<RepositoryPath, @Nullable FileVersion> localVersions,
+      Set<RepositoryPath> excludedPaths) {
+    static final Result EMPTY = new Result(Map.of(), Map.of(), Set.of());
   }
 
   private final LockedWorkspace workspace;
@@ -98,6 +100,8 @@ final class LocalMerge implements MergeContent, AutoCloseable {
     changes.keySet().removeIf(isCommitted);
     getBase().loadPaths(changes.keySet());
     getBase().loadPaths(unexpectedFiles.keySet());
+    Set<RepositoryPath> excludedPaths = new HashSet<>(unexpectedFiles.keySet());
+    excludedPaths.removeIf(changes::containsKey);
     unexpectedFiles.forEach((path, version) -> {
       if (version != null && getBase().getFile(path) == null) {
         changes.putIfAbsent(
@@ -120,7 +124,8 @@ final class LocalMerge implements MergeContent, AutoCloseable {
     });
     return new Result(
         TreeMerge.mergeChanges(repository, this, state.base().changeset(), differences, target),
-        versions);
+        versions,
+        excludedPaths);
   }
 
   private List<LocalChange> scanChanges() {

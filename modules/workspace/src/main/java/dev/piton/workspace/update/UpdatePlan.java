@@ -121,6 +121,12 @@ final class UpdatePlan {
     FileVersion newVersion =
         difference == null ? null : FileVersion.ofNullable(difference.newValue());
     FileVersion result = file == null ? newVersion : FileVersion.ofNullable(file.value());
+    // A union merge would make an ignored file's content part of a tracked one.
+    if (file != null
+        && merge.excludedPaths().contains(file.inputs().theirPath())
+        && !Objects.equals(result, newVersion)) {
+      conflictPaths.add(path);
+    }
     FileVersion local;
     if (merge.localVersions().containsKey(path)) {
       local = merge.localVersions().get(path);
@@ -150,10 +156,20 @@ final class UpdatePlan {
       incoming.put(path, difference);
     } else if (file != null && file.value() instanceof TreeValue.File value) {
       merged.put(path, value);
-      if (file.conflict() == null) {
+      if (!conflictPaths.contains(path)) {
         mergedPaths.add(path);
       }
     }
+  }
+
+  /** Returns the paths in the new base of the conflicting files that the user has renamed. */
+  List<RepositoryPath> listConflictSources() {
+    return conflictPaths.stream()
+        .map(merge.files()::get)
+        .filter(Objects::nonNull)
+        .map(file -> file.inputs().copyFrom())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Returns the new path of each local file that the plan moves, by its old path. */

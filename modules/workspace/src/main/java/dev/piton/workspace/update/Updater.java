@@ -100,6 +100,7 @@ public final class Updater {
       Map<RepositoryPath, RepositoryPath> moves = plan.collectMoves();
       Set<RepositoryPath> unresolvedPaths = applyMoves(state.unresolvedPaths(), moves);
       unresolvedPaths.addAll(plan.conflictPaths);
+      unresolvedPaths.addAll(plan.listConflictSources());
       transaction.prepareParents(
           Stream.concat(plan.incoming.keySet().stream(), plan.merged.keySet().stream()));
       merge.stageFiles(plan.merged);
