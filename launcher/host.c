@@ -176,7 +176,10 @@ static bool is_token_valid(const char *token) {
 }
 
 int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
-  job.url = read_variable("PITON_URL", ",");
+  char *url = read_variable("PITON_URL", ",");
+  /* A JVM drops these from a path. */
+  for (size_t length = strlen(url); length > 0 && url[length - 1] == '/';) url[--length] = '\0';
+  job.url = url;
   job.token = read_variable("PITON_TOKEN", "");
   bool is_plain_socket = strncmp(job.url, "unix:///", strlen("unix:///")) == 0 && strchr(job.url, '%') == NULL;
   if (!is_hosted(arguments) || !is_plain_socket || !is_token_valid(job.token)) {

@@ -108,7 +108,9 @@ static bool resolve_target(const char *argument, const char *working_directory, 
   int length = snprintf(target_path, PATH_MAX, "%s%s%s", is_relative ? working_directory : "",
                         is_relative ? "/" : "", argument);
   if (length >= PATH_MAX) return false;
-  while (length > 1 && target_path[length - 1] == '/') target_path[--length] = '\0';
+  while (length > 1 && (target_path[length - 1] == '/' || strcmp(target_path + length - 2, "/.") == 0)) {
+    target_path[--length] = '\0';
+  }
   return true;
 }
 

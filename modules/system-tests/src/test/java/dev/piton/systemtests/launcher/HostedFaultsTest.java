@@ -401,4 +401,16 @@ class HostedFaultsTest {
     assumeTrue(createScript(wrapper + "true").run().exitCode() == 0, "needs the right to mount");
     return createScript(wrapper + "bash -ec \"$SCRIPT\" \"$0\"").withVariable("SCRIPT", script);
   }
+
+  @Test
+  void socketUrlMayEndWithASlash() {
+    createScript("PITON_URL=$PITON_URL/ \"$0\" cat small/a/file").runSuccessfully();
+  }
+
+  @Test
+  void absentDirectoryMayEndWithADot() {
+    createScript(
+            "\"$0\" checkout a/. small; PITON_DAEMON=off \"$1\" checkout b/./ small; diff -r a/small b/small")
+        .runSuccessfully();
+  }
 }

@@ -42,10 +42,14 @@ public interface CheckoutTarget {
     }
   }
 
+  private static Path removeFinalDots(Path path) {
+    return path.endsWith(".") ? removeFinalDots(requireNonNull(path.getParent())) : path;
+  }
+
   /** {@code directory} may name the target through a symlink, or as "." or "..". */
   static CheckoutTarget ofLocal(Path directory, SystemCalls calls) throws IOException {
     boolean isAbsent = !directory.toFile().exists();
-    Path path = isAbsent ? directory : directory.toRealPath();
+    Path path = isAbsent ? removeFinalDots(directory) : directory.toRealPath();
     checkEncoding(path);
     Path parent = path.getParent();
     if (parent == null) {
