@@ -15,5 +15,5 @@ inverse has an effect rules out every changeset since that file's last change.
 
 **Cost:** For a landed draft, one merge for each later changeset of one of its files.
 
-**Tests:** `LandedDraftsTest.appliesARevertedDraftBelowALandedOne`, `findsARevertThatLaterEditsHide` and
-`appliesDraftsThatLandedApartAndWereRevertedTogether`. `keepsDeletedAFileThatTheLandedStackDeleted` guards the rejected option.
+**Tests:** `LandedDraftsTest.appliesARevertedDraftBelowALandedOne` and `findsARevertThatLaterEditsHide`.
+`keepsDeletedAFileThatTheLandedStackDeleted` and `appliesDraftsThatLandedApartAndWereRevertedTogether` guard what worked before.

@@ -18,4 +18,4 @@ blocked.
 same value as in the base is not followed, because a workspace's update does not write such a path; if the source has changed,
 that is a conflict.
 
-**Tests:** `FileIdentityTest.editsFollowRenamesThatReuseAPath` and `editOfAReplacedFileConflicts`.
+**Tests:** `FileIdentityTest.editsFollowRenamesThatReuseAPath` and `editOfAReplacedFileConflicts`; `RenameChainTest` for a workspace.

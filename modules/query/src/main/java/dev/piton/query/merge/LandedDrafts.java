@@ -90,12 +90,14 @@ final class LandedDrafts {
   private List<Land> findRevertedPrefix(List<Land> group) {
     Land first = group.getFirst();
     long end = group.getLast().position;
-    Long firstPosition = findLastApplied(first.delta.invertChange(), first.position, end);
+    Long firstPosition =
+        findLastApplied(first.delta.invertChange(), first.position, end, first.position);
     for (int count = group.size(); firstPosition != null && count > 0; count--) {
       List<Land> prefix = group.subList(0, count);
       Delta inverse = combineInverses(prefix);
       long basePosition = prefix.getLast().position;
-      Long position = count == 1 ? firstPosition : findLastApplied(inverse, basePosition, end);
+      Long position =
+          count == 1 ? firstPosition : findLastApplied(inverse, basePosition, end, null);
       if (position != null && !listEffects(inverse, basePosition, end).isEmpty()) {
         return prefix.stream().filter(land -> !isRestored(land, position)).toList();
       }
@@ -105,7 +107,8 @@ final class LandedDrafts {
 
   /** Returns whether another change, such as a revert of the revert, brought {@code land} back. */
   private boolean isRestored(Land land, long revertedPosition) {
-    return findLastApplied(land.delta, land.position - 1, revertedPosition) != null
+    return findLastApplied(land.delta, land.position - 1, revertedPosition, revertedPosition)
+            != null
         && !listEffects(land.delta, land.position - 1, revertedPosition).isEmpty();
   }
 
@@ -142,8 +145,12 @@ final class LandedDrafts {
   /**
    * Returns the last position above {@code after} at which {@code delta}, which starts from {@code
    * basePosition}, merges without an effect; or null.
+   *
+   * @param undonePosition a changeset whose revert counts as such a position. Content cannot show a
+   *     revert that had to be resolved against adjacent edits
    */
-  private @Nullable Long findLastApplied(Delta delta, long basePosition, long after) {
+  private @Nullable Long findLastApplied(
+      Delta delta, long basePosition, long after, @Nullable Long undonePosition) {
     long position = onto.getTop().position();
     while (position > after) {
       List<MergedFile> effects = listEffects(delta, basePosition, position);
@@ -160,7 +167,16 @@ final class LandedDrafts {
           new HashSet<>(List.of(file.inputs().path(), file.inputs().theirPath()));
       List<Step> lastChange = onto.readSteps(paths, after, position, true, 1);
       long changePosition = lastChange.isEmpty() ? after : lastChange.getFirst().position();
-      // That does not hold for a deleted file, which a later addition can make look renamed.
+      if (undonePosition != null
+          && !lastChange.isEmpty()
+          && RevertMessages.isRevertOf(
+              onto.repository(),
+              lastChange.getFirst().changeset(),
+              onto.readStep(undonePosition).id())) {
+        return changePosition;
+      }
+      // A deleted file is tested at its deletion too, since a later addition can make it look
+      // renamed.
       position =
           file.conflict() == ConflictReason.RENAME_DELETE && changePosition < position
               ? changePosition

@@ -50,8 +50,8 @@ final class MergedTree {
     return (directory == null ? 0 : directory.fileCount()) + netAdditionCount == 0;
   }
 
-  /** Replaces files. A file also replaces a directory at its path, and a file above it. */
-  void replaceFiles(Map<RepositoryPath, MergedFile> replacements) {
+  /** Replaces files. A file also removes those above and below it, whose paths are the result. */
+  List<RepositoryPath> replaceFiles(Map<RepositoryPath, MergedFile> replacements) {
     files.putAll(replacements);
     List<RepositoryPath> writtenPaths =
         replacements.keySet().stream().filter(path -> getFile(path) != null).toList();
@@ -67,15 +67,18 @@ final class MergedTree {
     blockingPaths.addAll(
         listOurFiles(
             writtenPaths.stream().filter(path -> ours.getDirectory(path) != null).toList()));
+    List<RepositoryPath> removedPaths = new ArrayList<>();
     for (RepositoryPath path : blockingPaths) {
       if (getFile(path) != null) {
         MergedFile replacement = replacements.get(path);
         if (replacement != null && replacement.conflict() == null) {
           throw Resolutions.createError(path, "would be both a file and a directory");
         }
-        files.put(path, new MergedFile(FileMerge.of(path, null, null, null), null, null));
+        files.put(path, MergedFile.of(path, null, null));
+        removedPaths.add(path);
       }
     }
+    return removedPaths;
   }
 
   private List<RepositoryPath> listOurFiles(List<RepositoryPath> directories) {

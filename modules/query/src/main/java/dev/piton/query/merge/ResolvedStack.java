@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,9 +32,13 @@ import java.util.stream.Stream;
 final class ResolvedStack {
   /** A draft's tree, and the paths of the deferred files in it. */
   record ResolvedDraft(MergedTree tree, Map<TrackedFile, List<RepositoryPath>> paths) {
-    private void putFile(TrackedFile file, RepositoryPath path, TreeValue value) {
-      tree.replaceFiles(Map.of(path, MergedFile.of(path, value, null)));
+    /** Returns the paths of the files that this replaces. */
+    private List<RepositoryPath> putFile(TrackedFile file, RepositoryPath path, TreeValue value) {
+      TreeValue oldValue = tree.getFile(path);
+      List<RepositoryPath> removedPaths =
+          tree.replaceFiles(Map.of(path, MergedFile.of(path, value, null)));
       addPath(file, path);
+      return oldValue == null || FileMerge.isSame(oldValue, value) ? removedPaths : List.of(path);
     }
 
     private void addPath(TrackedFile file, RepositoryPath path) {
@@ -89,7 +94,7 @@ final class ResolvedStack {
           }
           if (file.ours != null
               && file.hasNewPathInOurs()
-              && state.findOutput(file.ours.path()) == null) {
+              && !hasOwnOutput(state, file.ours.path())) {
             displacedFiles.put(file.ours.path(), file);
           }
         });
@@ -178,8 +183,10 @@ final class ResolvedStack {
     unplaced
         .entrySet()
         .removeIf(entry -> putAtResolvedPaths(entry.getKey(), entry.getValue(), draft));
-    unplaced.forEach((file, state) -> putAtFreePath(file, state, draft));
-    moveReplacedFiles(merge, draft);
+    unplaced.entrySet().removeIf(entry -> putAtFreePath(entry.getKey(), entry.getValue(), draft));
+    Deque<TrackedFile> blockedFiles = new ArrayDeque<>(unplaced.keySet());
+    moveReplacedFiles(merge, draft, blockedFiles);
+    putAsInTopDraft(blockedFiles, merge, draft);
     merge
         .deferredStates()
         .forEach((file, state) -> {
@@ -232,7 +239,8 @@ final class ResolvedStack {
   }
 
   /** Moves at once each file that a resolution replaced, and that a later draft keeps elsewhere. */
-  private void moveReplacedFiles(DraftMerge merge, ResolvedDraft draft) {
+  private void moveReplacedFiles(
+      DraftMerge merge, ResolvedDraft draft, Deque<TrackedFile> blockedFiles) {
     MergedTree clean = new MergedTree(repository, merge.ours(), merge.cleanFiles());
     for (TrackedFile file : top.deferredStates().keySet()) {
       if (file.ours != null
@@ -243,7 +251,8 @@ final class ResolvedStack {
           Stream.concat(versions.get(file).stream().map(Version::path), file.theirPaths.stream())
               .filter(draft.tree::isFree)
               .findFirst()
-              .ifPresent(target -> draft.putFile(file, target, value));
+              .ifPresentOrElse(
+                  target -> draft.putFile(file, target, value), () -> blockedFiles.add(file));
         }
       }
     }
@@ -284,7 +293,8 @@ final class ResolvedStack {
     return draft.paths.containsKey(file);
   }
 
-  private void putAtFreePath(TrackedFile file, DeferredState state, ResolvedDraft draft) {
+  /** Returns false if a file of our side has no free path. */
+  private boolean putAtFreePath(TrackedFile file, DeferredState state, ResolvedDraft draft) {
     Optional<RepositoryPath> path =
         Stream.concat(
                 Stream.ofNullable(state.findAgreedPath()),
@@ -302,10 +312,42 @@ final class ResolvedStack {
           resolutions == null
               ? lower.mergePreferringOurs()
               : lower.applyResolution(resolutions.getFirst().value()));
-    } else if (resolutions != null && file.ours != null) {
-      throw Resolutions.createError(
-          resolutions.getFirst().path(),
-          "holds another file in a lower draft; rebase that draft first");
+    }
+    return path.isPresent() || file.ours == null;
+  }
+
+  /**
+   * Gives each of {@code files} its paths and values of the top draft, and then each file that this
+   * replaces. That moves later edits down, but loses no line.
+   */
+  private void putAsInTopDraft(Deque<TrackedFile> files, DraftMerge merge, ResolvedDraft draft) {
+    Map<RepositoryPath, TrackedFile> occupants = new HashMap<>();
+    for (TrackedFile file : top.deferredStates().keySet()) {
+      if (file.ours != null && !merge.deferredStates().containsKey(file) && !files.contains(file)) {
+        occupants.put(file.ours.path(), file);
+      }
+    }
+    draft.paths.forEach((file, paths) -> paths.forEach(path -> occupants.put(path, file)));
+    MergedTree topTree = new MergedTree(repository, top.ours(), top.cleanFiles());
+    while (!files.isEmpty()) {
+      TrackedFile file = files.removeFirst();
+      draft.paths.remove(file);
+      List<Version> finalVersions = new ArrayList<>(versions.getOrDefault(file, List.of()));
+      for (Output output : getTopState(file).outputs()) {
+        TreeValue value = resolved.getOrDefault(output.getPath(), output.merged()).value();
+        Stream.ofNullable(Version.ofNullable(output.getPath(), value)).forEach(finalVersions::add);
+      }
+      for (Version version : new LinkedHashSet<>(finalVersions)) {
+        for (RepositoryPath path : draft.putFile(file, version.path(), version.value())) {
+          TrackedFile occupant = occupants.remove(path);
+          if (occupant != null) {
+            files.add(occupant);
+          } else if (topTree.getFile(path) == null) {
+            throw Resolutions.createError(
+                version.path(), "holds another file in a lower draft; rebase that draft first");
+          }
+        }
+      }
     }
   }
 
@@ -369,5 +411,10 @@ final class ResolvedStack {
   private static boolean isBlocked(DeferredState state, RepositoryPath path) {
     Output output = state.findOutput(path);
     return output != null && output.merged().conflict() == ConflictReason.FILE_DIRECTORY;
+  }
+
+  private static boolean hasOwnOutput(DeferredState state, RepositoryPath path) {
+    Output output = state.findOutput(path);
+    return output != null && !output.isShared();
   }
 }

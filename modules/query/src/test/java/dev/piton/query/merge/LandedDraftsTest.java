@@ -2,8 +2,10 @@ package dev.piton.query.merge;
 
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.testing.InMemoryRepository.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -63,11 +65,15 @@ class LandedDraftsTest extends MergeTestBase {
 
   @Test
   void unionDoesNotMakeAnEditedLineCountAsReverted() {
-    landFiles(writeText(".gitattributes", "f merge=union\n"));
-    landDraft(lower);
-    landFiles(writeText("f", editText("2 main", "15 main")));
+    ChangesetId appended =
+        createDraft(
+            landFiles(writeText(".gitattributes", "f merge=union\n")),
+            writeText("f", TEXT + "draft\n"));
+    ChangesetId top = createDraft(appended, writeText("upper", ""));
+    landDraft(appended);
+    landFiles(writeText("f", TEXT + "main\n"));
 
-    assertThat(readFiles(rebaseDraft(upper))).containsEntry("f", editText("2 main", "15 main"));
+    assertThat(readFiles(rebaseDraft(top))).containsEntry("f", TEXT + "main\n");
   }
 
   @Test
@@ -92,6 +98,18 @@ class LandedDraftsTest extends MergeTestBase {
     }
 
     assertThat(listConflicts(upper)).containsExactly("f content");
+  }
+
+  @Test
+  void findsARevertThatNeededAResolution() {
+    ChangesetId landed = landDraft(lower);
+    landFiles(writeText("f", editText("2 lower", "3 main", "15 lower")));
+    ChangesetId draft = queries.revertChangeset(ADMIN, landed, new Revision.Id(landed), null);
+    ChangesetId revert = landDraft(rebaseDraft(draft, writeText("f", editText("3 main"))));
+    assertThat(listConflicts(upper)).containsExactly("f content");
+
+    landRevert(revert);
+    assertEmptyRebase(lower);
   }
 
   @Test
