@@ -3,7 +3,9 @@ package dev.piton.query.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftStatus;
+import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
 import dev.piton.query.merge.Ancestry.Step;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,31 @@ final class Counterparts {
       statuses = readStatuses(stack, onto);
     }
     return findPositions(stack, onto, statuses);
+  }
+
+  /**
+   * Throws INVALID_REQUEST unless {@code onto} has the changeset {@code id}, or a draft or land of
+   * the same change. Elsewhere a revert would silently skip the files that lack the change.
+   */
+  static void checkRevertible(Repository repository, ChangesetId id, ChangesetId onto) {
+    Ancestry source = Ancestry.readAncestry(repository, id);
+    Ancestry target = Ancestry.readAncestry(repository, onto);
+    ChangesetId draft = source.getTop().changeset().description().draft();
+    if (!containsTop(source, target)
+        && (draft == null || !containsTop(Ancestry.readAncestry(repository, draft), target))) {
+      throw PitonException.invalidRequest(
+          "changeset="
+              + id
+              + " is not in onto="
+              + onto
+              + ", so it cannot be reverted there; rebase or update first");
+    }
+  }
+
+  private static boolean containsTop(Ancestry stack, Ancestry onto) {
+    long position = stack.getTop().position();
+    return stack.findCommonPosition(onto) == position
+        || readPositions(stack, onto).containsKey(position);
   }
 
   /** Returns the status of each listed draft of both stacks. */
