@@ -25,3 +25,5 @@ probe response carries the applied index, the tip and the count of collections, 
 `StateHistory`. A store serves only while no voter differs, or a majority is known to agree with it. It is never discarded by itself: the
 majority can have copied the wrong state. With one of three voters down and the other two different, both stop serving, which is better
 than a guess. `DivergenceTest` shows it. The history takes up to about 3 MB of heap.
+
+A lost upload, draft or abandonment leaves the tip equal, so `piton verify` compares a digest of those too (`StateDigestsTest`).

@@ -509,7 +509,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {$ref: '#/components/schemas/StoreName'}
+            schema: {$ref: '#/components/schemas/MembershipRequest'}
       responses:
         '200':
           description: Success.
@@ -525,7 +525,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {$ref: '#/components/schemas/StoreName'}
+            schema: {$ref: '#/components/schemas/MembershipRequest'}
       responses:
         '200':
           description: Success.
@@ -541,7 +541,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {$ref: '#/components/schemas/StoreName'}
+            schema: {$ref: '#/components/schemas/MembershipRequest'}
       responses:
         '200':
           description: Success.
@@ -557,7 +557,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {$ref: '#/components/schemas/StoreName'}
+            schema: {$ref: '#/components/schemas/MembershipRequest'}
       responses:
         '200':
           description: Success.
@@ -676,12 +676,20 @@ components:
       type: object
       properties:
         name: {type: [string, 'null']}
+    MembershipRequest:
+      type: object
+      properties:
+        name: {type: [string, 'null']}
+        expected_version:
+          type: [string, 'null']
+          description: A `version` of the membership. If it is outdated, the request changes nothing, and fails unless the requested state holds.
     Membership:
       type: object
       required: [leader, voters]
       properties:
         leader: {type: string}
         voters: {type: array, items: {type: string}}
+        version: {type: [string, 'null'], description: Changes with each operation and each election.}
     OptionalId:
       type: [string, 'null']
       pattern: ^[0-9a-f]{64}$

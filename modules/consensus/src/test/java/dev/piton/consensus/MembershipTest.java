@@ -5,7 +5,6 @@ import static dev.piton.consensus.RaftTestCluster.readValues;
 import static dev.piton.consensus.RaftTestCluster.waitForLeader;
 import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.consensus.ConsensusException.Reason;
 import java.io.IOException;
@@ -14,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipTest {
   @TempDir Path directory;
@@ -103,7 +104,25 @@ class MembershipTest {
   }
 
   @Test
-  void growsFromOneVoterAndRejectsItsOldDisk() throws Exception {
+  void onlyVoterRestartsOnceTheStoreThatItIsAddingRuns() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 1)) {
+      RaftTestNode first = cluster.startAll();
+      cluster.commitValue("value");
+      cluster.stopNode(first);
+      first.voterIds = cluster.addNode("store-1", List.of(first.id, "store-1")).voterIds;
+
+      cluster.startNode(first);
+      RaftTestCluster.assertNoLeader(first);
+      cluster.startNode(cluster.nodes.getLast());
+
+      assertThat(readValues(first)).containsExactly("value");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void voterWithADiskFromWhenItRanAloneCatchesUp(boolean hasOldConfiguration, boolean isEmpty)
+      throws Exception {
     try (var cluster = new RaftTestCluster(directory, 1)) {
       RaftTestNode first = cluster.startAll();
       cluster.stopNode(first);
@@ -115,8 +134,10 @@ class MembershipTest {
 
       cluster.stopNode(first);
       first.restoreDisk(oldDisk);
-      assertThatThrownBy(() -> cluster.startNode(first)).hasMessageContaining("only voter");
-      first.wipeDisk();
+      first.voterIds = hasOldConfiguration ? List.of(first.id) : first.voterIds;
+      if (isEmpty) {
+        first.wipeDisk();
+      }
       cluster.startNode(first);
 
       assertThat(readValues(first)).containsExactly("value");

@@ -68,7 +68,20 @@ final class RaftTestCluster implements AutoCloseable {
   }
 
   RaftTestNode addNode(String nodeId, List<String> voterIds) throws IOException {
-    var node = new RaftTestNode(nodeId, directory.resolve(nodeId), voterIds, tls);
+    return connectNode(new RaftTestNode(nodeId, directory.resolve(nodeId), voterIds, tls));
+  }
+
+  /**
+   * Returns a node with the id of {@code old}, and another address and disk. The caller stops
+   * {@code old}.
+   */
+  RaftTestNode replaceMachine(RaftTestNode old) throws IOException {
+    nodes.remove(old);
+    return connectNode(
+        new RaftTestNode(old.id, directory.resolve("replacement"), old.voterIds, tls));
+  }
+
+  private RaftTestNode connectNode(RaftTestNode node) throws IOException {
     nodes.add(node);
     for (RaftTestNode other : nodes) {
       links.put(List.of(other, node), new Link(() -> node.port));

@@ -7,6 +7,7 @@ import dev.piton.config.NodeConfig;
 import dev.piton.config.ReloadingFile;
 import dev.piton.config.Role;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.SupersededException;
 import dev.piton.model.PitonException;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
@@ -143,7 +144,9 @@ public final class Node {
         StoreRecovery.discardState(this::reloadConfig, stateDirectory, transport, e);
         lastRecovery = Instant.now();
       } catch (IOException e) {
-        StoreRecovery.awaitFreeSpace(config, stateDirectory, e);
+        if (!(e.getCause() instanceof SupersededException)) {
+          StoreRecovery.awaitFreeSpace(config, stateDirectory, e);
+        }
       }
     }
   }

@@ -34,6 +34,7 @@ import dev.piton.store.land.ReplicaLander;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.replication.VisibleMain;
@@ -53,6 +54,7 @@ final class ReplicatedStore implements Store {
   /** Forwarded uploads and drafts end when the leader's connection makes no progress. */
   private static final Duration MAX_FORWARDING_TIME = Duration.ofMinutes(2);
 
+  private static final Duration MAX_READY_LAG = Duration.ofSeconds(2);
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   private final Storage storage;
@@ -281,11 +283,20 @@ final class ReplicatedStore implements Store {
   }
 
   @Override
+  public void commitEmptyEntry() {
+    LogClient.awaitApplied(
+        logClient.proposeEntry(new StoreCommand.Upload(0, List.of()), null),
+        LogClient.COMMIT_TIMEOUT);
+  }
+
+  @Override
   public StoreStatus getStatus() {
     LogStatus status = log.getStatus();
     boolean isReady =
         logClient.isLeader()
-            || (status.role() == LogStatus.Role.FOLLOWER && status.leaderId() != null);
+            || (status.role() == LogStatus.Role.FOLLOWER
+                && status.leaderId() != null
+                && status.lagMillis() < MAX_READY_LAG.toMillis());
     long visibleSequence = visibleMain.getTip().sequence();
     return new StoreStatus(
         isReady && !log.isDiverged(),

@@ -65,6 +65,9 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
   /** Replaces {@link StoreOptions#visibilityPolicy}. */
   void setVisibilityPolicy(VisibilityPolicy policy);
 
+  /** Commits an entry without effect, which shows whether each follower can write. Leader only. */
+  void commitEmptyEntry();
+
   StoreStatus getStatus();
 
   /** Returns the age of the oldest database read in progress. It never blocks. */

@@ -3,7 +3,7 @@ package dev.piton.store;
 /**
  * A store's state and its counters since start.
  *
- * @param isReady whether the replica has recovered and knows a leader
+ * @param isReady whether the replica has recovered, knows a leader and does not lag
  * @param sequence the sequence of the last applied changeset
  * @param blameSequence the sequence through which blame has been derived in the background
  * @param queueDepth the lands that are waiting for the sequencer or for their commit

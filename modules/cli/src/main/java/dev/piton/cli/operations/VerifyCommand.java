@@ -69,6 +69,22 @@ public final class VerifyCommand implements Subcommand {
               + damagedNames
               + " are damaged; replace their data from an intact store or a backup");
     }
+    if (VerificationReport.haveDifferentStates(reports)) {
+      throw new CommandException(
+          ExitCode.ERROR,
+          "stores have different lands, drafts or uploads at one log index; `--json` shows their digests. Keep every store's data, and follow \"Stores that differ\" in docs/consensus.md");
+    }
+    if (!json.isEnabled()
+        && reports.stream()
+                .map(report -> requireNonNull(report.summary()).appliedIndex())
+                .distinct()
+                .count()
+            > 1) {
+      invocation
+          .getStderr()
+          .printLine(
+              "The stores were at different log indexes. To compare them, pause writes and verify again.");
+    }
   }
 
   private static void printReport(Output output, VerificationReport report) throws IOException {

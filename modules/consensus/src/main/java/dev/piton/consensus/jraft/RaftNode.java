@@ -13,6 +13,7 @@ import dev.piton.consensus.Voter;
 import dev.piton.consensus.jraft.workaround.CompactionBarrier;
 import dev.piton.consensus.jraft.workaround.Elections;
 import dev.piton.consensus.jraft.workaround.ForgedRequests;
+import dev.piton.consensus.jraft.workaround.NodeLock;
 import dev.piton.consensus.jraft.workaround.RaftTimers;
 import dev.piton.consensus.recovery.DivergenceDetector;
 import dev.piton.consensus.recovery.GatedReplica;
@@ -30,6 +31,8 @@ final class RaftNode implements GatedReplica {
   /** SOFAJRaft registers nodes process-wide by group and peer id. Peers ignore the group id. */
   private static final AtomicLong GROUP_COUNT = new AtomicLong();
 
+  record Progress(long appliedIndex, long commitIndex) {}
+
   final String nodeId;
   final NodeImpl node;
   final Elections elections;
@@ -37,7 +40,11 @@ final class RaftNode implements GatedReplica {
   private final CompactionBarrier compactionBarrier = new CompactionBarrier();
   final DivergenceDetector divergence;
   private final boolean hasState;
+  private final NodeLock nodeLock;
+  private final AtomicLong leaderCommitIndex = new AtomicLong();
+  private volatile Progress lastProgress = new Progress(0, 0);
   private final ReplicaStorage storage;
+  private volatile boolean isInitialized;
   private volatile List<String> configuredIds = List.of();
 
   RaftNode(
@@ -51,6 +58,7 @@ final class RaftNode implements GatedReplica {
     divergence = new DivergenceDetector(machine.getStateHistory());
     elections = new Elections(nodeId, electionTimeout, System::nanoTime);
     node = new NodeImpl("piton-" + GROUP_COUNT.incrementAndGet(), PeerIds.toPeerId(nodeId));
+    nodeLock = new NodeLock(node);
   }
 
   boolean start(NodeOptions options) {
@@ -59,7 +67,12 @@ final class RaftNode implements GatedReplica {
       return false;
     }
     compactionBarrier.trackReplicators(node);
+    isInitialized = true;
     return true;
+  }
+
+  RaftTermStorage createTermStorage() {
+    return new RaftTermStorage(storage.term, () -> isInitialized);
   }
 
   LogStorage createLogStorage() {
@@ -71,11 +84,14 @@ final class RaftNode implements GatedReplica {
   }
 
   Optional<String> getLeaderId() {
-    return Optional.ofNullable(node.getLeaderId()).map(PeerId::getIp);
+    return nodeLock.readValue(
+        () -> Optional.ofNullable(node.getLeaderId()).map(PeerId::getIp), Optional::empty);
   }
 
   List<String> listVoterIds() {
-    return PeerIds.toNodeIds(node.getCurrentConf().listPeers());
+    return nodeLock.readValue(
+        () -> PeerIds.toNodeIds(node.getCurrentConf().listPeers()),
+        () -> storage.getMembership().voterIds());
   }
 
   /** Includes a leader that is transferring leadership, because it still commits entries. */
@@ -104,7 +120,7 @@ final class RaftNode implements GatedReplica {
         return new PeerState(
             term,
             LogPosition.max(sent, synced),
-            getAppliedIndex(),
+            readProgress().appliedIndex(),
             storage.getMembership(),
             recovered,
             leader,
@@ -118,31 +134,38 @@ final class RaftNode implements GatedReplica {
     }
   }
 
-  /** Does nothing once the node has stopped. */
-  void recordProgress(CommitLag lag) {
-    long commitIndex;
-    try {
-      commitIndex = node.getLastCommittedIndex();
-    } catch (IllegalStateException e) {
-      return;
-    }
-    long completedIndex = Math.min(getAppliedIndex(), storage.getLastPosition().index());
-    lag.recordProgress(commitIndex, completedIndex, System.nanoTime());
+  /**
+   * A follower's own commit index stops with its log, so its lag is measured against the leader's.
+   */
+  void recordLeaderCommit(long index) {
+    leaderCommitIndex.accumulateAndGet(index, Math::max);
   }
 
-  private long getAppliedIndex() {
+  void recordProgress(CommitLag lag) {
+    Progress progress = readProgress();
+    lag.recordProgress(
+        Math.max(progress.commitIndex(), leaderCommitIndex.get()),
+        Math.min(progress.appliedIndex(), storage.getLastPosition().index()),
+        System.nanoTime());
+  }
+
+  /** Returns the last known indexes while the node is locked, and once it has stopped. */
+  Progress readProgress() {
     try {
-      return node.getLastAppliedLogIndex();
+      Progress progress =
+          nodeLock.readValue(
+              () -> new Progress(node.getLastAppliedLogIndex(), node.getLastCommittedIndex()),
+              () -> lastProgress);
+      lastProgress = progress;
+      return progress;
     } catch (IllegalStateException e) {
-      return 0; // The node has stopped.
+      return lastProgress;
     }
   }
 
   @Override
   public void forfeitVote(long term) throws IOException {
-    if (isLeader()) {
-      return; // The only voter elects itself at start.
-    }
+
     node.handleRequestVoteRequest(ForgedRequests.createVoteForfeit(node.getNodeId(), term));
     if (storage.term.getTerm() < term || storage.term.getVotedFor().isEmpty()) {
       throw new IOException("nodeId=" + nodeId + " could not persist its vote in term=" + term);

@@ -39,12 +39,12 @@ final class RaftNodeOptions extends NodeOptions {
     setInitialConf(
         new Configuration(
             options.voters().stream().map(voter -> PeerIds.toPeerId(voter.nodeId())).toList()));
-    setServiceFactory(new StorageFactory(storage, client, node.createLogStorage()));
+    setServiceFactory(new StorageFactory(storage, client, node));
     setSnapshotUri(options.dataDirectory().toString());
     setSnapshotIntervalSecs(0); // RaftStateMachine triggers snapshots by log bytes.
     setRpcInstallSnapshotTimeout(Integer.MAX_VALUE); // Heartbeats on its connection detect failure.
     setElectionPriority(ElectionPriority.NotElected); // Until the recovery gate opens.
-    setCatchupMargin(64);
+
     setDisableCli(true);
     setTimerPoolSize(2);
     setRpcProcessorThreadPoolSize(3);
@@ -79,6 +79,12 @@ final class RaftNodeOptions extends NodeOptions {
     return 2 * getElectionTimeoutMs();
   }
 
+  /** SOFAJRaft reads it again after each election timeout of a catch-up. */
+  @Override
+  public int getCatchupMargin() {
+    return ((RaftStateMachine) getFsm()).catchUpMargin.getEntryCount();
+  }
+
   /** Sets the properties that SOFAJRaft reads once, when its classes load. */
   static void setLibraryDefaults() {
     Map.of(
@@ -94,12 +100,11 @@ final class RaftNodeOptions extends NodeOptions {
         .forEach(System.getProperties()::putIfAbsent);
   }
 
-  private record StorageFactory(
-      ReplicaStorage storage, TransportClient client, LogStorage logStorage)
+  private record StorageFactory(ReplicaStorage storage, TransportClient client, RaftNode node)
       implements JRaftServiceFactory {
     @Override
     public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
-      return logStorage;
+      return node.createLogStorage();
     }
 
     @Override
@@ -109,7 +114,7 @@ final class RaftNodeOptions extends NodeOptions {
 
     @Override
     public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
-      return new RaftTermStorage(storage.term);
+      return node.createTermStorage();
     }
 
     @Override

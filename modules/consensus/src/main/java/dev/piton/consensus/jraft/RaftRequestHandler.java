@@ -98,6 +98,9 @@ final class RaftRequestHandler implements RequestHandler {
       lifecycle.reportFatalError(error);
       throw error;
     }
+    if (request.getTerm() >= storage.term.getTerm()) {
+      raftNode.recordLeaderCommit(request.getCommittedIndex());
+    }
     AppendEntriesRequest uncovered = CoveredAppends.dropCoveredEntries(request, snapshot);
     memoryLog.evictUncommitted(uncovered, storage::getLastPosition);
     return flowControl.delayResponse(

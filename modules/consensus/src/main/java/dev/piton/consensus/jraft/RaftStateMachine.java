@@ -37,6 +37,7 @@ final class RaftStateMachine extends StateMachineAdapter {
   /** The approximate log bytes of an entry beyond its data. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  final CatchUpMargin catchUpMargin = new CatchUpMargin();
   private final ReplicatedStateMachine machine;
   private final RaftNode node;
   private final SnapshotStore snapshots;
@@ -107,6 +108,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     long batchBytes = 0;
     for (; iterator.hasNext() && batchBytes < MAX_BATCH_BYTES; iterator.next()) {
       ByteBuffer data = iterator.getData();
+      catchUpMargin.recordEntry(data.remaining());
       batchBytes += data.remaining() + ENTRY_OVERHEAD_BYTES;
       lastDataIndex = iterator.getIndex();
       if (lastDataIndex > machineIndex) {

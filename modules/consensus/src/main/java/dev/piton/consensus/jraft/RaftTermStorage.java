@@ -4,12 +4,20 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import dev.piton.consensus.storage.TermStorage;
+import java.util.function.BooleanSupplier;
 
-/** SOFAJRaft's metadata storage on a {@link TermStorage}. */
-record RaftTermStorage(TermStorage storage) implements RaftMetaStorage {
+/**
+ * SOFAJRaft's metadata storage on a {@link TermStorage}.
+ *
+ * @param isInitialized false during {@code init}, which elects an only voter whatever its priority.
+ *     A vote that is reported as failed ends that election, so that the recovery gate comes first
+ */
+record RaftTermStorage(TermStorage storage, BooleanSupplier isInitialized)
+    implements RaftMetaStorage {
   @Override
   public boolean setTermAndVotedFor(long term, PeerId peerId) {
-    return storage.tryWriteVote(term, peerId.isEmpty() ? "" : peerId.getIp());
+    return storage.tryWriteVote(term, peerId.isEmpty() ? "" : peerId.getIp())
+        && (peerId.isEmpty() || isInitialized.getAsBoolean());
   }
 
   @Override

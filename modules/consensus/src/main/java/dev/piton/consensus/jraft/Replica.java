@@ -1,6 +1,5 @@
 package dev.piton.consensus.jraft;
 
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.ConsensusException.Reason;
@@ -17,6 +16,7 @@ import dev.piton.consensus.jraft.workaround.SuspendSignal;
 import dev.piton.consensus.recovery.RecoveryGate;
 import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.consensus.transport.AddressBook;
+import dev.piton.consensus.transport.Incarnations;
 import dev.piton.consensus.transport.MutualTls;
 import dev.piton.consensus.transport.TransportClient;
 import dev.piton.consensus.transport.TransportServer;
@@ -105,21 +105,14 @@ public final class Replica implements ReplicatedLog {
     ReplicaStorage.bootstrap(options, RaftEntry::decode, machine);
   }
 
-  /** A single voter elects itself without asking anybody, so the gate cannot protect it. */
+  /** A single voter has no peer from which to receive a log that it has lost. */
   private static void checkSingleVoter(
       ReplicatedLogOptions options, ReplicaStorage storage, ReplicatedStateMachine machine)
       throws IOException {
     Set<String> loggedVoterIds = storage.getMembership().getAllVoterIds();
     boolean soleLoggedVoter = loggedVoterIds.equals(Set.of(options.nodeId()));
-    if (soleLoggedVoter && options.voters().size() > 1) {
-      throw new IOException(
-          ("the log in dataDirectory=%s has nodeId=%s as its only voter, but voters=%s. Configure"
-                  + " this node alone; or, if the cluster has grown and this disk is an old copy,"
-                  + " discard it")
-              .formatted(options.dataDirectory(), options.nodeId(), options.voters()));
-    }
     long lastIndex = storage.getLastPosition().index();
-    if (options.voters().size() == 1
+    if ((soleLoggedVoter || options.voters().size() == 1)
         && loggedVoterIds.size() <= 1
         && machine.getAppliedIndex() > lastIndex) {
       throw new CorruptLogException(
@@ -140,7 +133,12 @@ public final class Replica implements ReplicatedLog {
     storage.snapshots.setVerifier(machine);
     var tls = new MutualTls(options.tls());
     addressBook = new AddressBook(options.dataDirectory().resolve("addresses"), options.voters());
-    client = new TransportClient(options.nodeId(), tls, addressBook);
+    var incarnations =
+        new Incarnations(
+            options.nodeId(),
+            options.dataDirectory().resolve("incarnations"),
+            lifecycle::reportFatalError);
+    client = new TransportClient(options.nodeId(), tls, addressBook, incarnations);
     raftNode = new RaftNode(options.nodeId(), storage, options.electionTimeout(), machine);
     raftNode.setConfiguredStores(options.voters());
     client.suspendLeadershipWhile(raftNode.readStalls::hasStalledRead);
@@ -156,7 +154,9 @@ public final class Replica implements ReplicatedLog {
     backlog = new ApplyBacklog(raftNode, stateMachine, gate, reads, client);
     nodeOptions = new RaftNodeOptions(options, storage, client, commitNotifier, raftNode);
     nodeOptions.setFsm(stateMachine);
-    server = new TransportServer(options.nodeId(), options.bindAddress(), tls, addressBook);
+    server =
+        new TransportServer(
+            options.nodeId(), options.bindAddress(), tls, addressBook, incarnations);
   }
 
   private void start(ReplicatedStateMachine machine) throws IOException {
@@ -295,7 +295,7 @@ public final class Replica implements ReplicatedLog {
     if (isDiverged()) {
       return rejectAsDiverged();
     }
-    // A leader's gate is open, except in the first moments of a single voter, which needs none.
+    // A leader's gate is open.
     if (raftNode.isLeader() ? raftNode.isOutgoingLeader() : isRecovering(getLeaderId())) {
       return CompletableFuture.failedFuture(
           new ConsensusException(
@@ -312,17 +312,9 @@ public final class Replica implements ReplicatedLog {
 
   @Override
   public LogStatus getStatus() {
-    NodeImpl node = raftNode.node;
-    long commitIndex = 0;
-    long appliedIndex = 0;
     Optional<String> leaderId = getLeaderId();
     Role role = getRole(leaderId);
-    try {
-      appliedIndex = node.getLastAppliedLogIndex();
-      commitIndex = node.getLastCommittedIndex();
-    } catch (IllegalStateException e) {
-      role = Role.STOPPED;
-    }
+    RaftNode.Progress progress = raftNode.readProgress();
     List<Voter> voters =
         raftNode.listVoterIds().stream()
             .sorted()
@@ -333,8 +325,8 @@ public final class Replica implements ReplicatedLog {
         storage.term.getTerm(),
         leaderId.orElse(null),
         storage.getLastPosition().index(),
-        commitIndex,
-        appliedIndex,
+        progress.commitIndex(),
+        progress.appliedIndex(),
         storage.getSnapshotPosition().index(),
         voters,
         gate.getAwaitedPeerIds(),

@@ -2,8 +2,8 @@ package dev.piton.consensus.recovery;
 
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.Voter;
-import dev.piton.consensus.storage.RecordCodec;
 import dev.piton.consensus.transport.AddressBook;
+import dev.piton.consensus.transport.Incarnations;
 import dev.piton.consensus.transport.MessageType;
 import dev.piton.consensus.transport.MutualTls;
 import dev.piton.consensus.transport.TransportClient;
@@ -30,8 +30,9 @@ public final class PeerSurvey {
         new TransportClient(
             options.nodeId(),
             new MutualTls(options.tls()),
-            new AddressBook(null, options.voters()))) {
-      byte[] request = RecordCodec.encode(output -> output.writeInt(0)); // It fences nobody.
+            new AddressBook(null, options.voters()),
+            new Incarnations(options.nodeId(), null, _ -> {}))) {
+      byte[] request = Prober.encodeAnonymousRequest();
       Map<String, CompletableFuture<byte[]>> calls = new HashMap<>();
       peerIds.forEach(
           id -> calls.put(id, client.callPeer(id, MessageType.PROBE, request, Prober.TIMEOUT)));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Prober {
   private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
   static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration STRAGGLER_TIMEOUT = Duration.ofMillis(250);
 
   private final String nodeId;
   private final LossDeclarations declarations;
@@ -26,6 +28,7 @@ final class Prober {
   private final DivergenceDetector divergence;
   private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> releases = new ConcurrentHashMap<>();
+  private volatile boolean starting = true;
 
   Prober(
       String nodeId,
@@ -48,6 +51,10 @@ final class Prober {
         RecordCodec.encode(output -> {
           RecordCodec.writeList(output, responderIds, output::writeUTF);
           output.writeUTF(nodeId);
+          output.writeLong(client.getIncarnations().getProcessId());
+          output.writeBoolean(starting);
+          output.writeBoolean(client.getIncarnations().isRegistered());
+          client.getIncarnations().writeTo(output);
           declarations.writeTo(output);
         });
     long startNanos = System.nanoTime();
@@ -81,14 +88,41 @@ final class Prober {
     var input = RecordCodec.openInput(request);
     Set<String> responderIds = Set.copyOf(RecordCodec.readList(input, input::readUTF));
     if (input.available() > 0) {
-      declarations.recordContact(input.readUTF(), input);
+      String peerId = input.readUTF();
+      long processId = input.readLong();
+      boolean isStarting = input.readBoolean();
+      boolean isRegistered = input.readBoolean();
+      // Otherwise a restart of a replaced machine would supersede its replacement.
+      if (!isRegistered && client.reachesOtherProcess(peerId, processId)) {
+        // A call that times out closes a connection whose process has ended.
+        var _ = client.callPeer(peerId, MessageType.PROBE, encodeAnonymousRequest(), TIMEOUT);
+        throw new IOException(
+            "nodeId=%s reaches another process at its address for peerId=%s"
+                .formatted(nodeId, peerId));
+      }
+      client.getIncarnations().mergeFrom(input);
+      if (isStarting && isRegistered) {
+        client.getIncarnations().confirmRegistration(peerId);
+      }
+      declarations.recordContact(peerId, input);
     }
     return responderIds;
+  }
+
+  /** Returns a request without any effect on its receiver. */
+  static byte[] encodeAnonymousRequest() {
+    return RecordCodec.encode(output -> output.writeInt(0));
+  }
+
+  /** From now on, peers respond without first syncing this process's registration. */
+  void finishStart() {
+    starting = false;
   }
 
   byte[] encodeResponse(PeerState state) {
     return RecordCodec.encode(output -> {
       output.write(state.encode());
+      client.getIncarnations().writeTo(output);
       declarations.writeTo(output);
     });
   }
@@ -97,6 +131,9 @@ final class Prober {
     try {
       var input = RecordCodec.openInput(response);
       PeerState state = PeerState.readFrom(input);
+      if (state.release() >= 3) {
+        client.getIncarnations().mergeFrom(input);
+      }
       declarations.recordContact(peerId, input);
       return state;
     } catch (IOException e) {
@@ -106,7 +143,7 @@ final class Prober {
 
   /**
    * Probes {@code peerIds} concurrently. Completes with the responses once every probe has ended,
-   * or as soon as they satisfy {@code isComplete}.
+   * or shortly after they satisfy {@code isComplete}.
    */
   CompletableFuture<Map<String, PeerState>> probePeers(
       Set<String> peerIds, Set<String> responderIds, Predicate<Map<String, PeerState>> isComplete) {
@@ -120,7 +157,10 @@ final class Prober {
                       states.put(peerId, state);
                       Map<String, PeerState> responses = Map.copyOf(states);
                       if (isComplete.test(responses)) {
-                        result.complete(responses);
+                        // A peer that is left out gets fenced, so a slightly slower one is awaited.
+                        var _ =
+                            result.completeOnTimeout(
+                                responses, STRAGGLER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
                       }
                     }))
             .toArray(CompletableFuture<?>[]::new);

@@ -4,6 +4,7 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.Voter;
 import dev.piton.consensus.storage.LogPosition;
+import dev.piton.consensus.transport.Incarnations;
 import dev.piton.consensus.transport.TransportClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,12 +47,21 @@ public final class RecoveryGate {
    */
   private static final int KEEPALIVE_INTERVAL_COUNT = 8;
 
+  /**
+   * A store that is configured alone may have the disk and the configuration of a cluster that has
+   * grown since. Its peers contact it within this time.
+   */
+  private static final Duration CONTACT_TIMEOUT =
+      OPEN_INTERVAL.multipliedBy(KEEPALIVE_INTERVAL_COUNT + 2);
+
   private final ReplicatedLogOptions options;
   private final List<String> initialVoterIds;
   private final GatedReplica replica;
+  private final TransportClient client;
   private final PeerClocks clocks;
   private final LossDeclarations declarations;
   private final Prober prober;
+  private final Incarnations incarnations;
   private final VoteFence fence = new VoteFence();
   private final Set<String> knownPeerIds = new TreeSet<>();
   private final Set<String> peerIdsInProbe = ConcurrentHashMap.newKeySet();
@@ -72,6 +82,8 @@ public final class RecoveryGate {
     this.options = options;
     this.initialVoterIds = options.voters().stream().map(Voter::nodeId).toList();
     this.replica = replica;
+    this.client = client;
+    this.incarnations = client.getIncarnations();
     this.clocks = new PeerClocks(options.nodeId());
     this.declarations =
         new LossDeclarations(options.dataDirectory().resolve("lost-stores"), options.lostPeerIds());
@@ -137,6 +149,10 @@ public final class RecoveryGate {
     if (!declarations.getLostPeerIds().isEmpty()) {
       LOG.warn("the recovery gate does not wait for lostPeerIds={}", declarations.getLostPeerIds());
     }
+    if (initialVoterIds.size() == 1
+        && stopSignal.await(CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+      return;
+    }
     long intervalCount = 0;
     do {
       if (!open) {
@@ -180,6 +196,9 @@ public final class RecoveryGate {
    */
   private void renewBound() throws IOException {
     knownPeerIds.addAll(createRound(Map.of()).getPossibleVoterIds());
+    if (initialVoterIds.size() == 1) {
+      knownPeerIds.addAll(client.listKnownNodeIds());
+    }
     knownPeerIds.remove(options.nodeId());
     ProbeRound first =
         createRound(
@@ -188,6 +207,12 @@ public final class RecoveryGate {
                     knownPeerIds, Set.of(), states -> createRound(states).isSufficient())));
     knownPeerIds.addAll(first.getPossibleVoterIds());
     if (hasReachedBound() || !checkSufficient(first)) {
+      return;
+    }
+    if (!incarnations.isRegistered()) {
+      // Both rounds assume that no earlier process of this node id can act, so they follow this.
+      incarnations.registerProcess();
+      renewBound();
       return;
     }
     Set<String> responderIds = first.states().keySet();
@@ -208,6 +233,7 @@ public final class RecoveryGate {
     if (firstBound) {
       fence.fenceAllExcept(responderIds);
       replica.forfeitVote(second.getHighestTerm());
+      prober.finishStart();
     }
     LogPosition renewed = LogPosition.max(first.getHighestPosition(), second.getHighestPosition());
     // Every bound is safe. Raising it would never catch up with a growing log.

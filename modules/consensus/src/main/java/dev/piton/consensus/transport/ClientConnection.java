@@ -25,9 +25,12 @@ final class ClientConnection {
   /** A slow TLS handshake on a loaded machine must outlive the first call's timeout. */
   private static final long HANDSHAKE_GRACE_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private record Call(CompletableFuture<byte[]> response, long startNanos, Duration timeout) {}
+  private record Call(
+      CompletableFuture<byte[]> response, long startNanos, Duration timeout, MessageType type) {}
 
-  private final Voter peer;
+  final Voter peer;
+  private final Incarnations incarnations;
+  private volatile long peerProcessId = Incarnations.UNKNOWN_PROCESS_ID;
   private final FrameChannel channel = new FrameChannel(new Socket());
   private final long createdNanos = System.nanoTime();
   private final Map<Long, Call> pendingCalls = new HashMap<>();
@@ -35,7 +38,8 @@ final class ClientConnection {
   private long lastCallId;
   private @Nullable IOException failure;
 
-  ClientConnection(Voter peer) {
+  ClientConnection(Voter peer, Incarnations incarnations) {
+    this.incarnations = incarnations;
     this.peer = peer;
   }
 
@@ -46,6 +50,8 @@ final class ClientConnection {
           new InetSocketAddress(peer.host(), peer.port()), CONNECT_TIMEOUT_MILLIS);
       DataInputStream input = channel.start(tls.secureSocket(channel.socket, true));
       Handshake handshake = Handshake.decode(FrameChannel.readFrame(input), nodeId);
+      incarnations.mergeTable(handshake.incarnations());
+      peerProcessId = handshake.processId();
       addressBook.mergeAddresses(handshake.senderId(), handshake.addresses());
       channel.socket.setSoTimeout(0);
       while (true) {
@@ -72,7 +78,7 @@ final class ClientConnection {
         || !channel.send(new Frame(callId, type, body))) {
       throw new IOException(peer + " has pendingCallCount=" + pendingCalls.size());
     }
-    pendingCalls.put(callId, new Call(response, System.nanoTime(), timeout));
+    pendingCalls.put(callId, new Call(response, System.nanoTime(), timeout, type));
   }
 
   private void completeCall(Frame frame) {
@@ -81,6 +87,12 @@ final class ClientConnection {
       call = pendingCalls.remove(frame.callId());
     }
     if (call == null) {
+      return;
+    }
+    try {
+      incarnations.checkCurrent(call.type(), peer.nodeId(), peerProcessId);
+    } catch (IOException e) {
+      call.response().completeExceptionally(e);
       return;
     }
     if (frame.type() == MessageType.RESPONSE) {
@@ -115,6 +127,12 @@ final class ClientConnection {
       }
       call.response().completeExceptionally(timeout);
     }
+  }
+
+  synchronized boolean reachesOtherProcess(long processId) {
+    return failure == null
+        && peerProcessId != Incarnations.UNKNOWN_PROCESS_ID
+        && peerProcessId != processId;
   }
 
   synchronized boolean shouldReconnect() {

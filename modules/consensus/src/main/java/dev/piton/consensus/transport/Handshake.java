@@ -10,8 +10,14 @@ import java.util.List;
  * The first frame in each direction of a connection.
  *
  * @param addresses every voter address that the sender knows
+ * @param processId the sender's. It and the table are absent before release 0.3.0
  */
-record Handshake(String senderId, String receiverId, List<Voter> addresses) {
+record Handshake(
+    String senderId,
+    String receiverId,
+    List<Voter> addresses,
+    long processId,
+    List<Incarnations.Incarnation> incarnations) {
   private static final int PROTOCOL_VERSION = 1;
 
   Frame encode() {
@@ -21,6 +27,8 @@ record Handshake(String senderId, String receiverId, List<Voter> addresses) {
           output.writeUTF(senderId);
           output.writeUTF(receiverId);
           AddressBook.writeAddresses(output, addresses);
+          output.writeLong(processId);
+          Incarnations.writeTable(output, incarnations);
         });
     return new Frame(0, MessageType.HANDSHAKE, body);
   }
@@ -33,7 +41,12 @@ record Handshake(String senderId, String receiverId, List<Voter> addresses) {
       throw new IOException("protocolVersion=" + version + ", expected " + PROTOCOL_VERSION);
     }
     var handshake =
-        new Handshake(input.readUTF(), input.readUTF(), AddressBook.readAddresses(input));
+        new Handshake(
+            input.readUTF(),
+            input.readUTF(),
+            AddressBook.readAddresses(input),
+            input.available() > 0 ? input.readLong() : Incarnations.UNKNOWN_PROCESS_ID,
+            input.available() > 0 ? Incarnations.readTable(input) : List.of());
     if (!handshake.receiverId.equals(nodeId)) {
       throw new IOException(
           "peerId=%s expects nodeId=%s at the address of nodeId=%s"

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -24,14 +25,17 @@ public final class TransportClient implements AutoCloseable {
   private final String nodeId;
   private final MutualTls tls;
   private final AddressBook addressBook;
+  private final Incarnations incarnations;
   private final Map<Route, ClientConnection> connections = new HashMap<>();
   private volatile BooleanSupplier isLeadershipSuspended = () -> false;
   private boolean closed;
 
-  public TransportClient(String nodeId, MutualTls tls, AddressBook addressBook) {
+  public TransportClient(
+      String nodeId, MutualTls tls, AddressBook addressBook, Incarnations incarnations) {
     this.nodeId = nodeId;
     this.tls = tls;
     this.addressBook = addressBook;
+    this.incarnations = incarnations;
   }
 
   /** While {@code condition} holds, no request is sent that keeps or wins leadership. */
@@ -80,8 +84,14 @@ public final class TransportClient implements AutoCloseable {
         addressBook
             .findAddress(route.peerId())
             .orElseThrow(() -> new IOException("no address for peerId=" + route.peerId()));
-    var connection = new ClientConnection(peer);
-    connection.sendHandshake(new Handshake(nodeId, peer.nodeId(), addressBook.listAddresses()));
+    var connection = new ClientConnection(peer, incarnations);
+    connection.sendHandshake(
+        new Handshake(
+            nodeId,
+            peer.nodeId(),
+            addressBook.listAddresses(),
+            incarnations.getProcessId(),
+            incarnations.listIncarnations()));
     connections.put(route, connection);
     Thread.ofPlatform()
         .daemon()
@@ -90,9 +100,36 @@ public final class TransportClient implements AutoCloseable {
     return connection;
   }
 
-  /** Enforces timeouts. The owner calls it periodically. */
+  /** Returns the nodes that are configured, or that a peer has ever named. */
+  public List<String> listKnownNodeIds() {
+    return addressBook.listAddresses().stream().map(Voter::nodeId).toList();
+  }
+
+  public Incarnations getIncarnations() {
+    return incarnations;
+  }
+
+  /**
+   * Returns whether a process other than {@code processId} is connected at the address of {@code
+   * peerId}.
+   */
+  public synchronized boolean reachesOtherProcess(String peerId, long processId) {
+    ClientConnection connection =
+        connections.get(new Route(peerId, MessageType.TrafficClass.CONTROL));
+    return connection != null && connection.reachesOtherProcess(processId);
+  }
+
+  /**
+   * Enforces timeouts, and closes connections to a peer's former address. The owner calls it
+   * periodically.
+   */
   public void expireCalls() {
-    listConnections().forEach(ClientConnection::expireCalls);
+    for (ClientConnection connection : listConnections()) {
+      if (!addressBook.findAddress(connection.peer.nodeId()).equals(Optional.of(connection.peer))) {
+        connection.close(new IOException(connection.peer + " has a new address"));
+      }
+      connection.expireCalls();
+    }
   }
 
   private synchronized List<ClientConnection> listConnections() {

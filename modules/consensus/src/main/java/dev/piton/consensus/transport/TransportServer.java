@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,17 +26,23 @@ public final class TransportServer implements AutoCloseable {
   private final String nodeId;
   private final MutualTls tls;
   private final AddressBook addressBook;
+  private final Incarnations incarnations;
   private final ServerSocket listener;
   private final Set<String> loggedRejections = ConcurrentHashMap.newKeySet();
   private final Set<FrameChannel> channels = ConcurrentHashMap.newKeySet();
 
   /** Binds {@code bindAddress}. Connections wait in the backlog until {@link #start}. */
   public TransportServer(
-      String nodeId, InetSocketAddress bindAddress, MutualTls tls, AddressBook addressBook)
+      String nodeId,
+      InetSocketAddress bindAddress,
+      MutualTls tls,
+      AddressBook addressBook,
+      Incarnations incarnations)
       throws IOException {
     this.nodeId = nodeId;
     this.tls = tls;
     this.addressBook = addressBook;
+    this.incarnations = incarnations;
     listener = new ServerSocket();
     try {
       listener.setReuseAddress(true);
@@ -74,12 +81,19 @@ public final class TransportServer implements AutoCloseable {
     try (channel) {
       DataInputStream input = channel.start(tls.secureSocket(channel.socket, false));
       Handshake handshake = decodeHandshake(FrameChannel.readFrame(input));
+      incarnations.mergeTable(handshake.incarnations());
       addressBook.mergeAddresses(handshake.senderId(), handshake.addresses());
       channel.send(
-          new Handshake(nodeId, handshake.senderId(), addressBook.listAddresses()).encode());
+          new Handshake(
+                  nodeId,
+                  handshake.senderId(),
+                  addressBook.listAddresses(),
+                  incarnations.getProcessId(),
+                  incarnations.listIncarnations())
+              .encode());
       channel.socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
       while (true) {
-        dispatchRequest(channel, FrameChannel.readFrame(input), handler);
+        dispatchRequest(channel, FrameChannel.readFrame(input), handler, handshake);
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Raft connection from {} ended", channel.socket.getRemoteSocketAddress(), e);
@@ -100,10 +114,15 @@ public final class TransportServer implements AutoCloseable {
     }
   }
 
-  private static void dispatchRequest(FrameChannel channel, Frame request, RequestHandler handler) {
+  private void dispatchRequest(
+      FrameChannel channel, Frame request, RequestHandler handler, Handshake peer) {
     CompletableFuture<byte[]> response;
     try {
-      response = handler.handleRequest(request.type(), request.body());
+      if (request.type() == MessageType.PROBE) {
+        response = handler.handleRequest(request.type(), request.body());
+      } else {
+        response = handleIfCurrent(request, handler, peer);
+      }
     } catch (IOException | RuntimeException e) {
       response = CompletableFuture.failedFuture(e);
     }
@@ -118,6 +137,18 @@ public final class TransportServer implements AutoCloseable {
             channel.close();
           }
         });
+  }
+
+  private CompletableFuture<byte[]> handleIfCurrent(
+      Frame request, RequestHandler handler, Handshake peer) throws IOException {
+    Lock lock = incarnations.getRequestLock(peer.senderId()).readLock();
+    lock.lock();
+    try {
+      incarnations.checkCurrent(request.type(), peer.senderId(), peer.processId());
+      return handler.handleRequest(request.type(), request.body());
+    } finally {
+      lock.unlock();
+    }
   }
 
   @Override

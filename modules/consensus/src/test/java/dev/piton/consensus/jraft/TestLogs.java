@@ -42,4 +42,9 @@ public final class TestLogs {
   private static void rethrowFailure(Throwable cause) {
     throw new AssertionError(cause);
   }
+
+  /** Returns the monitor that every write of the term takes. */
+  public static Object getTermMonitor(ReplicatedLog log) {
+    return ((Replica) log).storage.term;
+  }
 }

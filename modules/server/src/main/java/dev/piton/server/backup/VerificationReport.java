@@ -1,6 +1,7 @@
 package dev.piton.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.piton.client.PitonClient;
 import dev.piton.client.protocol.Json;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,5 +53,22 @@ public record VerificationReport(
       }
     }
     throw PitonException.unavailable("the response of store=" + storeName + " ended early");
+  }
+
+  /**
+   * Returns whether two of the last lines in {@code reports} have different digests at one index.
+   */
+  public static boolean haveDifferentStates(List<VerificationReport> reports) {
+    return reports.stream()
+        .map(report -> requireNonNull(report.summary()))
+        .filter(summary -> summary.appliedIndex() != null)
+        .collect(
+            Collectors.groupingBy(
+                summary -> requireNonNull(summary.appliedIndex()),
+                Collectors.mapping(
+                    summary -> requireNonNull(summary.stateDigest()), Collectors.toSet())))
+        .values()
+        .stream()
+        .anyMatch(digests -> digests.size() > 1);
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectWriter;
 
 /** An authenticated request and its response, as an endpoint sees them. Not thread-safe. */
@@ -168,7 +169,11 @@ public final class Exchange {
   public <T> T readAdminBody(Class<T> type) throws IOException {
     caller.checkIsAdmin();
     try {
-      T body = Json.MAPPER.readValue(readBodyBytes(), type);
+      T body =
+          Json.MAPPER
+              .readerFor(type)
+              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(readBodyBytes());
       if (body == null) {
         throw PitonException.invalidRequest("the body is null, expected a JSON object");
       }

@@ -2,12 +2,21 @@ package dev.piton.server.store;
 
 import dev.piton.api.Caller;
 import dev.piton.client.PitonClient;
+import dev.piton.model.PitonException;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The stores that vote, as the leader knows them: the response of every {@link Operation}. */
-public record Membership(String leader, List<String> voters) {
+/**
+ * The stores that vote, as the leader knows them: the response of every {@link Operation}.
+ *
+ * @param version changes with each operation and each term; null from a release before 0.3.0
+ */
+public record Membership(String leader, List<String> voters, @Nullable String version) {
+  static final String STALE_VERSION_MESSAGE =
+      "another operation or an election has followed expected_version";
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   public Membership {
     voters = List.copyOf(voters);
   }
@@ -24,12 +33,36 @@ public record Membership(String leader, List<String> voters) {
     }
 
     /**
+     * Runs the operation against the current version, so that no delayed copy of the request takes
+     * effect later.
+     *
      * @param storeName required by ADD and REMOVE
      */
     public Membership sendRequest(PitonClient client, Caller caller, @Nullable String storeName) {
-      return client.postJson(caller, getPath(), new Request(storeName), Membership.class);
+      for (int attemptCount = 1; ; attemptCount++) {
+        try {
+          return forwardRequest(client, caller, new Request(storeName, null));
+        } catch (PitonException e) {
+          if (attemptCount == MAX_ATTEMPT_COUNT
+              || !String.valueOf(e.getMessage()).contains(STALE_VERSION_MESSAGE)) {
+            throw e;
+          }
+        }
+      }
+    }
+
+    /**
+     * Adds an absent version, but never renews one: a node may have been paused since its client
+     * gave up.
+     */
+    Membership forwardRequest(PitonClient client, Caller caller, Request request) {
+      Request versioned =
+          this == LIST || request.expectedVersion() != null
+              ? request
+              : new Request(request.name(), LIST.sendRequest(client, caller, null).version());
+      return client.postJson(caller, getPath(), versioned, Membership.class);
     }
   }
 
-  record Request(@Nullable String name) {}
+  record Request(@Nullable String name, @Nullable String expectedVersion) {}
 }

@@ -10,6 +10,7 @@ import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.Voter;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.endpoint.NodeStatus;
@@ -23,6 +24,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +40,18 @@ public final class MembershipEndpoints {
 
   @FunctionalInterface
   private interface Handler {
-    Membership runOperation(Membership.Operation operation, Caller caller, @Nullable String name);
+    Membership runOperation(
+        Membership.Operation operation, Caller caller, Membership.Request request);
   }
 
   private final NodeConfig config;
   private final Store store;
   private final StorePeers peers;
+
+  /** The operations that this store has finished as the leader, with any outcome. */
+  private final AtomicLong operationCount = new AtomicLong();
+
+  private Future<?> lastVoterChange = CompletableFuture.completedFuture(null);
 
   private MembershipEndpoints(NodeConfig config, Store store, StorePeers peers) {
     this.config = config;
@@ -54,7 +64,8 @@ public final class MembershipEndpoints {
   }
 
   public static List<Route> createCacheRoutes(PitonClient upstream) {
-    return createRoutes((operation, caller, name) -> operation.sendRequest(upstream, caller, name));
+    return createRoutes(
+        (operation, caller, request) -> operation.forwardRequest(upstream, caller, request));
   }
 
   private static List<Route> createRoutes(Handler handler) {
@@ -64,9 +75,9 @@ public final class MembershipEndpoints {
                 operation.getPath(),
                 RequestClass.LAND,
                 exchange -> {
-                  String name = exchange.readAdminBody(Membership.Request.class).name();
+                  Membership.Request request = exchange.readAdminBody(Membership.Request.class);
                   Membership membership =
-                      handler.runOperation(operation, exchange.getCaller(), name);
+                      handler.runOperation(operation, exchange.getCaller(), request);
                   exchange.setOutcome(
                       "leader=" + membership.leader() + " voters=" + membership.voters());
                   exchange.sendJson(membership);
@@ -75,21 +86,96 @@ public final class MembershipEndpoints {
   }
 
   private Membership routeOperation(
-      Membership.Operation operation, Caller caller, @Nullable String name) {
+      Membership.Operation operation, Caller caller, Membership.Request request) {
     var _ = store.readMain(); // A deposed leader must not respond from its old configuration.
     String leaderId = getLeaderId();
     if (!leaderId.equals(config.name())) {
-      return operation.sendRequest(peers.getClient(leaderId), caller, name);
+      return operation.forwardRequest(peers.getClient(leaderId), caller, request);
     }
+    if (operation != Membership.Operation.LIST
+        && (hasCurrentVersion(request) || !isSatisfied(operation, request))) {
+      requireCurrentVersion(request);
+      awaitChange(startChange(operation, request, prepareChange(operation, request.name())));
+    }
+    return new Membership(getLeaderId(), listVoterNames(), formatVersion());
+  }
+
+  private String formatTermPrefix() {
+    return store.getLog().getStatus().term() + ".";
+  }
+
+  private String formatVersion() {
+    return formatTermPrefix() + operationCount.get();
+  }
+
+  private boolean hasCurrentVersion(Membership.Request request) {
+    return request.expectedVersion() == null || request.expectedVersion().equals(formatVersion());
+  }
+
+  private void requireCurrentVersion(Membership.Request request) {
+    if (!hasCurrentVersion(request)) {
+      throw PitonException.invalidRequest(Membership.STALE_VERSION_MESSAGE);
+    }
+  }
+
+  /**
+   * Returns whether the requested state holds, as it does for a repetition of a request that
+   * succeeded.
+   */
+  private synchronized boolean isSatisfied(
+      Membership.Operation operation, Membership.Request request) {
+    String name = request.name();
+    return switch (operation) {
+      case LIST -> true;
+      case ADD -> lastVoterChange.isDone() && listVoterNames().contains(requireName(name));
+      case REMOVE ->
+          lastVoterChange.isDone()
+              && !listVoterNames().contains(requireKnownStore(requireName(name)));
+      case HANDOVER ->
+          name == null
+              ? !requireNonNull(request.expectedVersion()).startsWith(formatTermPrefix())
+              : name.equals(config.name());
+    };
+  }
+
+  /**
+   * Checks the preconditions. A rejection is final, so it also invalidates copies of the request.
+   */
+  private Supplier<CompletableFuture<Void>> prepareChange(
+      Membership.Operation operation, @Nullable String name) {
     ReplicatedLog log = store.getLog();
-    awaitChange(
-        switch (operation) {
-          case LIST -> CompletableFuture.completedFuture(null);
-          case ADD -> log.addVoter(requireAddable(peers.getConfiguredVoter(requireName(name))));
-          case REMOVE -> log.removeVoter(requireRemovable(requireKnownStore(requireName(name))));
-          case HANDOVER -> log.transferLeadership(name == null ? null : requireKnownStore(name));
-        });
-    return new Membership(getLeaderId(), listVoterNames());
+    try {
+      if (operation == Membership.Operation.ADD) {
+        Voter voter = requireAddable(peers.getConfiguredVoter(requireName(name)));
+        return () -> log.addVoter(voter);
+      } else if (operation == Membership.Operation.REMOVE) {
+        String voterName = requireRemovable(requireKnownStore(requireName(name)));
+        return () -> log.removeVoter(voterName);
+      }
+      String successorName = name == null ? null : requireKnownStore(name);
+      return () -> log.transferLeadership(successorName);
+    } catch (PitonException e) {
+      if (e.getCode() == ErrorCode.INVALID_REQUEST) {
+        operationCount.incrementAndGet();
+      }
+      throw e;
+    }
+  }
+
+  private synchronized Future<?> startChange(
+      Membership.Operation operation,
+      Membership.Request request,
+      Supplier<CompletableFuture<Void>> change) {
+    boolean changesVoters = operation != Membership.Operation.HANDOVER;
+    if (changesVoters && !lastVoterChange.isDone()) {
+      throw PitonException.unavailable("another membership change is in progress");
+    }
+    requireCurrentVersion(request);
+    Future<?> result = change.get().whenComplete((_, _) -> operationCount.incrementAndGet());
+    if (changesVoters) {
+      lastVoterChange = result;
+    }
+    return result;
   }
 
   private String getLeaderId() {
@@ -114,24 +200,37 @@ public final class MembershipEndpoints {
     if (voters.size() % 2 == 1 || voters.contains(voter.nodeId())) {
       return voter;
     }
+    List<String> staleNames =
+        awaitFollowers(
+            voters.stream().filter(name -> !name.equals(config.name())).toList(), 0, _ -> true);
+    if (!staleNames.isEmpty()) {
+      throw PitonException.invalidRequest(
+          "growing to %d voters needs every voter to be current; first start, repair or remove stores=%s"
+              .formatted(voters.size() + 1, staleNames));
+    }
+    return voter;
+  }
+
+  /**
+   * Returns those of {@code names} that fail {@code condition} or lack a committed entry, once at
+   * most {@code toleratedCount} do or after a timeout.
+   */
+  private List<String> awaitFollowers(
+      List<String> names, int toleratedCount, Predicate<NodeStatus> condition) {
     long commitIndex = store.getLog().getStatus().commitIndex();
-    List<String> staleNames = new ArrayList<>(voters);
-    staleNames.remove(config.name());
+    List<String> staleNames = new ArrayList<>(names);
     Deadline deadline = Deadline.after(SYNC_TIMEOUT);
     while (true) {
       for (NodeStatus status : peers.readStatuses(staleNames)) {
         LogStatus log = status.raft();
-        if (log != null && Math.min(log.appliedIndex(), log.lastLogIndex()) >= commitIndex) {
+        if (log != null
+            && Math.min(log.appliedIndex(), log.lastLogIndex()) >= commitIndex
+            && condition.test(status)) {
           staleNames.remove(status.name());
         }
       }
-      if (staleNames.isEmpty()) {
-        return voter;
-      }
-      if (deadline.isExpired()) {
-        throw PitonException.invalidRequest(
-            "growing to %d voters needs every voter to be current; first start, repair or remove stores=%s"
-                .formatted(voters.size() + 1, staleNames));
+      if (staleNames.size() <= toleratedCount || deadline.isExpired()) {
+        return staleNames;
       }
       Deadline.after(SYNC_TIMEOUT.dividedBy(30)).sleepUntilExpired();
     }
@@ -147,16 +246,11 @@ public final class MembershipEndpoints {
         voters.stream()
             .filter(voter -> !voter.equals(name) && !voter.equals(config.name()))
             .toList();
-    List<String> unhealthyNames = new ArrayList<>(followers);
-    for (NodeStatus status : peers.readStatuses(followers)) {
-      if (status.ready()
-          && status.raft() != null
-          && config.name().equals(status.raft().leaderId())) {
-        unhealthyNames.remove(status.name());
-      }
-    }
+    store.commitEmptyEntry(); // An idle follower with a hung disk is ready.
     int remainingCount = voters.size() - 1;
-    if (remainingCount - unhealthyNames.size() <= remainingCount / 2) {
+    int toleratedCount = (remainingCount - 1) / 2;
+    List<String> unhealthyNames = awaitFollowers(followers, toleratedCount, NodeStatus::ready);
+    if (unhealthyNames.size() > toleratedCount) {
       throw PitonException.invalidRequest(
           "removing store=%s would leave %d voters without a healthy majority; first repair or remove stores=%s"
               .formatted(name, remainingCount, unhealthyNames));

@@ -12,6 +12,7 @@ import java.util.Arrays;
 final class DraftKeys {
   static final byte[] HEAD = {'h'};
   static final byte[] EVENT_PREFIX = {'e'};
+  static final byte[] STATE_BLOCK_PREFIX = {'s'};
 
   /** The posting list of the drafts whose paths are too many to have a posting each. */
   static final byte[] LARGE_DRAFTS = encodeTerm('l', new byte[0]);
@@ -34,7 +35,7 @@ final class DraftKeys {
   }
 
   static byte[] encodeStateBlock(long blockIndex) {
-    return appendNumber(new byte[] {'s'}, blockIndex);
+    return appendNumber(STATE_BLOCK_PREFIX, blockIndex);
   }
 
   static byte[] encodeEvent(long eventId) {

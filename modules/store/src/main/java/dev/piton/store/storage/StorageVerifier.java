@@ -62,8 +62,17 @@ public final class StorageVerifier {
     void onProgress(long checkCount);
   }
 
-  /** What was checked. {@code sequence} is that of the checkpoint's tip. */
-  public record Summary(long sequence, long draftCount, long objectCount, long problemCount) {}
+  /**
+   * What was checked. {@code sequence} is that of the checkpoint's tip. The last two fields are
+   * null if there are problems, and from a release before 0.3.0.
+   */
+  public record Summary(
+      long sequence,
+      long draftCount,
+      long objectCount,
+      long problemCount,
+      @Nullable Long appliedIndex,
+      @Nullable String stateDigest) {}
 
   private static final byte[] NO_BYTES = {};
 
@@ -117,7 +126,7 @@ public final class StorageVerifier {
       return new StorageVerifier(actual, expected, hasWholeEntries, listener).verifyAll();
     } catch (CorruptLogException e) {
       listener.onProblem(String.valueOf(e.getMessage()));
-      return new Summary(0, 0, 0, 1);
+      return new Summary(0, 0, 0, 1, null, null);
     }
   }
 
@@ -127,8 +136,14 @@ public final class StorageVerifier {
     runStage(listReplayTasks());
     runStage(listComparisonTasks());
     compareIndex(Column.LOOKUPS, Keys.CHUNK_LINK_PREFIX); // The scan of the objects produces these.
+    boolean isIntact = hasWholeEntries && findings.getProblemCount() == 0;
     return new Summary(
-        tipSequence, draftCount.sum(), objectCount.sum(), findings.getProblemCount());
+        tipSequence,
+        draftCount.sum(),
+        objectCount.sum(),
+        findings.getProblemCount(),
+        isIntact ? actual.getMain().readAppliedIndex() : null,
+        isIntact ? StateDigests.computeDigest(actual) : null);
   }
 
   /** These fill {@link #expected}. Those that cannot be split come first. */

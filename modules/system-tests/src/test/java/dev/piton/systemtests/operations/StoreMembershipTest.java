@@ -1,6 +1,7 @@
 package dev.piton.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -108,6 +110,32 @@ class StoreMembershipTest {
     CommandResult removal = runStoreCommand("remove", "store-2").assertExitCode(0);
     assertThat(removal.parseJson().get("voters")).hasSize(2);
     assertThat(removal.stderr()).contains("delete store-2 from the topology");
+  }
+
+  @Test
+  void rejectsDelayedRemovalAndUnknownField() throws Exception {
+    startNodes("store-0", "store-1", "store-2", "central-0");
+    String version = changeMembership("handover", "store-0").get("version").asString();
+    Map<String, String> removal =
+        Map.of(
+            "name",
+            "store-2",
+            "expected_version",
+            changeMembership("list").get("version").asString());
+    for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
+      assertThat(postOperation("remove", removal).get("voters")).hasSize(2);
+    }
+    assertThat(changeMembership("add", "store-2").get("version").asString()).isNotEqualTo(version);
+
+    assertThatThrownBy(() -> postOperation("remove", removal))
+        .hasMessageContaining("expected_version");
+    assertThatThrownBy(() -> postOperation("handover", Map.of("nmae", "store-0")))
+        .hasMessageContaining("nmae");
+    assertThat(changeMembership("list").get("voters")).hasSize(3);
+  }
+
+  private JsonNode postOperation(String operation, Map<String, String> body) {
+    return client.postJson(client.getCaller(), "/v1/stores/" + operation, body, JsonNode.class);
   }
 
   private long landUntilStopped(AtomicBoolean isStopping) {

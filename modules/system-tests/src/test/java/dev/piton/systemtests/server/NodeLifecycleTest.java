@@ -2,6 +2,7 @@ package dev.piton.systemtests.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.cluster.LocalCluster;
 import dev.piton.model.Digest;
 import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Polling;
@@ -9,6 +10,7 @@ import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -73,6 +75,24 @@ class NodeLifecycleTest {
     }
     assertThat(stores)
         .allSatisfy(store -> assertThat(cluster.getApi(store).readTip()).isEqualTo(tip));
+  }
+
+  @Test
+  void damagedStoreReloadsPeerAddressesWhileItWaits() throws IOException {
+    String tip = cluster.getApi().landFiles("add", Map.of("file", "content"));
+    TestNode store = cluster.findLeader();
+    cluster.stopNode(store, Signal.KILL);
+    Files.writeString(findFile(store, "CURRENT"), "damaged");
+    Path configFile = LocalCluster.open(cluster.getDirectory()).getNode(store.name()).configFile();
+    String config = Files.readString(configFile);
+    Files.writeString(
+        configFile,
+        config.replaceAll("(https://127.0.0.1):[0-9]+", "$1:" + URI.create(store.url()).getPort()));
+    cluster.startNode(store);
+    cluster.waitForLogMessage(store, "is damaged; waiting");
+    Files.writeString(configFile, config);
+    cluster.waitUntilReady(store);
+    assertThat(cluster.getApi(store).readTip()).isEqualTo(tip);
   }
 
   @Test
