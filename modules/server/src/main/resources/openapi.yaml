@@ -432,6 +432,8 @@ paths:
     post:
       operationId: rebaseDraft
       summary: Reapplies a stack of drafts, merging text.
+      parameters:
+        - {$ref: '#/components/parameters/draftKey'}
       requestBody:
         required: true
         content:

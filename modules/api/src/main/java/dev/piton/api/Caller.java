@@ -1,8 +1,12 @@
 package dev.piton.api;
 
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,16 @@ public record Caller(String subject, Scope scope, String token, @Nullable String
   /** Code that may retry the creation of a draft calls this first. */
   public Caller ensureDraftKey() {
     return draftKey != null ? this : withDraftKey(UUID.randomUUID().toString());
+  }
+
+  /** Returns a caller whose key is a function of this one's key and {@code draft}. */
+  public Caller deriveDraftKey(ChangesetId draft) {
+    String key = Objects.requireNonNull(draftKey);
+    String prefix = StoredDraftKeys.BASE_INDEPENDENT_PREFIX;
+    return withDraftKey(
+        (key.startsWith(prefix) ? prefix : "")
+            + Digest.compute(
+                new Encoder().writeString(key).writeDigest(draft.digest()).toByteArray()));
   }
 
   /** Throws FORBIDDEN for a read-only token. */

@@ -187,9 +187,12 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
     List<Bodies.File> files =
         resolutions.stream().map(edit -> Bodies.File.of(edit, uploader)).toList();
     uploader.flushBatch();
+    // A retry onto a newer tip would be another draft. With resolutions, the node requires an id.
+    Revision pinned = files.isEmpty() ? new Revision.Id(onto.resolveId(this)) : onto;
     Bodies.Rebase request =
-        new Bodies.Rebase(draft, onto.toString(), files.isEmpty() ? null : files);
-    return postJson(caller, "/v1/rebase", request, Bodies.Created.class).changeset();
+        new Bodies.Rebase(draft, pinned.toString(), files.isEmpty() ? null : files);
+    return postJson(caller.ensureDraftKey(), "/v1/rebase", request, Bodies.Created.class)
+        .changeset();
   }
 
   @Override

@@ -73,6 +73,7 @@ final class ReplicatedStore implements Store {
   private final QueryLimiter blameLimiter;
   private final BlameFollower blameFollower;
   private final UploadCollector uploadCollector;
+  private final StaleDraftRepair draftRepair;
 
   private ReplicatedStore(
       StoreOptions options,
@@ -102,6 +103,7 @@ final class ReplicatedStore implements Store {
     blameLimiter = new QueryLimiter("blame", Math.clamp(CORE_COUNT / 2, 2, 8), counters);
     blameFollower = new BlameFollower(storage, machine.getTips(), replica.getBlameService());
     uploadCollector = new UploadCollector(storage, machine, logClient, admission);
+    draftRepair = new StaleDraftRepair(storage, logClient);
   }
 
   UploadCollector getUploadCollector() {
@@ -328,6 +330,7 @@ final class ReplicatedStore implements Store {
   public void close() {
     visibleMain.close();
     uploadCollector.close();
+    draftRepair.close();
     blameFollower.close();
     lander.close();
     log.close();

@@ -58,4 +58,10 @@ abstract class ClusterTestBase {
     cluster.releaseProposals();
     return results.stream().map(CompletableFuture::join).toList();
   }
+
+  /** Two drafts of one millisecond may have the same id without any key. */
+  static void waitForNextMillisecond() {
+    long startMillis = System.currentTimeMillis();
+    waitUntil(() -> System.currentTimeMillis() > startMillis);
+  }
 }

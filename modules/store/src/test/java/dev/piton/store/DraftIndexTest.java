@@ -263,11 +263,26 @@ class DraftIndexTest extends ClusterTestBase {
       entries.add(
           new CommittedEntry(
               entries.size() + 1,
-              entry instanceof StoreCommand.Advance advance
-                  ? new StoreCommand.Advance(
-                          advance.expectedTip(), advance.collectionCount(), advance.lands(), false)
-                      .encode()
-                  : data,
+              switch (entry) {
+                case StoreCommand.Advance advance ->
+                    new StoreCommand.Advance(
+                            advance.expectedTip(),
+                            advance.collectionCount(),
+                            advance.lands(),
+                            false,
+                            false)
+                        .encode();
+                case StoreCommand.Draft draft ->
+                    new StoreCommand.Draft(
+                            draft.collectionCount(),
+                            draft.changeset(),
+                            draft.objects(),
+                            draft.hasStagedTrees(),
+                            true,
+                            false)
+                        .encode();
+                default -> data;
+              },
               null));
     }
 

@@ -16,10 +16,12 @@ import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Scope;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class DraftKeyTest extends ClusterTestBase {
@@ -35,12 +37,6 @@ class DraftKeyTest extends ClusterTestBase {
     waitUntil(() -> cluster.getPendingCount() > pendingCount);
     waitForNextMillisecond();
     return result;
-  }
-
-  /** Two drafts of one millisecond may have the same id without any key. */
-  private static void waitForNextMillisecond() {
-    long startMillis = System.currentTimeMillis();
-    waitUntil(() -> System.currentTimeMillis() > startMillis);
   }
 
   private List<ChangesetId> listIds(DraftState state) {
@@ -83,14 +79,18 @@ class DraftKeyTest extends ClusterTestBase {
   }
 
   @Test
-  void abandonedDraftGivesUpItsKey() {
+  void abandonedDraftKeepsItsKey() {
     ChangesetId abandoned = store.createDraft(keyed, change);
     store.getDrafts().updateDrafts(ADMIN, new DraftUpdate.Abandon(abandoned));
     waitForNextMillisecond();
 
-    ChangesetId draft = store.createDraft(keyed, change);
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> store.createDraft(keyed, change));
+    assertThat(listIds(DraftState.OPEN)).isEmpty();
 
-    assertThat(store.createDraft(keyed, change)).isEqualTo(draft);
+    Supplier<ChangesetId> command =
+        () -> StoredDraftKeys.skipAbandonedKeys(keyed, caller -> store.createDraft(caller, change));
+    ChangesetId draft = command.get();
+    assertThat(command.get()).isEqualTo(draft);
     assertThat(listIds(DraftState.OPEN)).containsExactly(draft);
   }
 

@@ -38,6 +38,7 @@ final class FakeCluster implements AutoCloseable {
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private volatile int leaderIndex;
   private volatile List<String> outdatedVoterIds = List.of();
+  private volatile boolean supportsChangeRules = true;
   private long term = 1;
   private boolean isHoldingProposals;
 
@@ -100,6 +101,10 @@ final class FakeCluster implements AutoCloseable {
 
   void setOutdatedVoters(String... voterIds) {
     outdatedVoterIds = List.of(voterIds);
+  }
+
+  void setChangeRulesSupported(boolean isSupported) {
+    supportsChangeRules = isSupported;
   }
 
   synchronized void holdProposals() {
@@ -275,6 +280,11 @@ final class FakeCluster implements AutoCloseable {
     @Override
     public List<String> listOutdatedVoters() {
       return outdatedVoterIds;
+    }
+
+    @Override
+    public List<String> listVotersBeforeRelease(int release) {
+      return supportsChangeRules ? List.of() : List.of("2");
     }
 
     @Override

@@ -11,10 +11,16 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** An upgraded leader whose followers still run release 0.1.0, which knows entry types 1 to 4. */
 class OutdatedVoterTest extends ClusterTestBase {
+  @BeforeEach
+  void disableChangeRules() {
+    cluster.setChangeRulesSupported(false);
+  }
+
   @Test
   void writesOnlyKnownEntryTypesUntilEveryVoterIsUpgraded() {
     cluster.setOutdatedVoters("2");

@@ -15,19 +15,25 @@ import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Repository;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The draft index of {@link InMemoryRepository}: a list of events, scanned by every query. */
@@ -36,6 +42,7 @@ final class InMemoryDrafts implements DraftService {
   private final BiFunction<Caller, Change, ChangesetId> writer;
   private final List<DraftEntry> events = new ArrayList<>();
   private final SequencedMap<ChangesetId, DraftEntry> entries = new LinkedHashMap<>();
+  private final Map<String, ChangesetId> keyHolders = new HashMap<>();
   private CompletableFuture<Void> nextEvent = new CompletableFuture<>();
 
   InMemoryDrafts(Repository repository, BiFunction<Caller, Change, ChangesetId> writer) {
@@ -113,7 +120,16 @@ final class InMemoryDrafts implements DraftService {
 
   @Override
   public ChangesetId stageDraft(Caller caller, Change change) {
-    return writer.apply(caller, change);
+    ChangesetId id = writer.apply(caller, change);
+    ChangesetId holder = findKeyHolder(id);
+    if (holder != null && getEntry(holder).state() == DraftState.ABANDONED) {
+      throw StoredDraftKeys.createAbandonedError(holder);
+    }
+    return holder != null ? holder : id;
+  }
+
+  private synchronized @Nullable ChangesetId findKeyHolder(ChangesetId draft) {
+    return keyHolders.get(StoredDraftKeys.findKey(repository.readChangeset(draft)));
   }
 
   @Override
@@ -125,33 +141,75 @@ final class InMemoryDrafts implements DraftService {
           abandonDraft(getEntry(draft));
         }
       }
-      case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements) -> {
-        replacements.forEach(each -> checkNotAbandoned(each.source()));
-        for (DraftUpdate.Replacement each : replacements) {
-          ChangesetId change = getEntry(each.source()).change();
-          List<DraftEntry> open =
-              listDrafts(new DraftQuery(DraftState.OPEN, null, change, List.of(), 1, null))
-                  .drafts();
-          if (!entries.containsKey(each.draft())) {
-            addDraft(each.draft(), change);
-            open.forEach(entry -> setState(entry.changeset(), DraftState.SUPERSEDED, null));
-          }
-        }
+      case DraftUpdate.Publish publish -> publishDrafts(publish);
+    }
+  }
+
+  private void publishDrafts(DraftUpdate.Publish publish) {
+    publish.listSources().forEach(this::checkNotAbandoned);
+    for (DraftUpdate.Replacement each : publish.replacements()) {
+      listStack(each.draft()).stream()
+          .filter(entries::containsKey)
+          .forEach(this::checkNotAbandoned);
+      ChangesetId holder = findKeyHolder(each.draft());
+      if (holder != null && !holder.equals(each.draft())) {
+        throw new PitonException(ErrorCode.CONFLICT, "draft=" + holder + " has the same key");
+      }
+    }
+    for (DraftUpdate.Replacement each : publish.replacements()) {
+      if (!entries.containsKey(each.draft())) {
+        addDraft(each.draft(), getEntry(each.source()).change());
+        supersedeOpenDrafts(
+            each.source(), draft -> !draft.equals(each.draft()) || hasLandedAfterBase(draft));
+      }
+    }
+    for (DraftUpdate.DroppedDraft each : publish.droppedDrafts()) {
+      supersedeOpenDrafts(
+          each.source(),
+          draft -> draft.equals(each.source()) || readBaseSequence(draft) < each.baseSequence());
+    }
+  }
+
+  /** Supersedes the selected open drafts of the change of {@code member}. */
+  synchronized void supersedeOpenDrafts(ChangesetId member, Predicate<ChangesetId> isSelected) {
+    for (DraftEntry entry : listChangeEntries(getEntry(member).change())) {
+      if (entry.state() == DraftState.OPEN && isSelected.test(entry.changeset())) {
+        setState(entry.changeset(), DraftState.SUPERSEDED, null);
       }
     }
   }
 
+  private boolean hasLandedAfterBase(ChangesetId draft) {
+    return readStatus(draft).landings().stream()
+        .anyMatch(landing -> landing.sequence() > readBaseSequence(draft));
+  }
+
+  private long readBaseSequence(ChangesetId draft) {
+    return repository.readChangeset(readParent(listStack(draft).getLast())).getLandedSequence();
+  }
+
+  /** Returns {@code top} and the drafts below it, highest first. */
+  private List<ChangesetId> listStack(ChangesetId top) {
+    return Stream.iterate(top, id -> repository.readChangeset(id).isDraft(), this::readParent)
+        .toList();
+  }
+
+  private ChangesetId readParent(ChangesetId draft) {
+    return requireNonNull(repository.readChangeset(draft).parent());
+  }
+
   private void abandonDraft(DraftEntry draft) {
     boolean isOwner = draft.subject().equals(getEntry(draft.change()).subject());
-    List<DraftEntry> withdrawn =
-        entries.values().stream()
+    List<DraftEntry> covered = isOwner ? listChangeEntries(draft.change()) : List.of(draft);
+    if ((isOwner && hasLandedAfterBase(draft.changeset()))
+        || covered.stream()
             .dropWhile(entry -> !entry.equals(draft))
-            .filter(entry -> isOwner ? entry.change().equals(draft.change()) : entry.equals(draft))
-            .toList();
-    if (withdrawn.stream().anyMatch(entry -> entry.state() == DraftState.LANDED)) {
+            .anyMatch(entry -> entry.state() == DraftState.LANDED)) {
       throw PitonException.invalidRequest("draft=" + draft.changeset() + " has landed");
     }
-    withdrawn.forEach(entry -> setState(entry.changeset(), DraftState.ABANDONED, null));
+    covered.stream()
+        .filter(entry -> entry.state() != DraftState.LANDED)
+        .forEach(entry -> setState(entry.changeset(), DraftState.ABANDONED, null));
   }
 
   synchronized void checkNotAbandoned(ChangesetId draft) {
@@ -164,6 +222,10 @@ final class InMemoryDrafts implements DraftService {
     Changeset draft = repository.readChangeset(id);
     Description description = draft.description();
     if (!entries.containsKey(id)) {
+      String key = StoredDraftKeys.findKey(draft);
+      if (key != null) {
+        keyHolders.put(key, id);
+      }
       addEvent(
           new DraftEntry(
               id,
@@ -202,7 +264,7 @@ final class InMemoryDrafts implements DraftService {
     nextEvent = new CompletableFuture<>();
   }
 
-  private DraftEntry getEntry(ChangesetId id) {
+  private synchronized DraftEntry getEntry(ChangesetId id) {
     DraftEntry entry = entries.get(id);
     if (entry == null) {
       throw PitonException.notFound("draft=" + id + " does not exist");

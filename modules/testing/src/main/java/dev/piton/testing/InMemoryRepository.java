@@ -19,6 +19,7 @@ import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Walker;
@@ -304,7 +305,9 @@ public class InMemoryRepository implements Repository, FeedSource {
   }
 
   private ChangesetId storeDraft(Caller caller, Change change) {
-    return (ChangesetId) storeObject(buildDraft(caller, change).toObject());
+    return (ChangesetId)
+        storeObject(
+            StoredDraftKeys.addKey(buildDraft(caller, change), caller.draftKey()).toObject());
   }
 
   private LandResult landDraft(Caller caller, ChangesetId top, List<RepositoryPath> requiredPaths) {
@@ -326,6 +329,9 @@ public class InMemoryRepository implements Repository, FeedSource {
           ids.get(index),
           DraftState.LANDED,
           tips.get(tips.size() - ids.size() + index).changeset());
+    }
+    if (result instanceof LandResult.Landed) {
+      ids.forEach(id -> drafts.supersedeOpenDrafts(id, _ -> true));
     }
     return result;
   }

@@ -16,8 +16,10 @@ import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.Snapshot;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Creates the drafts of a rebase or a revert. Thread-safe. */
 public final class DraftRewriter {
@@ -52,11 +54,26 @@ public final class DraftRewriter {
     if (stack.drafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + draft + " is a landed changeset, not a draft");
     }
+    Caller keyed = caller.ensureDraftKey().deriveDraftKey(draft);
+    // After another attempt is published, staging returns its drafts.
     ChangesetId top =
-        new StackRebase(repository, caller, stack, onto.changeset(), resolutions).rebaseStack();
+        Stream.generate(() ->
+                Optional.ofNullable(
+                    new StackRebase(repository, keyed, stack, onto.changeset(), resolutions)
+                        .rebaseStack()))
+            .limit(2)
+            .flatMap(Optional::stream)
+            .findFirst()
+            .orElseThrow(() ->
+                PitonException.unavailable(
+                    "another rebase of draft=" + draft + " with the same key is in progress"));
     if (top.equals(onto.changeset())) {
       throw PitonException.invalidRequest(
-          "draft=" + draft + EMPTY_REBASE_TEXT + onto.changeset() + " already contains it");
+          "draft="
+              + draft
+              + EMPTY_REBASE_TEXT
+              + onto.changeset()
+              + " already contains it; such a draft does not stay open");
     }
     return top;
   }

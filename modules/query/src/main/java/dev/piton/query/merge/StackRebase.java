@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
@@ -12,7 +13,9 @@ import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
@@ -43,6 +46,8 @@ final class StackRebase implements StackMerge.DraftSink {
   /** The staged draft for each source, lowest first. None is listed unless the rebase succeeds. */
   private final List<DraftUpdate.Replacement> replacements = new ArrayList<>();
 
+  private final List<DraftUpdate.DroppedDraft> droppedDrafts = new ArrayList<>();
+
   private boolean isPreview;
   private ChangesetId top;
   private @Nullable Change topChange;
@@ -64,13 +69,33 @@ final class StackRebase implements StackMerge.DraftSink {
     top = onto;
   }
 
-  /** Returns the new top draft, or {@code onto} if no draft changes anything there. */
-  ChangesetId rebaseStack() {
+  /**
+   * Returns the new top draft, or {@code onto} if no draft changes anything there. Returns null if
+   * another attempt with the caller's key was published first.
+   */
+  @Nullable ChangesetId rebaseStack() {
     ChangesetId result = stageStack();
-    if (!replacements.isEmpty()) {
-      repository.getDrafts().updateDrafts(caller, new DraftUpdate.Publish(replacements));
+    if (!replacements.isEmpty() || !droppedDrafts.isEmpty()) {
+      try {
+        repository
+            .getDrafts()
+            .updateDrafts(caller, new DraftUpdate.Publish(replacements, droppedDrafts));
+      } catch (PitonException e) {
+        if (e.getCode() == ErrorCode.CONFLICT) {
+          return null;
+        }
+        throw e;
+      }
     }
     return result;
+  }
+
+  private void checkNotAbandoned() {
+    for (DraftStatus status : statuses.values()) {
+      if (status.state() == DraftState.ABANDONED) {
+        throw PitonException.invalidRequest("draft=" + status.draft() + " is abandoned");
+      }
+    }
   }
 
   /**
@@ -83,6 +108,7 @@ final class StackRebase implements StackMerge.DraftSink {
   }
 
   private ChangesetId stageStack() {
+    checkNotAbandoned();
     Map<Long, Long> counterparts = Counterparts.findPositions(stack, ontoStack, statuses);
     List<Header> drafts = LandedDrafts.listMissingDrafts(stack, ontoStack, counterparts);
     if (resolutions.isEmpty()
@@ -121,6 +147,8 @@ final class StackRebase implements StackMerge.DraftSink {
     orphanedPaths.addAll(
         Text.parsePaths(Blobs.readText(repository, description.requireUnchanged())));
     if (edits.isEmpty()) {
+      droppedDrafts.add(
+          new DraftUpdate.DroppedDraft(source.id(), ontoStack.stack().getBaseSequence()));
       listedFiles.forEach(file -> orphanedPaths.add(file.path()));
       return top;
     }

@@ -76,7 +76,12 @@ final class Batch {
     var _ =
         logClient
             .proposeEntry(
-                new StoreCommand.Advance(expectedTip, collectionCount, entryLands, indexesDrafts),
+                new StoreCommand.Advance(
+                    expectedTip,
+                    collectionCount,
+                    entryLands,
+                    indexesDrafts,
+                    indexesDrafts && logClient.canUseChangeRules()),
                 trees)
             // Waking every waiting request is kept off the apply thread.
             .thenAcceptAsync(this::completeLands, Thread::startVirtualThread);

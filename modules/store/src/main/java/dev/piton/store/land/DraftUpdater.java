@@ -3,14 +3,15 @@ package dev.piton.store.land;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
-import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCommand;
+import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
@@ -24,12 +25,14 @@ import java.util.Set;
 public final class DraftUpdater {
   private final ObjectTable objects;
   private final DraftIndex index;
+  private final ChangeRules rules;
   private final LogClient logClient;
   private final Admission admission;
 
   public DraftUpdater(Storage storage, LogClient logClient, Admission admission) {
     this.objects = storage.getObjects();
     this.index = storage.getDrafts();
+    this.rules = new ChangeRules(storage);
     this.logClient = logClient;
     this.admission = admission;
   }
@@ -51,52 +54,49 @@ public final class DraftUpdater {
 
   private void abandonDraft(Caller caller, DraftUpdate.Abandon update) {
     caller.checkCanActFor(readDraft(update.draft()).description().subject());
-    if (checkAbandonment(update.draft())) {
+    if (!index.isAbandoned(update.draft())) {
       commitUpdate(update);
-      checkAbandonment(update.draft());
+      checkUpdate(update);
     }
   }
 
-  /**
-   * Returns false if {@code draft} is abandoned already. Throws INVALID_REQUEST if a draft that its
-   * abandonment would withdraw has landed.
-   */
-  private boolean checkAbandonment(ChangesetId draft) {
-    if (index.isAbandoned(draft)) {
-      return false;
+  private void checkUpdate(DraftUpdate update) {
+    PitonException rejection = rules.findRejection(update);
+    if (rejection != null) {
+      throw rejection;
     }
-    for (DraftIndex.Row row : index.listWithdrawnRows(draft, objects)) {
-      if (row.state() == DraftState.LANDED) {
-        throw PitonException.invalidRequest(
-            "draft=" + draft + " has landed as changeset=" + row.landedAs());
-      }
-    }
-    return true;
   }
 
   private void publishDrafts(Caller caller, DraftUpdate.Publish update) {
     Set<ChangesetId> published = new HashSet<>();
     long fileCount = 0;
-    for (DraftUpdate.Replacement replacement : update.replacements()) {
-      Changeset source = readDraft(replacement.source());
+    for (ChangesetId id : update.listSources()) {
+      Changeset source = readDraft(id);
       fileCount += source.files().getFileCount();
       Limits.checkLimit("stack files count", fileCount, Limits.MAX_CHANGE_FILE_COUNT);
       source
           .files()
           .iterateFiles(objects::readObject)
           .forEachRemaining(file -> caller.checkCanDraft(file.path()));
-      index.checkNotAbandoned(replacement.source());
+      index.checkNotAbandoned(id);
+    }
+    Set<String> keys = new HashSet<>();
+    for (DraftUpdate.Replacement replacement : update.replacements()) {
       Changeset draft = readDraft(replacement.draft());
       caller.checkCanActFor(draft.description().subject());
       ChangesetId parent = requireNonNull(draft.parent());
       if (!published.contains(parent) && objects.readChangeset(parent).isDraft()) {
         index.readRow(parent);
       }
-      published.add(replacement.draft());
+      String key = StoredDraftKeys.findKey(draft);
+      if (!published.add(replacement.draft()) || (key != null && !keys.add(key))) {
+        throw PitonException.invalidRequest(
+            "replacements has draft=" + replacement.draft() + " or its key twice");
+      }
     }
     commitUpdate(update);
-    if (published.stream().anyMatch(draft -> index.findRow(draft) == null)) {
-      update.replacements().forEach(replacement -> index.checkNotAbandoned(replacement.source()));
+    if (published.isEmpty() || published.stream().anyMatch(draft -> index.findRow(draft) == null)) {
+      checkUpdate(update);
     }
   }
 
@@ -109,9 +109,27 @@ public final class DraftUpdater {
   }
 
   private void commitUpdate(DraftUpdate update) {
+    checkUpdate(update);
     logClient.checkVotersUpgraded();
+    boolean usesChangeRules = logClient.canUseChangeRules();
+    if (!usesChangeRules && needsChangeRules(update)) {
+      throw PitonException.unavailable(
+          "every store must be upgraded before this draft is rebased or abandoned");
+    }
     LogClient.awaitApplied(
-        logClient.proposeEntry(new StoreCommand.UpdateDrafts(update), null),
+        logClient.proposeEntry(new StoreCommand.UpdateDrafts(update, usesChangeRules), null),
         LogClient.COMMIT_TIMEOUT);
+  }
+
+  /**
+   * Returns whether the earlier entry type would leave a draft of {@code update} open or landable.
+   */
+  private boolean needsChangeRules(DraftUpdate update) {
+    return switch (update) {
+      case DraftUpdate.Abandon(ChangesetId draft) ->
+          !Set.copyOf(index.listWithdrawnRows(draft, objects))
+              .containsAll(rules.listWithdrawnRows(draft));
+      case DraftUpdate.Publish publish -> !publish.droppedDrafts().isEmpty();
+    };
   }
 }

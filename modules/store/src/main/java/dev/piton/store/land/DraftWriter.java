@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftState;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -22,12 +24,10 @@ import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Creates drafts. Leader only. Thread-safe. */
 public final class DraftWriter {
@@ -101,46 +101,49 @@ public final class DraftWriter {
     Text message = Text.create(change.message(), staging);
     Text requiredPaths = Text.fromPaths(change.listRequiredPaths(files), staging);
     FileList fileList = FileListWriter.writeFiles(files, staging);
-    BiFunction<OffsetDateTime, Map<String, String>, StoredObject> encodeDraft =
-        (time, extensions) ->
+    boolean usesChangeRules = logClient.canUseChangeRules();
+    // The earlier type of a publication mishandles a staged draft whose key is taken.
+    Changeset changeset =
+        StoredDraftKeys.addKey(
             new Changeset(
-                    change.base(),
+                change.base(),
+                null,
+                root,
+                new Description(
+                    change.author(),
+                    caller.subject(),
+                    logClient.readTime(),
+                    message,
                     null,
-                    root,
-                    new Description(
-                        change.author(),
-                        caller.subject(),
-                        time,
-                        message,
-                        null,
-                        null,
-                        requiredPaths,
-                        extensions),
-                    fileList)
-                .toObject();
-    // The stored key covers the subject and the change, so a reused one matches no other draft.
-    String key =
-        isListed && caller.draftKey() != null
-            ? encodeDraft
-                .apply(
-                    Instant.EPOCH.atOffset(ZoneOffset.UTC),
-                    Map.of(DraftIndex.KEY_EXTENSION, caller.draftKey()))
-                .id()
-                .toString()
-            : null;
-    StoredObject draft =
-        encodeDraft.apply(
-            logClient.readTime(), key == null ? Map.of() : Map.of(DraftIndex.KEY_EXTENSION, key));
+                    null,
+                    requiredPaths,
+                    Map.of()),
+                fileList),
+            isListed || usesChangeRules ? caller.draftKey() : null);
+    if (storage.getDrafts().findKeyHolder(changeset) != null) {
+      // A deposed leader may not know that the draft was abandoned.
+      logClient.awaitReadIndex();
+      return requireNonNull(findKeyHolder(changeset));
+    }
+    StoredObject draft = changeset.toObject();
     StoreCommand entry =
         new StoreCommand.Draft(
             collectionCount,
             draft,
             staging.commitBulk(PreparedLand.MAX_OBJECT_BYTES),
             hasStagedTrees,
-            isListed);
+            isListed,
+            usesChangeRules);
     LogClient.awaitApplied(logClient.proposeEntry(entry, trees), Admission.computeTimeout(weight));
-    return key == null
-        ? (ChangesetId) draft.id()
-        : requireNonNull(storage.getDrafts().findRowByKey(key)).id();
+    return Objects.requireNonNullElse(findKeyHolder(changeset), (ChangesetId) draft.id());
+  }
+
+  /** Returns the listed draft with the key of {@code draft}, or null. Throws if it is abandoned. */
+  private @Nullable ChangesetId findKeyHolder(Changeset draft) {
+    DraftIndex.Row holder = storage.getDrafts().findKeyHolder(draft);
+    if (holder != null && holder.state() == DraftState.ABANDONED) {
+      throw StoredDraftKeys.createAbandonedError(holder.id());
+    }
+    return holder == null ? null : holder.id();
   }
 }

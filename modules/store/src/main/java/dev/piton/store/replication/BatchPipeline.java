@@ -103,7 +103,7 @@ final class BatchPipeline {
     Runnable publish =
         () -> {
           // Runs in this stage because it reads what the previous batch wrote.
-          addLandedDrafts(buffer, index, steps, advance.indexesDrafts());
+          addLandedDrafts(buffer, index, steps, advance);
           storage.getMain().setAppliedIndex(buffer, index);
           buffer.writeRecords();
           deferredItems.forEach(storage.getBacklog()::publishItem);
@@ -220,7 +220,7 @@ final class BatchPipeline {
   }
 
   private void addLandedDrafts(
-      WriteBuffer buffer, long index, List<Step> steps, boolean indexesDrafts) {
+      WriteBuffer buffer, long index, List<Step> steps, StoreCommand.Advance advance) {
     if (steps.stream().allMatch(step -> step.changeset().description().draft() == null)) {
       return;
     }
@@ -232,11 +232,15 @@ final class BatchPipeline {
             writer -> {
               for (Step step : steps) {
                 ChangesetId draft = step.changeset().description().draft();
-                if (draft != null && indexesDrafts) {
+                if (draft != null && advance.indexesDrafts()) {
                   writer.setState(draft, DraftState.LANDED, step.tip().changeset());
                 } else if (draft != null) {
                   writer.addLegacyLand(draft, step.tip().changeset());
                 }
+              }
+              if (advance.usesChangeRules()) {
+                storage.getMain().recordChangeRules(buffer);
+                writer.supersedeLandedChanges();
               }
             });
   }

@@ -30,6 +30,8 @@ public final class LogClient {
   /** A leader without a quorum steps down much sooner, so this only bounds a stalled disk. */
   public static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
 
+  private static final int CHANGE_RULES_RELEASE = 3;
+
   /** What became of a proposal. */
   public enum Outcome {
     /** Durable on a quorum and applied on this replica. */
@@ -103,6 +105,14 @@ public final class LogClient {
   public List<String> listOutdatedVoters() {
     List<String> voterIds = log.listOutdatedVoters();
     return voterIds.isEmpty() || machine.hasDraftUpdates() ? List.of() : voterIds;
+  }
+
+  /**
+   * Returns whether every voter knows the entry types that have {@link
+   * StoreCommand#usesChangeRules}, or the log has one anyway.
+   */
+  public boolean canUseChangeRules() {
+    return machine.hasChangeRules() || log.listVotersBeforeRelease(CHANGE_RULES_RELEASE).isEmpty();
   }
 
   /** Throws UNAVAILABLE while there are {@link #listOutdatedVoters outdated voters}. */

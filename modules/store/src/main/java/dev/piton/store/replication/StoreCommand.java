@@ -18,6 +18,14 @@ public sealed interface StoreCommand {
   int VERSION = 1;
 
   /**
+   * Returns whether the entry has a type that follows {@code ChangeRules}. The earlier types keep
+   * their effects, for replay and for replicas of earlier releases.
+   */
+  default boolean usesChangeRules() {
+    return false;
+  }
+
+  /**
    * Stores objects that nothing refers to yet. {@code timeMillis} is {@link LogClient#readTime}.
    */
   record Upload(long timeMillis, List<StoredObject> objects) implements StoreCommand {}
@@ -35,7 +43,8 @@ public sealed interface StoreCommand {
       StoredObject changeset,
       List<StoredObject> objects,
       boolean hasStagedTrees,
-      boolean isListed)
+      boolean isListed,
+      boolean usesChangeRules)
       implements StoreCommand {}
 
   /**
@@ -47,11 +56,23 @@ public sealed interface StoreCommand {
    *     must apply it
    */
   record Advance(
-      ChangesetId expectedTip, long collectionCount, List<Land> lands, boolean indexesDrafts)
+      ChangesetId expectedTip,
+      long collectionCount,
+      List<Land> lands,
+      boolean indexesDrafts,
+      boolean usesChangeRules)
       implements StoreCommand {}
 
   /** Abandons or publishes drafts. */
-  record UpdateDrafts(DraftUpdate update) implements StoreCommand {}
+  record UpdateDrafts(DraftUpdate update, boolean usesChangeRules) implements StoreCommand {}
+
+  /** Supersedes those of {@code drafts} that are open: entries of earlier types left them so. */
+  record SupersedeDrafts(List<ChangesetId> drafts) implements StoreCommand {
+    @Override
+    public boolean usesChangeRules() {
+      return true;
+    }
+  }
 
   /** Replaces the policy of local reads if {@code policy} has the next version. */
   record SetVisibility(PolicyRecord policy) implements StoreCommand {}
@@ -103,21 +124,26 @@ public sealed interface StoreCommand {
               .writeVarint(upload.timeMillis())
               .writeList(upload.objects(), StoredObject::writeTo);
       case Draft draft -> {
-        draft
-            .changeset()
-            .writeTo(
-                encoder.writeByte(draft.isListed() ? 2 : 5).writeVarint(draft.collectionCount()));
+        if (draft.usesChangeRules()) {
+          encoder.writeByte(draft.isListed() ? 9 : 10);
+        } else {
+          encoder.writeByte(draft.isListed() ? 2 : 5);
+        }
+        draft.changeset().writeTo(encoder.writeVarint(draft.collectionCount()));
         encoder
             .writeList(draft.objects(), StoredObject::writeTo)
             .writeBoolean(draft.hasStagedTrees());
       }
       case Advance advance ->
           encoder
-              .writeByte(advance.indexesDrafts() ? 6 : 3)
+              .writeByte(advance.usesChangeRules() ? 11 : advance.indexesDrafts() ? 6 : 3)
               .writeDigest(advance.expectedTip().digest())
               .writeVarint(advance.collectionCount())
               .writeList(advance.lands(), Land::writeTo);
-      case UpdateDrafts(DraftUpdate update) -> update.writeTo(encoder.writeByte(7));
+      case UpdateDrafts(DraftUpdate update, boolean usesChangeRules) ->
+          update.writeTo(encoder.writeByte(usesChangeRules ? 12 : 7));
+      case SupersedeDrafts(List<ChangesetId> drafts) ->
+          encoder.writeByte(13).writeList(drafts, (id, output) -> output.writeDigest(id.digest()));
       case SetVisibility(PolicyRecord policy) -> policy.writeTo(encoder.writeByte(8));
       case Collect collect ->
           encoder
@@ -136,22 +162,25 @@ public sealed interface StoreCommand {
           int type = decoder.readByte();
           return switch (type) {
             case 1 -> new Upload(decoder.readVarint(), readObjects(decoder));
-            case 2, 5 ->
+            case 2, 5, 9, 10 ->
                 new Draft(
                     decoder.readVarint(),
                     StoredObject.readFrom(decoder),
                     readObjects(decoder),
                     decoder.readBoolean(),
-                    type == 2);
-            case 3, 6 ->
+                    type == 2 || type == 9,
+                    type >= 9);
+            case 3, 6, 11 ->
                 new Advance(
                     decoder.readChangesetId(),
                     decoder.readVarint(),
                     decoder.readList(Land::readFrom),
-                    type == 6);
+                    type != 3,
+                    type == 11);
             case 4 -> new Collect(decoder.readVarint(), decoder.readList(Decoder::readObjectId));
-            case 7 -> new UpdateDrafts(DraftUpdate.readFrom(decoder));
+            case 7, 12 -> new UpdateDrafts(DraftUpdate.readFrom(decoder), type == 12);
             case 8 -> new SetVisibility(PolicyRecord.readFrom(decoder));
+            case 13 -> new SupersedeDrafts(decoder.readList(Decoder::readChangesetId));
             default -> throw new CorruptDataException("log entry type=" + type + " is unknown");
           };
         });

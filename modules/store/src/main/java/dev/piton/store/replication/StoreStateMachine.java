@@ -2,6 +2,7 @@ package dev.piton.store.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Tip;
 import dev.piton.api.VisibilityPolicy;
@@ -15,6 +16,7 @@ import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.model.TreeId;
 import dev.piton.store.storage.CheckpointFiles;
+import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
@@ -105,7 +107,11 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   }
 
   boolean hasDraftUpdates() {
-    return storage.getMain().hasDraftUpdates();
+    return storage.getMain().hasDraftUpdates() || hasChangeRules();
+  }
+
+  boolean hasChangeRules() {
+    return storage.getMain().hasChangeRules();
   }
 
   /** Returns the applied index at a moment when every record through that entry is visible. */
@@ -165,6 +171,9 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       proposal.getOutcome().complete(LogClient.Outcome.REJECTED);
       return;
     }
+    if (proposal.getEntry().usesChangeRules()) {
+      storage.getMain().recordChangeRules(buffer);
+    }
     switch (proposal.getEntry()) {
       case StoreCommand.Upload upload ->
           upload
@@ -175,7 +184,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         addDraft(buffer, draft, proposal.getTrees());
         ChangesetId id = (ChangesetId) draft.changeset().id();
         storage.getReferences().addDraft(buffer, committed.index(), id);
-        if (draft.isListed()) {
+        if (draft.isListed()
+            && !(draft.usesChangeRules()
+                && storage.getDrafts().findKeyHolder(Changeset.decode(draft.changeset()))
+                    != null)) {
           storage
               .getDrafts()
               .addEntry(
@@ -189,7 +201,22 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
                           storage.getObjects().createReader(draft.objects())));
         }
       }
-      case StoreCommand.UpdateDrafts(DraftUpdate update) -> {
+      case StoreCommand.SupersedeDrafts(List<ChangesetId> drafts) ->
+          storage
+              .getDrafts()
+              .addEntry(
+                  buffer,
+                  committed.index(),
+                  writer -> drafts.forEach(id -> writer.setState(id, DraftState.SUPERSEDED, null)));
+      case StoreCommand.UpdateDrafts(DraftUpdate update, boolean usesChangeRules)
+          when usesChangeRules ->
+          storage
+              .getDrafts()
+              .addEntry(
+                  buffer,
+                  committed.index(),
+                  writer -> new ChangeRules(storage).applyUpdate(writer, update));
+      case StoreCommand.UpdateDrafts(DraftUpdate update, boolean _) -> {
         storage.getMain().recordDraftUpdate(buffer);
         storage
             .getDrafts()
@@ -237,7 +264,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       case StoreCommand.Draft draft -> draft.collectionCount() != collectionCount;
       case StoreCommand.Advance advance -> advance.collectionCount() != collectionCount;
       case StoreCommand.Collect collect -> collect.expectedIndex() != getAppliedIndex();
-      case StoreCommand.UpdateDrafts _ -> false;
+      case StoreCommand.UpdateDrafts _, StoreCommand.SupersedeDrafts _ -> false;
       case StoreCommand.SetVisibility(PolicyRecord policy) ->
           !policy.isSuccessorOf(visibility.getScheduler().getAppliedPolicy());
     };

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
+import dev.piton.api.StoredDraftKeys;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
@@ -15,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class DraftIndex {
-  /**
-   * Of the drafts that have the same value of this extension, one is listed until it is abandoned.
-   */
-  public static final String KEY_EXTENSION = "key";
+  /** Of the drafts that have the same value of this extension, only the first is listed. */
+  public static final String KEY_EXTENSION = StoredDraftKeys.EXTENSION;
 
   /** A listed draft. {@code eventId} is that of its listing. */
   public record Row(
@@ -87,6 +89,12 @@ public final class DraftIndex {
   /** Returns the last listed draft whose {@link #KEY_EXTENSION} is {@code key}, or null. */
   public @Nullable Row findRowByKey(String key) {
     return findNumberedRow(DraftKeys.encodeDraftKey(key));
+  }
+
+  /** Returns the listed draft that has the key of {@code draft}, or null. */
+  public @Nullable Row findKeyHolder(Changeset draft) {
+    String key = StoredDraftKeys.findKey(draft);
+    return key == null ? null : findRowByKey(key);
   }
 
   private @Nullable Row findNumberedRow(byte[] recordKey) {
@@ -176,8 +184,9 @@ public final class DraftIndex {
   }
 
   /**
-   * Returns the drafts that abandoning {@code id} withdraws, oldest first: that draft and, if it
-   * has the subject that started its change, the change's later drafts.
+   * Returns the drafts that abandoning {@code id} withdraws before {@link ChangeRules}, oldest
+   * first: that draft and, if it has the subject that started its change, the change's later
+   * drafts.
    */
   public List<Row> listWithdrawnRows(ChangesetId id, ObjectTable objects) {
     Row row = readRow(id);
@@ -193,6 +202,18 @@ public final class DraftIndex {
             .limit(DraftIndexWriter.EVENT_IDS_PER_ENTRY - 1)
             .map(this::readRow);
     return Stream.concat(laterRows, Stream.of(row)).toList().reversed();
+  }
+
+  Stream<Row> streamOpenRows() {
+    int blockSize = DraftKeys.STATE_BLOCK_SIZE;
+    return LongStream.range(0, Math.ceilDiv(readHead().draftCount(), blockSize))
+        .boxed()
+        .flatMap(blockIndex -> {
+          byte[] block = readStateBlock(blockIndex);
+          return IntStream.range(0, blockSize)
+              .filter(offset -> block[offset] == DraftState.OPEN.getCode())
+              .mapToObj(offset -> readRow(blockIndex * blockSize + offset));
+        });
   }
 
   Head readHead() {

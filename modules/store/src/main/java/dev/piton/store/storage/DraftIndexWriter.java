@@ -13,9 +13,11 @@ import dev.piton.store.storage.DraftIndex.Row;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,12 @@ public final class DraftIndexWriter {
   /** An event's id is its entry's log index times this, plus its position in the entry. */
   static final long EVENT_IDS_PER_ENTRY = 10_000;
 
+  /**
+   * Keeps an entry within its event ids, although release 0.2.0 could leave a change with many open
+   * drafts.
+   */
+  public static final int MAX_SUPERSEDED_COUNT = 8000;
+
   /** Bounds the apply thread's work for one draft. */
   private static final int MAX_PATH_TERM_COUNT = 1024;
 
@@ -34,7 +42,7 @@ public final class DraftIndexWriter {
 
   private final DraftIndex index;
   private final WriteBuffer buffer;
-  private final Map<ChangesetId, Row> changedRows = new HashMap<>();
+  private final Map<ChangesetId, Row> changedRows = new LinkedHashMap<>();
   private final Map<Long, byte[]> changedBlocks = new HashMap<>();
   private long draftCount;
   private long lastEventId;
@@ -73,13 +81,18 @@ public final class DraftIndexWriter {
     }
   }
 
-  /** An abandoned draft gives up its key, so that its author can commit the same change again. */
+  /**
+   * Before {@link ChangeRules}, an abandoned draft gave up its key, so stored drafts can share one.
+   */
   private boolean isKeyInUse(String key) {
     Row row = index.findRowByKey(key);
     return row != null && changedRows.getOrDefault(row.id(), row).state() != DraftState.ABANDONED;
   }
 
-  /** Has no effect if a source is abandoned, or if a draft to abandon has landed. */
+  /**
+   * Applies an update that precedes {@link ChangeRules}. Has no effect if a source is abandoned, or
+   * if a draft to abandon has landed.
+   */
   public void applyUpdate(DraftUpdate update, ObjectTable objects) {
     switch (update) {
       case DraftUpdate.Abandon(ChangesetId draft) -> {
@@ -88,7 +101,7 @@ public final class DraftIndexWriter {
           rows.forEach(row -> setState(row.id(), DraftState.ABANDONED, null));
         }
       }
-      case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements) -> {
+      case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements, _) -> {
         if (replacements.stream().noneMatch(each -> index.isAbandoned(each.source()))) {
           for (DraftUpdate.Replacement each : replacements) {
             replaceDraft(each, objects);
@@ -108,6 +121,27 @@ public final class DraftIndexWriter {
           change,
           objects::readObject);
       setState(index.readNewestRow(change).id(), DraftState.SUPERSEDED, null);
+    }
+  }
+
+  /** Supersedes the open drafts of each change of which this entry has landed a draft. */
+  public void supersedeLandedChanges() {
+    changedRows.values().stream()
+        .filter(row -> row.state() == DraftState.LANDED)
+        .map(Row::change)
+        .distinct()
+        .toList()
+        .forEach(change -> supersedeOpenDrafts(change, _ -> true));
+  }
+
+  /** Supersedes the selected drafts of {@code change} that were open before this entry. */
+  void supersedeOpenDrafts(ChangesetId change, Predicate<ChangesetId> isSelected) {
+    for (Row row : index.listChangeRows(change)) {
+      if (row.state() == DraftState.OPEN
+          && changedRows.size() < MAX_SUPERSEDED_COUNT
+          && isSelected.test(row.id())) {
+        setState(row.id(), DraftState.SUPERSEDED, null);
+      }
     }
   }
 

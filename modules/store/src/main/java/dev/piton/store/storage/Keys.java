@@ -16,6 +16,7 @@ final class Keys {
   static final byte[] TIP = {'t'};
   static final byte[] COLLECTION_COUNT = {'g'};
   static final byte[] HAS_DRAFT_UPDATES = {'p'};
+  static final byte[] HAS_CHANGE_RULES = {'r'};
   static final byte[] VISIBILITY_POLICY = {'l'};
   static final byte[] DRAFT_PREFIX = {'d'};
   static final byte[] BACKLOG_PREFIX = {'b'};

@@ -50,6 +50,18 @@ public final class MainTable {
     buffer.addRecord(Column.MAIN, Keys.HAS_DRAFT_UPDATES, new byte[0]);
   }
 
+  /**
+   * Returns whether an entry under {@link ChangeRules} has been applied, which release 0.2.0 cannot
+   * do.
+   */
+  public boolean hasChangeRules() {
+    return database.readValue(Column.MAIN, Keys.HAS_CHANGE_RULES) != null;
+  }
+
+  public void recordChangeRules(WriteBuffer buffer) {
+    buffer.addRecord(Column.MAIN, Keys.HAS_CHANGE_RULES, new byte[0]);
+  }
+
   public PolicyRecord readVisibilityPolicy() {
     byte[] value = database.readValue(Column.MAIN, Keys.VISIBILITY_POLICY);
     return value == null ? PolicyRecord.INITIAL : Decoder.decodeAll(value, PolicyRecord::readFrom);

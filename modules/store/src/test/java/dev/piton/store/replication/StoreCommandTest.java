@@ -39,24 +39,45 @@ class StoreCommandTest {
   @Test
   void encodesDraft() {
     assertEncoding(
-        new StoreCommand.Draft(7, CHANGESET, List.of(BLOB), true, true),
+        new StoreCommand.Draft(7, CHANGESET, List.of(BLOB), true, true, false),
         "0102" + "07" + CHANGESET_HEX + "01" + BLOB_HEX + "01");
     assertEncoding(
-        new StoreCommand.Draft(7, CHANGESET, List.of(), false, false),
+        new StoreCommand.Draft(7, CHANGESET, List.of(), false, false, false),
         "0105" + "07" + CHANGESET_HEX + "00" + "00");
   }
 
   @Test
   void encodesEntriesOfDraftIndex() {
     ChangesetId ones = new ChangesetId(ONES);
-    assertEncoding(new StoreCommand.Advance(ones, 7, List.of(), true), "0106" + ONES + "07" + "00");
     assertEncoding(
-        new StoreCommand.UpdateDrafts(new DraftUpdate.Abandon(ones)), "0107" + "01" + ONES);
+        new StoreCommand.Advance(ones, 7, List.of(), true, false), "0106" + ONES + "07" + "00");
+    assertEncoding(
+        new StoreCommand.UpdateDrafts(new DraftUpdate.Abandon(ones), false), "0107" + "01" + ONES);
     assertEncoding(
         new StoreCommand.UpdateDrafts(
             new DraftUpdate.Publish(
-                List.of(new DraftUpdate.Replacement(ones, new ChangesetId(TWOS))))),
+                List.of(new DraftUpdate.Replacement(ones, new ChangesetId(TWOS)))),
+            false),
         "0107" + "02" + "01" + ONES + TWOS);
+  }
+
+  @Test
+  void encodesEntriesOfChangeRules() {
+    ChangesetId ones = new ChangesetId(ONES);
+    assertEncoding(
+        new StoreCommand.Draft(7, CHANGESET, List.of(), false, true, true),
+        "0109" + "07" + CHANGESET_HEX + "00" + "00");
+    assertEncoding(
+        new StoreCommand.Draft(7, CHANGESET, List.of(), false, false, true),
+        "010a" + "07" + CHANGESET_HEX + "00" + "00");
+    assertEncoding(
+        new StoreCommand.Advance(ones, 7, List.of(), true, true), "010b" + ONES + "07" + "00");
+    assertEncoding(
+        new StoreCommand.UpdateDrafts(
+            new DraftUpdate.Publish(List.of(), List.of(new DraftUpdate.DroppedDraft(ones, 5))),
+            true),
+        "010c" + "03" + "00" + "01" + ONES + "05");
+    assertEncoding(new StoreCommand.SupersedeDrafts(List.of(ones)), "010d" + "01" + ONES);
   }
 
   @Test
@@ -72,6 +93,7 @@ class StoreCommandTest {
                     List.of(CHANGESET),
                     List.of(BLOB),
                     List.of(new StagedEdit(new TreeId(ONES), new TreeId(TWOS))))),
+            false,
             false),
         "0103"
             + ONES

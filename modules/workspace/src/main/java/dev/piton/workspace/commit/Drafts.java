@@ -4,6 +4,7 @@ import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
@@ -42,7 +43,9 @@ public final class Drafts {
     // The generation changes with the base, so a command that is run again finds its draft.
     Caller caller =
         request.caller().withDraftKey(Long.toHexString(workspace.getState().generation()));
-    ChangesetId draft = workspace.getRepository().createDraft(caller, change);
+    ChangesetId draft =
+        StoredDraftKeys.skipAbandonedKeys(
+            caller, keyed -> workspace.getRepository().createDraft(keyed, change));
     PathSelection selection = PathSelection.of(request.paths());
     workspace.moveBase(
         new UpdateRequest(

@@ -1,0 +1,103 @@
+package dev.piton.api;
+
+import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
+import dev.piton.model.Digest;
+import dev.piton.model.Encoder;
+import dev.piton.model.PitonException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of {@link Caller#draftKey}. A stored key names one listed draft permanently. */
+public final class StoredDraftKeys {
+  /** The extension of a draft's description that holds its stored key. */
+  public static final String EXTENSION = "key";
+
+  /** A key with this prefix names its draft whatever the base and the files are. */
+  public static final String BASE_INDEPENDENT_PREFIX = "piton-any-base:";
+
+  private static final String ABANDONED_FORMAT =
+      "Piton-Draft-Key names draft=%s, which is abandoned";
+  private static final Pattern ABANDONED_PATTERN =
+      Pattern.compile(ABANDONED_FORMAT.formatted("([0-9a-f]{64})"));
+
+  private StoredDraftKeys() {}
+
+  /**
+   * Returns {@code draft} with the stored form of {@code key}. That covers the subject and the
+   * change, so a reused key matches no other draft.
+   */
+  public static Changeset addKey(Changeset draft, @Nullable String key) {
+    if (key == null) {
+      return draft;
+    }
+    Description description = draft.description();
+    Digest storedKey =
+        key.startsWith(BASE_INDEPENDENT_PREFIX)
+            ? Digest.compute(
+                new Encoder()
+                    .writeString(key)
+                    .writeString(description.subject())
+                    .writeString(description.author())
+                    .toByteArray())
+            : copyDraft(draft, Instant.EPOCH.atOffset(ZoneOffset.UTC), key)
+                .toObject()
+                .id()
+                .digest();
+    return copyDraft(draft, description.time(), storedKey.toString());
+  }
+
+  public static @Nullable String findKey(Changeset draft) {
+    return draft.description().extensions().get(EXTENSION);
+  }
+
+  private static Changeset copyDraft(Changeset draft, OffsetDateTime time, String key) {
+    Description old = draft.description();
+    return new Changeset(
+        draft.parent(),
+        null,
+        draft.root(),
+        new Description(
+            old.author(),
+            old.subject(),
+            time,
+            old.message(),
+            null,
+            null,
+            old.requireUnchanged(),
+            Map.of(EXTENSION, key)),
+        draft.files());
+  }
+
+  /** Returns the rejection of a request whose key names the abandoned {@code draft}. */
+  public static PitonException createAbandonedError(ChangesetId draft) {
+    return PitonException.invalidRequest(ABANDONED_FORMAT.formatted(draft));
+  }
+
+  /**
+   * Calls {@code creator} with the first key derived from that of {@code caller} that names no
+   * abandoned draft. Only a command with a fixed key may do so: a retry would list a withdrawn
+   * change again.
+   */
+  public static <T> T skipAbandonedKeys(Caller caller, Function<Caller, T> creator) {
+    Caller keyed = caller;
+    while (true) {
+      try {
+        return creator.apply(keyed);
+      } catch (PitonException e) {
+        Matcher matcher = ABANDONED_PATTERN.matcher(String.valueOf(e.getMessage()));
+        if (!matcher.matches()) {
+          throw e;
+        }
+        keyed = keyed.deriveDraftKey(ChangesetId.parse(matcher.group(1)));
+      }
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.piton.store.storage;
+
+import dev.piton.api.DraftState;
+import dev.piton.api.DraftUpdate;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.query.read.DraftStack;
+import dev.piton.store.storage.DraftIndex.Row;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules of the draft index that concern all drafts of a change, as docs/review.md states them.
+ * The leader checks a request with them, and every replica applies its entry with them, so a change
+ * to them needs new entry types. Thread-safe.
+ */
+public final class ChangeRules {
+  private final DraftIndex index;
+  private final ObjectTable objects;
+
+  public ChangeRules(Storage storage) {
+    index = storage.getDrafts();
+    objects = storage.getObjects();
+  }
+
+  /**
+   * Returns why {@code update} would have no effect, or null if it is valid or has been applied.
+   */
+  public @Nullable PitonException findRejection(DraftUpdate update) {
+    return switch (update) {
+      case DraftUpdate.Abandon(ChangesetId draft) -> findAbandonRejection(index.readRow(draft));
+      case DraftUpdate.Publish publish -> findPublishRejection(publish);
+    };
+  }
+
+  /** A land up to the draft's base is no obstacle: the draft applies a reverted change again. */
+  private @Nullable PitonException findAbandonRejection(Row draft) {
+    if (draft.state() == DraftState.ABANDONED) {
+      return null;
+    }
+    for (Row row : listCoveredRows(draft)) {
+      if (row.state() == DraftState.LANDED
+          && (row.number() >= draft.number()
+              || hasLandedAfter(row, readBaseSequence(draft.id())))) {
+        return PitonException.invalidRequest(
+            "draft=" + draft.id() + " has landed as changeset=" + row.landedAs());
+      }
+    }
+    return null;
+  }
+
+  private @Nullable PitonException findPublishRejection(DraftUpdate.Publish publish) {
+    List<ChangesetId> drafts = new ArrayList<>(publish.listSources());
+    if (!publish.replacements().isEmpty()) {
+      readStack(publish.replacements().getLast().draft())
+          .drafts()
+          .forEach(draft -> drafts.add(draft.id()));
+    }
+    for (ChangesetId draft : drafts) {
+      if (index.isAbandoned(draft)) {
+        return PitonException.invalidRequest("draft=" + draft + " is abandoned");
+      }
+    }
+    for (DraftUpdate.Replacement replacement : publish.replacements()) {
+      Row holder = index.findKeyHolder(objects.readChangeset(replacement.draft()));
+      if (holder != null && !holder.id().equals(replacement.draft())) {
+        return new PitonException(
+            ErrorCode.CONFLICT, "another attempt of this rebase has listed draft=" + holder.id());
+      }
+    }
+    return null;
+  }
+
+  /** Has no effect if {@link #findRejection} rejects {@code update}. */
+  public void applyUpdate(DraftIndexWriter writer, DraftUpdate update) {
+    if (findRejection(update) != null) {
+      return;
+    }
+    switch (update) {
+      case DraftUpdate.Abandon(ChangesetId draft) ->
+          listWithdrawnRows(draft)
+              .forEach(row -> writer.setState(row.id(), DraftState.ABANDONED, null));
+      case DraftUpdate.Publish publish -> {
+        replaceDrafts(writer, publish.replacements());
+        publish.droppedDrafts().forEach(dropped -> dropDraft(writer, dropped));
+      }
+    }
+  }
+
+  /** Returns the drafts whose state an abandon of {@code id} changes, oldest first. */
+  public List<Row> listWithdrawnRows(ChangesetId id) {
+    Row draft = index.readRow(id);
+    if (draft.state() == DraftState.ABANDONED) {
+      return List.of();
+    }
+    Stream<Row> otherRows =
+        listCoveredRows(draft).reversed().stream()
+            .filter(row ->
+                !row.id().equals(id)
+                    && (row.state() == DraftState.OPEN || row.state() == DraftState.SUPERSEDED))
+            .limit(DraftIndexWriter.EVENT_IDS_PER_ENTRY - 1);
+    return Stream.concat(otherRows, Stream.of(draft))
+        .sorted(Comparator.comparingLong(Row::number))
+        .toList();
+  }
+
+  /** A draft of the subject that started its change stands for the whole change. */
+  private List<Row> listCoveredRows(Row draft) {
+    return readSubject(draft.id()).equals(readSubject(draft.change()))
+        ? index.listChangeRows(draft.change())
+        : List.of(draft);
+  }
+
+  private void replaceDrafts(DraftIndexWriter writer, List<DraftUpdate.Replacement> replacements) {
+    if (replacements.isEmpty()) {
+      return;
+    }
+    long baseSequence = readBaseSequence(replacements.getFirst().draft());
+    // The index lacks the rows of this entry, and a stack can hold two drafts of one change.
+    Map<ChangesetId, ChangesetId> newestDrafts = new HashMap<>();
+    for (DraftUpdate.Replacement replacement : replacements) {
+      ChangesetId draft = replacement.draft();
+      if (index.findRow(draft) != null) {
+        continue;
+      }
+      ChangesetId change = index.readRow(replacement.source()).change();
+      writer.addDraft(draft, objects.readChangeset(draft), change, objects::readObject);
+      writer.supersedeOpenDrafts(change, _ -> true);
+      ChangesetId previous = newestDrafts.put(change, draft);
+      if (previous != null) {
+        writer.setState(previous, DraftState.SUPERSEDED, null);
+      }
+      if (index.listChangeRows(change).stream()
+          .anyMatch(row -> hasLandedAfter(row, baseSequence))) {
+        writer.setState(draft, DraftState.SUPERSEDED, null);
+      }
+    }
+  }
+
+  /** The test of the base keeps a late attempt from superseding a newer rebase. */
+  private void dropDraft(DraftIndexWriter writer, DraftUpdate.DroppedDraft dropped) {
+    writer.supersedeOpenDrafts(
+        index.readRow(dropped.source()).change(),
+        draft ->
+            draft.equals(dropped.source()) || readBaseSequence(draft) < dropped.baseSequence());
+  }
+
+  /**
+   * Returns the open drafts that these rules would have superseded. Only entries of earlier types
+   * leave any.
+   */
+  public Stream<ChangesetId> streamStaleOpenDrafts() {
+    return index.streamOpenRows().filter(this::isStale).map(Row::id);
+  }
+
+  private boolean isStale(Row draft) {
+    return index.listChangeRows(draft.change()).stream()
+        .anyMatch(row ->
+            row.number() > draft.number()
+                || (row.state() == DraftState.LANDED
+                    && hasLandedAfter(row, readBaseSequence(draft.id()))));
+  }
+
+  private boolean hasLandedAfter(Row row, long sequence) {
+    return row.landedAs() != null
+        && objects.readChangeset(row.landedAs()).getLandedSequence() > sequence;
+  }
+
+  private String readSubject(ChangesetId draft) {
+    return objects.readChangeset(draft).description().subject();
+  }
+
+  private long readBaseSequence(ChangesetId draft) {
+    return readStack(draft).getBaseSequence();
+  }
+
+  private DraftStack readStack(ChangesetId draft) {
+    return DraftStack.readStack(objects::readChangeset, draft);
+  }
+}

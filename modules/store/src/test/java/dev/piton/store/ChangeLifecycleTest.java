@@ -1,0 +1,261 @@
+package dev.piton.store;
+
+import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.assertFailsWith;
+import static dev.piton.store.Lands.createChange;
+import static dev.piton.store.Lands.landDraft;
+import static dev.piton.store.Lands.landOnTip;
+import static dev.piton.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Caller;
+import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftState;
+import dev.piton.api.DraftStatus;
+import dev.piton.api.DraftUpdate;
+import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.Revision;
+import dev.piton.api.Scope;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
+import dev.piton.query.merge.DraftRewriter;
+import dev.piton.query.read.Snapshot;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** The rules that concern all drafts of a change, through real rebases. */
+class ChangeLifecycleTest extends ClusterTestBase {
+  private static final Caller QUEUE = new Caller("queue", Scope.ADMIN, "");
+  private int landCount;
+
+  @Test
+  void landOfSupersededDraftClosesItsChange() {
+    ChangesetId first = createDraft("f");
+    rebaseDraft(QUEUE, first, advanceMain());
+    landDraft(store, first);
+    assertThat(listOpenIds()).isEmpty();
+  }
+
+  @Test
+  void onlyRebaseOntoTheLandReopensAChange() {
+    ChangesetId first = createDraft("f");
+    ChangesetId beforeLand = advanceMain();
+    landDraft(store, first);
+    rebaseDraft(QUEUE, first, beforeLand);
+    assertThat(listOpenIds()).isEmpty();
+
+    ChangesetId reapplied =
+        rebaseDraft(ADMIN, first, landOnTip(store, new FileEdit.Delete(RepositoryPath.of("f"))));
+    assertThat(listOpenIds()).containsExactly(reapplied);
+    abandonDraft(reapplied);
+    assertThat(listOpenIds()).isEmpty();
+  }
+
+  @Test
+  void abandonOfNewestDraftWithdrawsEarlierDrafts() {
+    ChangesetId first = createDraft("f");
+    ChangesetId queued = rebaseDraft(QUEUE, first, advanceMain());
+    abandonDraft(rebaseDraft(ADMIN, first, advanceMain()));
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> landDraft(store, queued));
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> rebaseDraft(QUEUE, first, advanceMain()));
+  }
+
+  @Test
+  void abandonFailsAfterEarlierDraftLanded() {
+    ChangesetId first = createDraft("f");
+    ChangesetId newest = rebaseDraft(ADMIN, first, advanceMain());
+    landDraft(store, first);
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> abandonDraft(newest));
+  }
+
+  @Test
+  void concurrentAttemptsOfRebaseListOneDraft() {
+    ChangesetId draft = createDraft("f");
+    ChangesetId onto = advanceMain();
+    cluster.holdProposals();
+    List<CompletableFuture<ChangesetId>> attempts = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      attempts.add(
+          CompletableFuture.supplyAsync(
+              () -> rebaseDraft(QUEUE.withDraftKey("key"), draft, onto),
+              Thread::startVirtualThread));
+      waitUntil(() -> cluster.getPendingCount() == attempts.size());
+      waitForNextMillisecond();
+    }
+    cluster.releaseProposals();
+    assertThat(attempts.getFirst().join()).isEqualTo(attempts.getLast().join());
+    assertThat(listOpenIds()).containsExactly(attempts.getFirst().join());
+  }
+
+  @Test
+  void rebaseRejectsAbandonedDraftBeforeAnyOtherResult() {
+    ChangesetId lower = createDraft("f");
+    ChangesetId upper = store.createDraft(ADMIN, createChange(lower, writeText("g", "1")));
+    ChangesetId other = createDraft("h");
+    abandonDraft(lower);
+    for (ChangesetId onto :
+        List.of(
+            GENESIS,
+            landOnTip(store, writeText("f", "1")),
+            landOnTip(store, writeText("f", "2")))) {
+      assertFailsWith(ErrorCode.INVALID_REQUEST, () -> rebaseDraft(ADMIN, upper, onto));
+    }
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> rebaseDraft(ADMIN, other, upper));
+    assertThat(listOpenIds()).containsExactly(other, upper);
+  }
+
+  @Test
+  void stackWithTwoDraftsOfOneChangeLeavesOneOpen() {
+    ChangesetId source = createDraft("f");
+    ChangesetId lower =
+        store.getDrafts().stageDraft(ADMIN, createChange(GENESIS, writeText("f", "2")));
+    ChangesetId upper =
+        store.getDrafts().stageDraft(ADMIN, createChange(lower, writeText("f", "3")));
+    store
+        .getDrafts()
+        .updateDrafts(
+            ADMIN,
+            new DraftUpdate.Publish(
+                List.of(
+                    new DraftUpdate.Replacement(source, lower),
+                    new DraftUpdate.Replacement(source, upper))));
+    assertThat(listOpenIds()).containsExactly(upper);
+  }
+
+  @Test
+  void rebaseSupersedesDroppedDrafts() {
+    ChangesetId single = createDraft("f");
+    rebaseDraft(QUEUE, single, advanceMain());
+    ChangesetId upper =
+        store.createDraft(ADMIN, createChange(createDraft("f"), writeText("g", "1")));
+    ChangesetId onto = landOnTip(store, writeText("f", "1"));
+    Caller scoped = new Caller("scoped", new Scope(List.of(RepositoryPath.of("g")), false), "");
+    assertFailsWith(ErrorCode.FORBIDDEN, () -> rebaseDraft(scoped, upper, onto));
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> rebaseDraft(ADMIN, single, onto));
+    ChangesetId rebased = rebaseDraft(ADMIN, upper, onto);
+    assertThat(listOpenIds()).containsExactly(rebased);
+  }
+
+  @Test
+  void upgradeSupersedesDraftsThatEarlierEntryTypesLeftOpen() {
+    cluster.setChangeRulesSupported(false);
+    ChangesetId first = createDraft("f");
+    ChangesetId rebased = rebaseDraft(ADMIN, first, advanceMain());
+    assertFailsWith(ErrorCode.UNAVAILABLE, () -> abandonDraft(rebased));
+    ChangesetId other = createDraft("g");
+    landDraft(store, first);
+    assertThat(listOpenIds()).containsExactly(other, rebased);
+    assertThat(cluster.getCommittedEntries()).allMatch(entry -> entry[1] <= 8);
+
+    cluster.changeLeader(1, 0);
+    cluster.setChangeRulesSupported(true);
+    waitUntil(() -> listOpenIds().equals(List.of(other)));
+  }
+
+  /** A repetition of any request that has succeeded has no effect, however late it is. */
+  @Test
+  void lateAttemptsChangeNothing() {
+    long seed = Long.getLong("piton.seed", 1);
+    Random random = new Random(seed);
+    List<ChangesetId> drafts = new ArrayList<>(List.of(createDraft("f")));
+    List<Supplier<ChangesetId>> requests = new ArrayList<>();
+    Set<ChangesetId> closedChanges = new HashSet<>();
+    for (int step = 0; step < 300; step++) {
+      String key = "step" + step;
+      Caller caller = (random.nextBoolean() ? ADMIN : QUEUE).withDraftKey(key);
+      ChangesetId draft = drafts.get(random.nextInt(Math.max(0, drafts.size() - 5), drafts.size()));
+      DraftStatus status = store.getDrafts().readStatuses(List.of(draft)).getFirst();
+      ChangesetId onto = advanceMain();
+      int action = random.nextInt(7);
+      Supplier<ChangesetId> request =
+          () ->
+              switch (action) {
+                case 0 -> {
+                  abandonDraft(draft);
+                  yield draft;
+                }
+                case 1 -> {
+                  store.land(caller, new LandRequest.OfDraft(key, draft));
+                  yield draft;
+                }
+                case 2, 3 -> store.createDraft(caller, createChange(onto, writeText(key, "1")));
+                default -> rebaseDraft(caller, draft, onto);
+              };
+      Optional<ChangesetId> result = sendRequest(request);
+      if (result.isPresent()) {
+        requests.add(request);
+        drafts.add(result.get());
+        if (action == 1
+            || (action == 0
+                && store.readChangeset(draft).description().subject().equals(status.owner()))) {
+          closedChanges.add(status.change());
+        }
+        waitForNextMillisecond();
+        long eventId = store.getDrafts().readLastEventId();
+        requests
+            .subList(Math.max(0, requests.size() - 6), requests.size())
+            .forEach(ChangeLifecycleTest::sendRequest);
+        assertThat(store.getDrafts().readLastEventId())
+            .as("seed=%s %s", seed, key)
+            .isEqualTo(eventId);
+      }
+      assertThat(listEntries(DraftState.OPEN))
+          .as("seed=%s %s", seed, key)
+          .extracting(DraftEntry::change)
+          .doesNotHaveDuplicates()
+          .noneMatch(closedChanges::contains);
+    }
+    assertThat(listEntries(DraftState.LANDED))
+        .hasSizeGreaterThan(5)
+        .extracting(DraftEntry::change)
+        .doesNotHaveDuplicates();
+    assertThat(listEntries(DraftState.ABANDONED)).hasSizeGreaterThan(5);
+  }
+
+  private static Optional<ChangesetId> sendRequest(Supplier<ChangesetId> request) {
+    try {
+      return Optional.of(request.get());
+    } catch (PitonException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+      return Optional.empty();
+    }
+  }
+
+  private ChangesetId createDraft(String path) {
+    return store.createDraft(ADMIN, createChange(GENESIS, writeText(path, "1")));
+  }
+
+  private ChangesetId advanceMain() {
+    return landOnTip(store, writeText("other", "version " + landCount++));
+  }
+
+  private ChangesetId rebaseDraft(Caller caller, ChangesetId draft, ChangesetId onto) {
+    return new DraftRewriter(store)
+        .rebaseDraft(
+            caller, draft, Snapshot.resolveRevision(store, new Revision.Id(onto)), List.of());
+  }
+
+  private void abandonDraft(ChangesetId draft) {
+    store.getDrafts().updateDrafts(ADMIN, new DraftUpdate.Abandon(draft));
+  }
+
+  private List<DraftEntry> listEntries(DraftState state) {
+    return store.getDrafts().listDrafts(DraftQuery.of(state)).drafts();
+  }
+
+  private List<ChangesetId> listOpenIds() {
+    return listEntries(DraftState.OPEN).stream().map(DraftEntry::changeset).toList();
+  }
+}
