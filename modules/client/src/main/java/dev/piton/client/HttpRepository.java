@@ -29,6 +29,7 @@ import dev.piton.client.routing.CallExecutor;
 import dev.piton.client.routing.FeedStream;
 import dev.piton.client.routing.ResumableStream;
 import dev.piton.client.routing.Router;
+import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.client.transport.Call;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
@@ -276,14 +277,25 @@ public class HttpRepository implements Repository, FeedSource {
     }
   }
 
-  private static <Q> Call createCall(Rpc<Q, ?> rpc, @Nullable Caller caller, Q request) {
+  /** A node probes its upstream with every call, so it fails over without repeating writes. */
+  private boolean isHedgedDraftWrite(Rpc<?, ?> rpc) {
+    return router.getOptions().policy() == RoutingPolicy.APPLICATION
+        && (rpc.equals(Rpc.CREATE_DRAFT)
+            || rpc.equals(Rpc.STAGE_DRAFT)
+            || rpc.equals(Rpc.UPDATE_DRAFTS));
+  }
+
+  private <Q> Call createCall(Rpc<Q, ?> rpc, @Nullable Caller caller, Q request) {
     Call.Kind kind =
         switch (rpc.kind()) {
           case MAIN -> Call.Kind.MAIN;
           case LOOKUP -> Call.Kind.LOOKUP;
           case QUERY -> Call.Kind.QUERY;
           case LONG_POLL -> Call.Kind.LONG_POLL;
-          case WRITE -> rpc.equals(Rpc.LAND) ? Call.Kind.LAND : Call.Kind.BULK;
+          case WRITE ->
+              rpc.equals(Rpc.LAND)
+                  ? Call.Kind.LAND
+                  : isHedgedDraftWrite(rpc) ? Call.Kind.DRAFT_WRITE : Call.Kind.BULK;
         };
     return Call.ofBody(
             "POST",

@@ -44,6 +44,8 @@ final class WatchReader implements ResumableStream.Reader {
   /** A failed stream throws instead of ending, so a partial line is never parsed. */
   @Override
   public void readResponse(InputStream input) throws IOException {
+    // A node sends the first heartbeat before it follows main, so that shows no progress.
+    boolean isOpened = false;
     BufferedReader lines = new BufferedReader(new InputStreamReader(input, UTF_8));
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
       if (line.startsWith(DATA_PREFIX)) {
@@ -57,7 +59,8 @@ final class WatchReader implements ResumableStream.Reader {
             Math.max(
                 sequence, Long.parseLong(line.substring(Bodies.WATCH_HEARTBEAT_PREFIX.length())));
         listener.acceptHeartbeat(sequence);
-        messageCount++;
+        messageCount += isOpened ? 1 : 0;
+        isOpened = true;
       }
     }
     throw new EOFException("the watch ended");

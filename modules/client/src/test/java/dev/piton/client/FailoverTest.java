@@ -13,10 +13,13 @@ import dev.piton.api.SettledLandException;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.Want;
+import dev.piton.client.protocol.Bodies;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.FetchProtocol;
+import dev.piton.client.protocol.Json;
 import dev.piton.client.protocol.Rpc;
 import dev.piton.client.routing.RoutingPolicy;
+import dev.piton.model.BlobWriter;
 import dev.piton.model.Changeset;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
@@ -403,5 +406,41 @@ class FailoverTest {
     assertThatThrownBy(call::run)
         .isInstanceOfSatisfying(
             PitonException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
+  }
+
+  @Test
+  void draftWriteIsHedged() throws IOException {
+    MockNode slow = startNode(UNRESPONSIVE);
+    slow.isReady = true;
+    PitonClient client =
+        connect(
+            slow.getUrl(), startNode(respondWith(Rpc.CREATE_DRAFT, Changeset.GENESIS_ID)).getUrl());
+    Change change =
+        Change.of(Changeset.GENESIS_ID, "A <a@b>", "m", List.of(FileEdit.writeText("a", "1")));
+
+    assertThat(client.createDraft(CALLER, change)).isEqualTo(Changeset.GENESIS_ID);
+  }
+
+  @Test
+  void landWithALargeFileFailsOver() throws IOException {
+    String text = "x".repeat(2 << 20);
+    byte[] uploaded =
+        Json.MAPPER.writeValueAsBytes(
+            Bodies.Uploaded.of(BlobWriter.writeBlob(text.getBytes(UTF_8), _ -> {})));
+    MockNode second =
+        startNode((body, exchange) -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            MockNode.sendResponse(exchange, 200, uploaded);
+          } else {
+            respondWith(Rpc.LAND, LANDED).handleRequest(body, exchange);
+          }
+        });
+    Change change =
+        Change.of(Changeset.GENESIS_ID, "A <a@b>", "m", List.of(FileEdit.writeText("a", text)));
+
+    for (MockNode.Handler first : List.of(DISCONNECT, rejectWith(ErrorCode.UNAVAILABLE, "no"))) {
+      PitonClient client = connect(startNode(first).getUrl(), second.getUrl());
+      assertThat(client.land(CALLER, new LandRequest.OfChange("key", change))).isEqualTo(LANDED);
+    }
   }
 }

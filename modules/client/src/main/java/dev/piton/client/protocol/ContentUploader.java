@@ -1,5 +1,6 @@
 package dev.piton.client.protocol;
 
+import dev.piton.api.BlobUploads;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Keeps the first 1 MiB of a change's contents in the change, and uploads the rest ahead of it, so
@@ -72,7 +74,8 @@ public final class ContentUploader {
       return new FileEdit.Inline(content);
     }
     if (content.length > Limits.MAX_OBJECT_BYTES) {
-      return uploadStream(new BlobId(Digest.compute(content)), new ByteArrayInputStream(content));
+      return uploadStream(
+          new BlobId(Digest.compute(content)), () -> new ByteArrayInputStream(content));
     }
     BlobId id = BlobWriter.writeBlob(content, batch::add).id();
     batchBytes += ObjectId.KEY_BYTES + batch.getLast().encoded().length;
@@ -83,16 +86,17 @@ public final class ContentUploader {
   }
 
   /** Uploads a content at once, without holding it. */
-  public FileEdit.Content uploadStream(BlobId id, InputStream content) {
-    InputStream reportingContent =
-        new FilterInputStream(content) {
-          @Override
-          public int read(byte[] bytes, int offset, int length) throws IOException {
-            context.restartDeadline();
-            return in.read(bytes, offset, length);
-          }
-        };
-    BlobId storedId = repository.putBlob(caller, id, reportingContent).id();
+  public FileEdit.Content uploadStream(BlobId id, Supplier<InputStream> content) {
+    Supplier<InputStream> reportingContent =
+        () ->
+            new FilterInputStream(content.get()) {
+              @Override
+              public int read(byte[] bytes, int offset, int length) throws IOException {
+                context.restartDeadline();
+                return in.read(bytes, offset, length);
+              }
+            };
+    BlobId storedId = BlobUploads.putBlob(repository, caller, id, reportingContent).id();
     context.restartDeadline();
     return new FileEdit.Uploaded(storedId);
   }

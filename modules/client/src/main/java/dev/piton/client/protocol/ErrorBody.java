@@ -18,6 +18,11 @@ import tools.jackson.core.JacksonException;
 /** The JSON body of every error, and its mapping to and from exceptions. */
 public record ErrorBody(Detail error) {
   /**
+   * The message with which a draining node of any release rejects a request that it has not begun.
+   */
+  public static final String SHUTDOWN_MESSAGE = "the node is shutting down";
+
+  /**
    * @param landed on an error of a land: "no" or "unknown"
    * @param settled true if no other attempt of the land can succeed either
    */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.LandRejections;
+import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.routing.RoutingPolicy.Retry;
 import dev.piton.client.transport.Call;
 import dev.piton.model.ErrorCode;
@@ -70,6 +71,7 @@ final class AttemptPlanner<E> {
   private long timeoutNanos;
   private long nextAttemptNanos;
   private long hedgeNanos;
+  private long idleCheckNanos;
   private boolean hasAttemptWithoutResponse;
   private boolean hasUnavailableResponse;
   private @Nullable PitonException lastError;
@@ -83,6 +85,7 @@ final class AttemptPlanner<E> {
     this.call = call;
     this.retry = retry;
     this.onlyEndpoint = onlyEndpoint;
+    idleCheckNanos = call.kind() == Call.Kind.BULK ? LONG_CALL_WAIT_NANOS : NEVER;
     restartTimeout(timeout);
     context.budget().recordCall();
   }
@@ -149,7 +152,7 @@ final class AttemptPlanner<E> {
 
   /** Returns how long the caller may wait for a response before it calls {@link #pollAttempt}. */
   long getWaitNanos() {
-    return Math.min(timeoutNanos, nextAttemptNanos) - getElapsedNanos();
+    return Math.min(timeoutNanos, Math.min(nextAttemptNanos, idleCheckNanos)) - getElapsedNanos();
   }
 
   /** Records the headers of a successful response. Its body may still fail. */
@@ -195,13 +198,30 @@ final class AttemptPlanner<E> {
     endAttempt(endpoint);
     selector.recordResponse(endpoint);
     hasUnavailableResponse |= rejection.getCode() == ErrorCode.UNAVAILABLE;
+    if (ErrorBody.SHUTDOWN_MESSAGE.equals(rejection.getMessage())) {
+      // The node is about to refuse connections, so this is a failover and needs no budget.
+      selector.recordFailure(endpoint);
+      lastError = requireNonNullElse(lastError, rejection);
+      scheduleAttempt(true, retry != Retry.NONE || hasUntriedEndpoint());
+      return;
+    }
+    if (call.bodyStream() != null && rejection.getCode().isTransient()) {
+      // The caller's next upload goes to another node.
+      selector.recordFailure(endpoint);
+    }
     // Each node verifies a token with its own clock and key set, so one other node is asked.
     boolean isTokenRechecked =
         rejection.getCode() == ErrorCode.UNAUTHENTICATED
             && failedEndpoints.isEmpty()
             && hasAlternativeTo(endpoint);
     if (finalRejection == null && !rejection.getCode().isTransient() && !isTokenRechecked) {
-      if (call.kind() != Call.Kind.LAND || LandRejections.isFinal(rejection, !pending.isEmpty())) {
+      boolean isFinal =
+          switch (call.kind()) {
+            case LAND -> LandRejections.isFinal(rejection, !pending.isEmpty());
+            case DRAFT_WRITE -> pending.isEmpty();
+            default -> true;
+          };
+      if (isFinal) {
         throw rejection;
       }
       // An abandoned hedge would make the outcome unknown, so its response is awaited.
@@ -237,6 +257,7 @@ final class AttemptPlanner<E> {
 
   /** Throws the call's error if it has timed out, or if no attempt is pending or planned. */
   void checkProgress() {
+    checkIdleNodes();
     boolean isExhausted = pending.isEmpty() && nextAttemptNanos == NEVER;
     if (!isExhausted && getElapsedNanos() < timeoutNanos) {
       return;
@@ -246,9 +267,33 @@ final class AttemptPlanner<E> {
     if (error != null) {
       throw error;
     }
-    List<E> endpoints = ranked.isEmpty() ? selector.rankEndpoints(call.kind()) : ranked;
+    List<E> endpoints =
+        attempted.isEmpty()
+            ? selector.rankEndpoints(call.kind())
+            : attempted.stream().distinct().toList();
     throw PitonException.unavailable(
         "no response from " + endpoints + " within " + timeoutNanos / 1_000_000 + " ms");
+  }
+
+  /**
+   * Only probes tell a paused node from one that works on a long call. The call keeps its extra
+   * timeout while one of its nodes responds to them.
+   */
+  private void checkIdleNodes() {
+    if (getElapsedNanos() < idleCheckNanos) {
+      return;
+    }
+    idleCheckNanos = getElapsedNanos() + FAILOVER_CHECK_NANOS;
+    long idleTimeoutNanos = timeoutNanos - call.extraTimeout().toNanos();
+    boolean isTimedOut = !pending.isEmpty() && !call.hasLargeBody();
+    for (Map.Entry<E, Long> attempt : pending.entrySet()) {
+      isTimedOut &=
+          selector.checkIdleTimeout(attempt.getKey(), idleTimeoutNanos)
+              && context.clock().getAsLong() - attempt.getValue() >= idleTimeoutNanos;
+    }
+    if (isTimedOut) {
+      timeoutNanos = getElapsedNanos();
+    }
   }
 
   /** Ends the call, whatever its outcome. The caller aborts the pending attempts. */

@@ -163,6 +163,10 @@ public final class EndpointHealth {
     return latencyNanos;
   }
 
+  long getIdleNanos(long nowNanos) {
+    return nowNanos - lastResponseNanos;
+  }
+
   void recordResponse(long nowNanos) {
     lastResponseNanos = nowNanos;
   }

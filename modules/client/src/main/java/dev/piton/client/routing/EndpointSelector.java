@@ -35,6 +35,7 @@ final class EndpointSelector<E> {
   /** A node is slow if its probes exceed those of the fastest node by this plus a sixteenth. */
   private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(15).toNanos();
 
+  private static final long IDLE_PROBE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long NEVER = Long.MAX_VALUE;
 
   private record Candidate<E>(E endpoint, EndpointHealth health, Status status, long tieBreaker) {}
@@ -170,6 +171,24 @@ final class EndpointSelector<E> {
   /** Makes a probe of {@code endpoint} due. */
   synchronized void requestProbe(E endpoint) {
     updateHealth(endpoint, health -> health.requestProbes(1));
+  }
+
+  /**
+   * For a call that waits on {@code endpoint}: makes a probe due if the node has been idle for a
+   * second. Returns whether it is unresponsive and has been idle for {@code timeoutNanos}.
+   */
+  synchronized boolean checkIdleTimeout(E endpoint, long timeoutNanos) {
+    EndpointHealth health = endpoints.get(endpoint);
+    if (health == null) {
+      return false;
+    }
+    long idleNanos = health.getIdleNanos(clock.getAsLong());
+    Status status = getStatus(endpoint);
+    // A node that is down is probed anyway.
+    if (idleNanos >= IDLE_PROBE_NANOS && !status.isDown()) {
+      requestProbe(endpoint);
+    }
+    return idleNanos >= timeoutNanos && status == Status.UNRESPONSIVE;
   }
 
   /** Returns whether a probe was requested, so that {@link #startDueProbes} should follow. */

@@ -8,6 +8,9 @@ import dev.piton.client.transport.Attempt;
 import dev.piton.client.transport.Call;
 import dev.piton.client.transport.Endpoint;
 import dev.piton.model.Digest;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -127,6 +130,29 @@ public final class Router implements AutoCloseable {
   /** Returns a successful response for streaming. The caller closes it. */
   public Attempt openStream(Call call) {
     return new CallExecutor(this, call).openResponse();
+  }
+
+  /**
+   * As {@link #openStream}, for a response that may pause for {@code readTimeout} while its node
+   * responds to probes.
+   */
+  public InputStream openProbedStream(Call call, Duration readTimeout) {
+    Attempt attempt = openStream(call);
+    attempt.setReadTimeout(readTimeout);
+    attempt.setReplaceable(() -> {
+      boolean isTimedOut =
+          selector.checkIdleTimeout(attempt.getEndpoint(), options.timeout().toNanos());
+      sendDueProbes();
+      return isTimedOut;
+    });
+    return new FilterInputStream(attempt) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        int byteCount = in.read(bytes, offset, length);
+        selector.recordResponse(attempt.getEndpoint());
+        return byteCount;
+      }
+    };
   }
 
   /** Returns whether a stream that waits for data from {@code endpoint} should resume elsewhere. */

@@ -41,6 +41,7 @@ public record Call(
     MAIN(TrafficClass.CONTROL, true),
     LOOKUP(TrafficClass.CONTROL, true),
     LAND(TrafficClass.CONTROL, true),
+    DRAFT_WRITE(TrafficClass.CONTROL, true),
     LONG_POLL(TrafficClass.CONTROL, false),
     FETCH(TrafficClass.FETCH, true),
     QUERY(TrafficClass.FETCH, true),
@@ -93,6 +94,11 @@ public record Call(
         token,
         Duration.ofSeconds(body.length / MIN_BYTES_PER_SECOND),
         null);
+  }
+
+  /** Returns whether sending the body may delay the node's probes. */
+  public boolean hasLargeBody() {
+    return bodyStream != null || (body != null && body.length > MAX_SMALL_BODY_BYTES);
   }
 
   public Call withExtraTimeout(Duration timeout) {

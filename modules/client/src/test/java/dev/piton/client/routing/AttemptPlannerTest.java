@@ -165,4 +165,59 @@ class AttemptPlannerTest {
     }
     return attemptCount;
   }
+
+  @Test
+  void everyCallOfABurstLeavesADrainingNode() {
+    ScriptedClient host = new ScriptedClient(HOST, "a", "b");
+    List<AttemptPlanner<String>> calls =
+        Stream.generate(() -> host.startCall(Call.Kind.LAND)).limit(200).toList();
+    calls.forEach(call -> assertThat(call.pollAttempt()).isEqualTo("a"));
+
+    for (AttemptPlanner<String> call : calls) {
+      call.recordRejection("a", PitonException.unavailable("the node is shutting down"));
+      assertThat(call.pollAttempt()).isEqualTo("b");
+      assertThat(call.hasAttemptWithoutResponse()).isFalse();
+    }
+  }
+
+  @Test
+  void loneLongCallFindsThatItsNodeIsPaused() {
+    ScriptedClient client = new ScriptedClient(RoutingPolicy.APPLICATION, "a", "b");
+    client.pauseNode("a");
+    AttemptPlanner<String> call = client.startCall(Call.Kind.BULK);
+
+    assertThat(
+            client.advanceUntil(() -> {
+              call.checkProgress();
+              return "b".equals(call.pollAttempt());
+            }))
+        .isBetween(1000L, 3500L);
+  }
+
+  @Test
+  void longCallKeepsItsExtraTimeoutOnlyWhileItsNodeRespondsToProbes() {
+    ScriptedClient client = new ScriptedClient(RoutingPolicy.APPLICATION, "a");
+    AttemptPlanner<String> call =
+        new AttemptPlanner<>(
+            client.context,
+            Call.ofGet("/", Call.Kind.BULK).withExtraTimeout(Duration.ofSeconds(120)),
+            RoutingPolicy.APPLICATION.retry,
+            null,
+            Duration.ofSeconds(132));
+    assertThat(call.pollAttempt()).isEqualTo("a");
+    awaitResponse(client, call, 30);
+    client.pauseNode("a");
+    awaitResponse(client, call, 10);
+
+    assertThatThrownBy(() -> awaitResponse(client, call, 3))
+        .hasMessageContaining("no response from [a]");
+  }
+
+  private static void awaitResponse(
+      ScriptedClient client, AttemptPlanner<String> call, int seconds) {
+    for (int step = 0; step < 10 * seconds; step++) {
+      client.advanceMillis(100);
+      call.checkProgress();
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package dev.piton.query.merge;
 
+import dev.piton.api.BlobUploads;
 import dev.piton.api.Caller;
 import dev.piton.api.Repository;
 import dev.piton.model.BlobId;
@@ -41,8 +42,11 @@ final class DraftContent implements MergeContent {
   @Override
   public BlobRef storeContent(byte[] content) {
     if (content.length > Limits.MAX_OBJECT_BYTES) {
-      return repository.putBlob(
-          caller, new BlobId(Digest.compute(content)), new ByteArrayInputStream(content));
+      return BlobUploads.putBlob(
+          repository,
+          caller,
+          new BlobId(Digest.compute(content)),
+          () -> new ByteArrayInputStream(content));
     }
     BlobRef blob = BlobWriter.writeBlob(content, batch::add);
     batchBytes += ObjectId.KEY_BYTES + content.length;

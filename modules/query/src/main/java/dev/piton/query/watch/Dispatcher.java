@@ -2,6 +2,7 @@ package dev.piton.query.watch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
@@ -47,7 +48,8 @@ final class Dispatcher {
 
   private volatile long dispatchedSequence;
 
-  private volatile boolean hasFailed;
+  /** Until then, the last contact with main counts as recent. */
+  private volatile Deadline contactExpiry = Deadline.after(Duration.ZERO);
 
   /** Subscriptions fail once main has neither advanced nor been read for {@code stallTimeout}. */
   Dispatcher(Repository repository, Duration stallTimeout) {
@@ -83,9 +85,9 @@ final class Dispatcher {
     return dispatchedSequence;
   }
 
-  /** Returns whether the subscriptions failed, and main was not followed since. */
-  boolean hasFailed() {
-    return hasFailed;
+  /** Returns whether main has recently advanced or been read. */
+  boolean isFollowingMain() {
+    return !contactExpiry.isExpired();
   }
 
   private void followMain() {
@@ -103,7 +105,7 @@ final class Dispatcher {
           var _ = repository.readMain();
         }
         lastSuccessNanos = System.nanoTime();
-        hasFailed = false;
+        contactExpiry = Deadline.after(stallTimeout.dividedBy(2));
       } catch (RuntimeException e) {
         boolean isTransient = e instanceof PitonException error && error.getCode().isTransient();
         if (isTransient && System.nanoTime() - lastSuccessNanos < stallTimeout.toNanos()) {
@@ -121,7 +123,7 @@ final class Dispatcher {
   }
 
   private synchronized void failSubscriptions(RuntimeException cause) {
-    hasFailed = true;
+    contactExpiry = Deadline.after(Duration.ZERO);
     subscriptions
         .values()
         .forEach(watchers -> watchers.forEach(watcher -> watcher.failSubscription(cause)));

@@ -50,7 +50,7 @@ public final class WatchService {
     }
     long knownSequence = repository.readRecentTip().sequence();
     // An aborted watch cannot carry an error, so its client gets one when it resumes.
-    if (knownSequence < afterSequence || dispatcher.hasFailed()) {
+    if (knownSequence < afterSequence || !dispatcher.isFollowingMain()) {
       knownSequence = repository.readMain().sequence();
     }
     if (knownSequence < afterSequence) {

@@ -60,4 +60,12 @@ class StalledWatchTest {
           }
         });
   }
+
+  @Test
+  void watchThatResumesOnAnIdleNodeIsRejected() {
+    successfulReadCount.set(0);
+
+    assertThatThrownBy(this::watchRoot).hasMessage("no store responds");
+    assertThat(heartbeatCount).hasValue(0);
+  }
 }

@@ -217,7 +217,7 @@ public final class ChangeParser {
     private FileEdit.Content createContent() {
       if (blob == null) {
         return requireNonNull(content).getSizeBytes() > Limits.MAX_OBJECT_BYTES
-            ? uploader.uploadStream(content.computeId(), content.openStream())
+            ? uploader.uploadStream(content.computeId(), content::openStream)
             : uploader.addContent(content.toByteArray());
       }
       return mode == FileMode.SUBMODULE

@@ -197,7 +197,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         // Counted before the check, so that a drain sees every request that passes it.
         unfinishedCount.addAndGet(delaysDrain ? 1 : 0);
         if (isDraining) {
-          throw PitonException.unavailable("the node is shutting down");
+          throw PitonException.unavailable(ErrorBody.SHUTDOWN_MESSAGE);
         }
       } catch (PitonException e) {
         reject(e);

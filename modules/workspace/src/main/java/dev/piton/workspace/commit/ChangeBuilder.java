@@ -1,5 +1,6 @@
 package dev.piton.workspace.commit;
 
+import dev.piton.api.BlobUploads;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
@@ -11,7 +12,6 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.StoredObject;
 import dev.piton.workspace.Workspace;
-import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.WorkspaceStatus;
@@ -91,9 +91,7 @@ final class ChangeBuilder {
     if (change.sizeBytes() > Limits.MAX_OBJECT_BYTES) {
       BlobId id = files.computeVersion(change).blob();
       if (known == null || !known.blob().equals(id)) {
-        try (OpenFile file = files.openFile(change)) {
-          repository.putBlob(caller, id, file);
-        }
+        BlobUploads.putBlob(repository, caller, id, () -> files.openFile(change));
       }
       return new FileEdit.Uploaded(id);
     }
