@@ -21,7 +21,6 @@ import dev.piton.client.protocol.ContentUploader;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Json;
 import dev.piton.client.routing.ResumableStream;
-import dev.piton.client.transport.Attempt;
 import dev.piton.client.transport.Call;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -134,9 +133,11 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
       List<RepositoryPath> paths,
       boolean findsRenames,
       PageRequest page) {
-    return runQuery(
-        createDiffTarget(from, to, paths).addFlag("renames", findsRenames).addPage(page),
-        DiffPage.class);
+    RequestTarget target =
+        createDiffTarget(from, to, paths).addFlag("renames", findsRenames).addPage(page);
+    return findsRenames
+        ? Json.MAPPER.readValue(router.exchange(createExpensiveGet(target)), DiffPage.class)
+        : runQuery(target, DiffPage.class);
   }
 
   @Override
@@ -147,14 +148,12 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
       boolean findsRenames,
       OutputStream output)
       throws IOException {
-    try (InputStream patch =
-        openStream(
+    Call call =
+        createExpensiveGet(
             createDiffTarget(from, to, paths)
                 .addFlag("renames", findsRenames)
-                .addParameter("format", "patch")
-                .toString())) {
-      patch.transferTo(output);
-    }
+                .addParameter("format", "patch"));
+    new PatchDownload(output).copyPatch(() -> openStream(call));
   }
 
   @Override
@@ -235,9 +234,11 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
   }
 
   private InputStream openStream(Call call) {
-    Attempt attempt = router.openStream(call);
-    attempt.setReadTimeout(EXPENSIVE_CALL_TIMEOUT);
-    return attempt;
+    return router.openProbedStream(call, EXPENSIVE_CALL_TIMEOUT);
+  }
+
+  private static Call createExpensiveGet(RequestTarget target) {
+    return Call.ofGet(target.toString(), Call.Kind.BULK).withExtraTimeout(EXPENSIVE_CALL_TIMEOUT);
   }
 
   private static Call createJsonPost(Caller caller, String target, Object body) {

@@ -92,6 +92,11 @@ public final class HttpServer implements AutoCloseable {
       NodeConfig.Listeners listeners, SSLContext tlsContext, ApiHandler handler)
       throws IOException {
     HttpServer http = new HttpServer(handler);
+    // Connectors start in this order, so the socket is usable once a port responds to /healthz.
+    if (listeners.socket() != null) {
+      http.addSocketConnector(listeners.socket());
+    }
+
     if (listeners.http() != null) {
       http.addTcpConnector(
           listeners.http(),
@@ -101,16 +106,10 @@ public final class HttpServer implements AutoCloseable {
     if (listeners.tls() != null) {
       http.addTcpConnector(listeners.tls(), TLS_IDLE_TIMEOUT, http.createTlsConnector(tlsContext));
     }
-    if (listeners.socket() != null) {
-      http.addSocketConnector(listeners.socket());
-    }
+
     try {
       http.server.start();
-      if (listeners.socket() != null) {
-        // Jobs run as any user; their token is what admits them.
-        Files.setPosixFilePermissions(
-            listeners.socket(), PosixFilePermissions.fromString("rw-rw-rw-"));
-      }
+
     } catch (Exception e) {
       http.close();
       throw new IOException(
@@ -205,7 +204,14 @@ public final class HttpServer implements AutoCloseable {
     deleteStaleSocket(socket);
     Files.createDirectories(socket.getParent());
     UnixDomainServerConnector connector =
-        new UnixDomainServerConnector(server, 1, SELECTOR_COUNT, createHttp1Factory());
+        new UnixDomainServerConnector(server, 1, SELECTOR_COUNT, createHttp1Factory()) {
+          @Override
+          protected void doStart() throws Exception {
+            super.doStart();
+            // Jobs run as any user; their token is what admits them.
+            Files.setPosixFilePermissions(socket, PosixFilePermissions.fromString("rw-rw-rw-"));
+          }
+        };
     connector.setUnixDomainPath(socket);
     connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
     // Unlike TCP's, this buffer does not grow by itself, and the default holds three writes.
