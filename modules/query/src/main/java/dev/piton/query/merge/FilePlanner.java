@@ -87,10 +87,12 @@ final class FilePlanner {
       }
       TrackedFile other = result.findByOurPath(path);
       TreeValue occupant = other == null ? ourTree.getFile(path) : Version.getValue(other.ours);
-      // Their side has moved or deleted a tracked file that is still at its path of the base.
-      if (occupant != null && (other == null || other.hasNewPathInOurs())) {
+      // Their side has moved or deleted a tracked file that is still at its path of the base. That
+      // frees the path, unless the deletion conflicts.
+      if (occupant != null
+          && (other == null || other.hasNewPathInOurs() || isModifiedAndDeleted(other))) {
         occupants.put(file, occupant);
-        // Deleting the other file conflicts with its rename, unless this is the same move.
+        // Deleting the other file remains a conflict, unless both sides wrote the same value.
         if (other != null
             && (other.theirs != null
                 || other.base == null
@@ -100,6 +102,11 @@ final class FilePlanner {
         }
       }
     }
+  }
+
+  private static boolean isModifiedAndDeleted(TrackedFile file) {
+    return file.theirs == null
+        && !FileMerge.isSame(Version.getValue(file.base), Version.getValue(file.ours));
   }
 
   private void planFile(TrackedFile file) {

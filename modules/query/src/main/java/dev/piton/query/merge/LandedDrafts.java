@@ -1,5 +1,7 @@
 package dev.piton.query.merge;
 
+import dev.piton.model.ChangesetId;
+import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class LandedDrafts {
   /** The changeset of {@code onto} that stands for the draft at {@code draftPosition}. */
   private record Land(long draftPosition, long position, Delta delta) {}
+
+  private static final int PAGE_CHANGESET_COUNT = 256;
 
   private final Ancestry onto;
   private final ScratchContent content;
@@ -151,38 +156,82 @@ final class LandedDrafts {
    */
   private @Nullable Long findLastApplied(
       Delta delta, long basePosition, long after, @Nullable Long undonePosition) {
+    ChangesetId undone = undonePosition == null ? null : onto.readStep(undonePosition).id();
+    Predicate<Step> isRevert =
+        step ->
+            undone != null
+                && RevertMessages.isRevertOf(onto.repository(), step.changeset(), undone);
     long position = onto.getTop().position();
     while (position > after) {
       List<MergedFile> effects = listEffects(delta, basePosition, position);
-      if (effects.isEmpty()) {
+      if (effects.isEmpty() || isRevert.test(onto.readStep(position))) {
         return position;
       }
-      // One file with an effect rules out every position since that file's last change.
       MergedFile file =
           effects.stream()
               .filter(each -> FileMerge.isSame(each.inputs().base(), each.inputs().ours()))
               .findFirst()
               .orElse(effects.getFirst());
-      Set<RepositoryPath> paths =
-          new HashSet<>(List.of(file.inputs().path(), file.inputs().theirPath()));
-      List<Step> lastChange = onto.readSteps(paths, after, position, true, 1);
-      long changePosition = lastChange.isEmpty() ? after : lastChange.getFirst().position();
-      if (undonePosition != null
-          && !lastChange.isEmpty()
-          && RevertMessages.isRevertOf(
-              onto.repository(),
-              lastChange.getFirst().changeset(),
-              onto.readStep(undonePosition).id())) {
-        return changePosition;
-      }
-      // A deleted file is tested at its deletion too, since a later addition can make it look
-      // renamed.
-      position =
-          file.conflict() == ConflictReason.RENAME_DELETE && changePosition < position
-              ? changePosition
-              : changePosition - 1;
+      position = findCandidate(file, after, position, isRevert);
     }
     return null;
+  }
+
+  /**
+   * Returns the last position below {@code position} that {@code file}, which has an effect there,
+   * does not rule out; or {@code after}. It reads only that file's versions, in batches.
+   */
+  private long findCandidate(MergedFile file, long after, long position, Predicate<Step> isRevert) {
+    FileMerge inputs = file.inputs();
+    Set<RepositoryPath> paths = new HashSet<>(List.of(inputs.path(), inputs.theirPath()));
+    long through = position;
+    List<Step> steps;
+    do {
+      steps = onto.readSteps(paths, after, through, true, PAGE_CHANGESET_COUNT);
+      List<FileMerge> merges =
+          steps.stream()
+              .map(step ->
+                  FileMerge.of(
+                      inputs.path(),
+                      inputs.base(),
+                      findEditedValue(step, inputs.path()),
+                      inputs.theirs()))
+              .toList();
+      FileMerger merger =
+          new FileMerger(content.discardWrites(), _ -> MergeAttributes.Driver.TEXT, merges);
+      for (int index = 0; index < steps.size(); index++) {
+        Step step = steps.get(index);
+        FileMerge merge = merges.get(index);
+        if (through < position && (merge.ours() == null || !hasEffect(merger, merge))) {
+          return through;
+        }
+        // A deleted file is tested at its deletion too: a later addition can make it look renamed.
+        if (step.position() < position
+            && (isRevert.test(step)
+                || (merge.ours() == null && file.conflict() == ConflictReason.RENAME_DELETE))) {
+          return step.position();
+        }
+        through = step.position() - 1;
+        if (merge.ours() == null) {
+          return through;
+        }
+      }
+    } while (!steps.isEmpty());
+    return after;
+  }
+
+  /** Returns null unless {@code step} wrote {@code path} without a copy source. */
+  private @Nullable TreeValue findEditedValue(Step step, RepositoryPath path) {
+    FileChange file = step.changeset().files().findFile(onto.repository()::readObject, path);
+    return file == null || file.copySource() != null ? null : file.value();
+  }
+
+  private static boolean hasEffect(FileMerger merger, FileMerge merge) {
+    if (merge.theirs() == null) {
+      return true;
+    }
+    MergedFile merged = merger.mergeFile(merge);
+    return merged.conflict() != null || !FileMerge.isSame(merged.value(), merge.ours());
   }
 
   /**

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one changeset records about the identity of files. A path is vacated if it is deleted, or
- * written with another copy source. A rename is a vacated path with exactly one copy.
+ * written with another copy source. A revert copies only what it renames, so it also vacates each
+ * path that it writes. A rename is a vacated path with exactly one copy.
  *
  * @param renames new paths by old path
  * @param copySources old paths by new path, those of renames included
@@ -49,12 +50,13 @@ record RecordedRenames(
                     Stream.ofNullable(changeset.files().findFile(repository::readObject, path)))
                 .toList()
             : selectFiles(repository, changeset, file -> paths.contains(file.path()));
+    boolean isRevert = RevertMessages.isRevert(repository, changeset);
     Set<RepositoryPath> sources = new HashSet<>();
     for (FileChange file : files) {
       if (file.copySource() != null) {
         sources.add(file.copySource().path());
       }
-      if (file.isDeletion() || file.copySource() != null) {
+      if (isRevert || file.isDeletion() || file.copySource() != null) {
         sources.add(file.path());
       }
     }
@@ -75,15 +77,20 @@ record RecordedRenames(
         file ->
             isSource.test(file.path())
                 || (file.copySource() != null && isSource.test(file.copySource().path()));
+    boolean isRevert = RevertMessages.isRevert(repository, changeset);
+    Set<RepositoryPath> vacatedPaths = new HashSet<>();
     for (FileChange file : selectFiles(repository, changeset, isRelevant)) {
       if (file.isDeletion()) {
         records.deletedPaths.add(file.path());
       } else if (file.copySource() != null && !file.copySource().path().equals(file.path())) {
         records.copySources.put(file.path(), file.copySource().path());
       }
+      if (isRevert || file.isDeletion() || records.copySources.containsKey(file.path())) {
+        vacatedPaths.add(file.path());
+      }
     }
     records.copySources.forEach((target, source) -> {
-      if ((records.deletedPaths.contains(source) || records.copySources.containsKey(source))
+      if (vacatedPaths.contains(source)
           && isSource.test(source)
           && records.renames.put(source, target) != null) {
         records.ambiguousPaths.add(source);

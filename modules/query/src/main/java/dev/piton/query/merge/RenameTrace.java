@@ -18,7 +18,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Follows files from one revision to another by their recorded renames alone: backward to the
@@ -29,7 +28,7 @@ final class RenameTrace {
   private static final int MIN_PAGE_CHANGESET_COUNT = 32;
   private static final int MAX_PAGE_CHANGESET_COUNT = 1024;
 
-  private record RemovedFile(@Nullable TreeValue value, List<RepositoryPath> origins) {}
+  private record RemovedFile(TreeValue value, List<RepositoryPath> origins) {}
 
   private final Repository repository;
   private final Ancestry from;
@@ -128,23 +127,28 @@ final class RenameTrace {
       result.unknownPaths().addAll(requireNonNullElse(files.remove(path), List.of()));
     }
     restoreFiles(step, records, moved);
-    removeFiles(step, records);
+    removeFiles(step, records, moved.keySet());
     files.putAll(moved);
     return !moved.isEmpty();
   }
 
-  private void removeFiles(Step step, RecordedRenames records) {
+  /** Also remembers an untraced file that a traced one replaces, at one of {@code targets}. */
+  private void removeFiles(Step step, RecordedRenames records, Set<RepositoryPath> targets) {
     List<RepositoryPath> paths =
         Stream.concat(records.deletedPaths().stream(), records.renames().values().stream())
-            .filter(files::containsKey)
+            .filter(path -> files.containsKey(path) || targets.contains(path))
             .toList();
     if (!paths.isEmpty()) {
       PathValues parent =
           new PathValues(repository, Delta.readParentRoot(repository, step.changeset()));
       parent.loadPaths(paths);
-      paths.forEach(path ->
-          removedFiles.put(
-              path, new RemovedFile(parent.getFile(path), requireNonNull(files.remove(path)))));
+      for (RepositoryPath path : paths) {
+        List<RepositoryPath> origins = requireNonNullElse(files.remove(path), List.of());
+        TreeValue value = parent.getFile(path);
+        if (value != null) {
+          removedFiles.put(path, new RemovedFile(value, origins));
+        }
+      }
     }
   }
 
@@ -163,7 +167,7 @@ final class RenameTrace {
           && records.findRenameSource(file.path()) == null) {
         paths.add(file.path());
         removedFiles.remove(file.path());
-        moved.put(file.path(), removed.origins);
+        moved.put(file.path(), new ArrayList<>(removed.origins));
       }
     }
     // The file that had replaced a restored one continues at its copy.

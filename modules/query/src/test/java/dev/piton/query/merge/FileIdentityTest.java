@@ -282,6 +282,39 @@ class FileIdentityTest extends MergeTestBase {
         .isEqualTo(Map.of("v1", EDITED_FIRST + SUFFIX, "next", EDITED_SECOND));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"revert", "manual revert", "base after the rename"})
+  void editFollowsAFileBackFromThePathThatItReplaced(String variant) {
+    landFiles(writeText("current", EDITED_FIRST));
+    ChangesetId rename = landFiles(deleteFile("next"), copyFile("next", "current", SECOND));
+    ChangesetId draft =
+        variant.startsWith("base")
+            ? createDraft(rename, writeText("current", EDITED_SECOND))
+            : createDraft(base, writeText("next", EDITED_SECOND));
+    if (variant.startsWith("manual")) {
+      landFiles(writeText("next", SECOND), writeText("current", EDITED_FIRST));
+    } else {
+      landRevert(rename);
+    }
+
+    assertThat(readFiles(rebaseDraft(draft)))
+        .isEqualTo(Map.of("current", EDITED_FIRST, "next", EDITED_SECOND));
+  }
+
+  @Test
+  void conflictShowsTheEditOfAFileThatTheDraftReplaces() {
+    landFiles(writeText("current", EDITED_FIRST));
+
+    assertThat(
+            readConflicts(
+                createDraft(base, deleteFile("next"), copyFile("next", "current", SECOND))))
+        .singleElement()
+        .satisfies(conflict -> {
+          assertThat(readBlob(conflict.ours())).isEqualTo(EDITED_FIRST);
+          assertThat(readBlob(conflict.merged())).contains("20 edit", "0 second");
+        });
+  }
+
   @Test
   void copySourceFollowsARename() {
     ChangesetId draft = createDraft(base, copyFile("current", "copy", FIRST));

@@ -113,6 +113,18 @@ class LandedDraftsTest extends MergeTestBase {
   }
 
   @Test
+  void searchesTheHistoryOfABusyFileInBatches() {
+    landDraft(lower);
+    for (int index = 0; index < 500; index++) {
+      landFiles(writeText("f", editText("2 lower", "15 main " + index)));
+    }
+    long startCount = repository.getFetchCount();
+
+    assertThat(getParent(rebaseDraft(upper))).isEqualTo(readTip());
+    assertThat(repository.getFetchCount() - startCount).isLessThan(100);
+  }
+
+  @Test
   void keepsDeletedAFileThatTheLandedStackDeleted() {
     ChangesetId third = createDraft(upper, deleteFile("upper"), writeText("third", "3"));
     ChangesetId fourth = createDraft(third, writeText("fourth", ""));
