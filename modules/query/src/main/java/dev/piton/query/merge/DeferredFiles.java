@@ -48,9 +48,17 @@ final class DeferredFiles {
     return filesByTheirPath.get(path);
   }
 
-  /** Returns the file that an addition at {@code path} on their side restores, or null. */
-  @Nullable TrackedFile findDeletedAt(RepositoryPath path) {
-    return deletedFilesByLastPath.get(path);
+  /**
+   * Returns the deleted file that {@code added} on their side restores, or null. The path alone
+   * does not identify a file that our side has moved.
+   */
+  @Nullable TrackedFile findRestored(Version added) {
+    TrackedFile file = deletedFilesByLastPath.get(added.path());
+    boolean isRestored =
+        file != null
+            && (!file.hasNewPathInOurs()
+                || FileMerge.isSame(Version.getValue(file.base), added.value()));
+    return isRestored ? file : null;
   }
 
   /**

@@ -195,7 +195,7 @@ public final class TreeMerge {
       }
       if (written != null && (change.oldValue() == null || target != null)) {
         TrackedFile file =
-            requireNonNullElse(deferred.findDeletedAt(path), new TrackedFile(null, null));
+            requireNonNullElse(deferred.findRestored(written), new TrackedFile(null, null));
         file.setTheirs(written);
         files.add(file);
       }

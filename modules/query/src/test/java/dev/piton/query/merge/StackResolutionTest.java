@@ -167,6 +167,19 @@ class StackResolutionTest extends MergeTestBase {
   }
 
   @Test
+  void newFileAtTheOldPathOfAMovedFileIsAnotherFile() {
+    ChangesetId draft = createDraft(base, deleteFile("f"), writeText("lower", ""));
+    draft = createDraft(draft, writeText("f", "new\n"));
+    draft = createDraft(draft, deleteFile("f"), copyFile("f", "next", "new\n"));
+    landFiles(deleteFile("f"), copyFile("f", "v1", TEXT));
+
+    ChangesetId middle = getParent(rebaseDraft(draft, writeText("v1", TEXT)));
+
+    assertThat(readFiles(middle)).containsOnlyKeys("notes", "lower", "v1", "f");
+    assertThat(readFiles(getParent(middle))).containsOnlyKeys("notes", "lower", "v1");
+  }
+
+  @Test
   void resolutionCannotRestoreAFileThatMerged() {
     ChangesetId draft =
         createDraft(
