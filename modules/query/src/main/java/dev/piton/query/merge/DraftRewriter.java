@@ -95,6 +95,7 @@ public final class DraftRewriter {
       throw PitonException.invalidRequest(
           "changeset=" + id + " is the empty changeset at sequence 0");
     }
+    Counterparts.checkRevertible(repository, id, onto.changeset());
     DraftContent content = new DraftContent(repository, caller);
     MergeResult result =
         TreeMerge.mergeDelta(
@@ -120,9 +121,8 @@ public final class DraftRewriter {
     String message =
         "Revert \""
             + title.substring(0, title.offsetByCodePoints(0, titleLength))
-            + "\"\n\nThis reverts changeset "
-            + id
-            + ".\n";
+            + "\""
+            + RevertMessages.formatTrailer(id);
     content.flushBatch();
     return repository.createDraft(caller, Change.of(onto.changeset(), author, message, edits));
   }

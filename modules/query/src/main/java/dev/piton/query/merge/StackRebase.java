@@ -116,6 +116,7 @@ final class StackRebase implements StackMerge.DraftSink {
         && onto.equals(drafts.getFirst().changeset().parent())) {
       return drafts.getLast().id();
     }
+    RequiredPaths.checkUnchanged(caller, drafts, stack, ontoStack, statuses);
     new StackMerge(content, stack, ontoStack, counterparts, this)
         .mergeDrafts(drafts, resolutions, isPreview);
     if (topChange != null && !orphanedPaths.isEmpty()) {

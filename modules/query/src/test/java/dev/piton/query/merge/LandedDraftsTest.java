@@ -2,11 +2,13 @@ package dev.piton.query.merge;
 
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.query.Fixtures.assertFailure;
 import static dev.piton.testing.InMemoryRepository.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +124,31 @@ class LandedDraftsTest extends MergeTestBase {
 
     assertThat(getParent(rebaseDraft(upper))).isEqualTo(readTip());
     assertThat(repository.getFetchCount() - startCount).isLessThan(100);
+  }
+
+  @Test
+  void revertRequiresAnOntoThatHasTheChangeset() {
+    landFiles(writeText("b", "b\n"));
+    ChangesetId changeset = landFiles(deleteFile("b"), writeText("f", editText("25 main")));
+
+    assertFailure(
+        ErrorCode.INVALID_REQUEST,
+        "is not in onto=",
+        () -> queries.revertChangeset(ADMIN, changeset, new Revision.Id(upper), null));
+    assertThat(
+            readFiles(
+                queries.revertChangeset(
+                    ADMIN, changeset, new Revision.Id(rebaseDraft(upper)), null)))
+        .containsEntry("f", editText("2 lower", "15 lower"))
+        .containsKey("b");
+  }
+
+  @Test
+  void revertsAChangesetOntoTheStackFromWhichItLanded() {
+    assertThat(
+            readFiles(
+                queries.revertChangeset(ADMIN, landDraft(lower), new Revision.Id(upper), null)))
+        .containsEntry("f", TEXT);
   }
 
   @Test
