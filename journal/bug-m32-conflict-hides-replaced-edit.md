@@ -9,6 +9,9 @@ this.
 
 **Fix:** `FilePlanner` keeps a file whose deletion conflicts at its path, so the rename onto it is an `add_add` with both texts.
 
+**Failed attempt:** The first fix covered only a file that the draft deletes. The same tester then hid an edit with a swap, in which a
+blocked rename becomes the deletion. `StackRebasePropertyTest` now requires each edit of main in the result or in a conflict.
+
 **Cost:** None.
 
 **Tests:** `FileIdentityTest.conflictShowsTheEditOfAFileThatTheDraftReplaces`.

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the paths of a merge's files, and merges each there. Not thread-safe. */
@@ -73,6 +74,12 @@ final class FilePlanner {
    * holds one merge, and an edit of the source is reported at the source.
    */
   private void findCollisions(List<TrackedFile> files) {
+    Map<RepositoryPath, TrackedFile> filesByTheirPath = new HashMap<>();
+    for (TrackedFile file : files) {
+      if (file.theirs != null) {
+        filesByTheirPath.put(file.theirs.path(), file);
+      }
+    }
     Deque<TrackedFile> queue = new ArrayDeque<>(files);
     while (!queue.isEmpty()) {
       TrackedFile file = queue.removeFirst();
@@ -91,10 +98,13 @@ final class FilePlanner {
       // frees the path, unless the deletion conflicts.
       if (occupant != null
           && (other == null || other.hasNewPathInOurs() || isModifiedAndDeleted(other))) {
-        occupants.put(file, occupant);
+        if (occupants.put(file, occupant) == null && file.ours != null) {
+          // The rename has become a deletion, which may conflict at the path that it left.
+          Stream.ofNullable(filesByTheirPath.get(file.ours.path())).forEach(queue::add);
+        }
         // Deleting the other file remains a conflict, unless both sides wrote the same value.
         if (other != null
-            && (other.theirs != null
+            && ((other.theirs != null && other.hasNewPathInOurs())
                 || other.base == null
                 || FileMerge.isSame(occupant, file.theirs.value()))
             && displacedFiles.add(other)) {
@@ -104,8 +114,8 @@ final class FilePlanner {
     }
   }
 
-  private static boolean isModifiedAndDeleted(TrackedFile file) {
-    return file.theirs == null
+  private boolean isModifiedAndDeleted(TrackedFile file) {
+    return (file.theirs == null || occupants.containsKey(file))
         && !FileMerge.isSame(Version.getValue(file.base), Version.getValue(file.ours));
   }
 

@@ -244,11 +244,13 @@ final class ResolvedStack {
     MergedTree clean = new MergedTree(repository, merge.ours(), merge.cleanFiles());
     for (TrackedFile file : top.deferredStates().keySet()) {
       if (file.ours != null
-          && versions.containsKey(file)
+          && (versions.containsKey(file) || isShared(file))
           && !merge.deferredStates().containsKey(file)) {
         TreeValue value = clean.getFile(file.ours.path());
         if (value != null && !FileMerge.isSame(value, draft.tree.getFile(file.ours.path()))) {
-          Stream.concat(versions.get(file).stream().map(Version::path), file.theirPaths.stream())
+          Stream.concat(
+                  versions.getOrDefault(file, List.of()).stream().map(Version::path),
+                  file.theirPaths.stream())
               .filter(draft.tree::isFree)
               .findFirst()
               .ifPresentOrElse(

@@ -101,6 +101,7 @@ class StackRebasePropertyTest {
             .isTrue();
         top = rebaseOnto(stackIds.getLast(), onto, resolutions);
         checkResolutions(top, resolutions);
+        checkMainEditsAreVisible(top, conflicts);
       }
       Set<Integer> reportedIds =
           conflicts.stream()
@@ -227,6 +228,23 @@ class StackRebasePropertyTest {
               .replaceAll(
                   "(?s)<{7} local\n(.*?)={7}\n(.*?)>{7} incoming\n",
                   List.of("$1$2", "$1", "$2").get(choice % 3)));
+    }
+
+    /**
+     * Each edit of main is in the result or in a conflict, unless a resolution replaced its file.
+     */
+    private void checkMainEditsAreVisible(
+        ChangesetId top, List<ConflictException.Conflict> conflicts) {
+      Set<String> hiddenLines = new HashSet<>(mainTrees.getLast().collectLines());
+      stackTrees.forEach(tree -> hiddenLines.removeAll(tree.collectLines()));
+      hiddenLines.removeAll(readLines(top));
+      conflicts.stream()
+          .flatMap(conflict -> Stream.ofNullable(conflict.ours()))
+          .flatMap(blob -> readBlob(blob).lines())
+          .forEach(hiddenLines::remove);
+      if (conflicts.stream().noneMatch(conflict -> conflict.reason().equals("file_directory"))) {
+        assertThat(hiddenLines).as("hidden lines of main").isEmpty();
+      }
     }
 
     private void checkResolutions(ChangesetId top, FileEdit[] resolutions) {
