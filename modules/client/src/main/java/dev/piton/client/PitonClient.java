@@ -248,7 +248,7 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
             Call.Kind.BULK,
             Headers.JSON_TYPE,
             Json.MAPPER.writeValueAsBytes(body),
-            caller.token())
+            caller.token().isEmpty() ? null : caller.token())
         .withDraftKey(caller.draftKey());
   }
 

@@ -89,6 +89,11 @@ public interface ReplicatedLog extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether this replica needs a snapshot that does not fit its disk. */
+  default boolean lacksSnapshotSpace() {
+    return false;
+  }
+
   /** Returns the replica's state, for metrics and operators. */
   LogStatus getStatus();
 

@@ -120,7 +120,7 @@ class MembershipTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void voterWithADiskFromWhenItRanAloneCatchesUp(boolean hasOldConfiguration, boolean isEmpty)
       throws Exception {
     try (var cluster = new RaftTestCluster(directory, 1)) {
@@ -152,6 +152,28 @@ class MembershipTest {
           "the synced voters",
           () -> leader.log.listVotersBeforeRelease(ReplicatedLog.CURRENT_RELEASE + 1).size() == 3);
       assertThat(leader.log.listVotersBeforeRelease(ReplicatedLog.CURRENT_RELEASE)).isEmpty();
+    }
+  }
+
+  @Test
+  void storeThatIsConfiguredAloneAwaitsPeersThatContactedIt() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode alone = cluster.listOthers(cluster.startAll()).getFirst();
+      cluster.commitValue("value");
+      cluster.stopNode(alone);
+      alone.wipeDisk();
+      alone.voterIds = List.of(alone.id);
+      // It learns each peer's address for itself, which no other node uses.
+      cluster.listOthers(alone).forEach(peer -> cluster.getLink(peer, peer).stalled = true);
+      cluster.startNode(alone);
+      waitUntil(
+          "a wait or an election",
+          () ->
+              !alone.log.getStatus().awaitedPeerIds().isEmpty()
+                  || alone.getRole() != LogStatus.Role.RECOVERING);
+      assertThat(alone.getRole()).isEqualTo(LogStatus.Role.RECOVERING);
+      cluster.healPartitions();
+      assertThat(readValues(alone)).containsExactly("value");
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
@@ -44,7 +45,7 @@ public final class DiskReads implements AutoCloseable {
   /** A read in progress, compared by identity. */
   private static final class RunningRead {
     final ThreadKind threadKind;
-    final long startTick;
+    volatile long startTick;
 
     RunningRead(ThreadKind threadKind, long startTick) {
       this.threadKind = threadKind;
@@ -91,7 +92,7 @@ public final class DiskReads implements AutoCloseable {
   /**
    * Runs {@code read}, which must hold its own locks: it may continue after a timeout.
    *
-   * @throws TimeoutException only on a virtual thread, if this read or another exceeds the timeout
+   * @throws TimeoutException only on a shared thread, if this read or another exceeds the timeout
    */
   public <T, E extends Exception> T runRead(BlockingCalls.Call<T, E> read)
       throws E, TimeoutException {
@@ -99,7 +100,7 @@ public final class DiskReads implements AutoCloseable {
     if (!isOffloading()) {
       return trackRead(read, threadKind, threadKind != ThreadKind.DEDICATED);
     }
-    if (threadKind == ThreadKind.COMMON_POOL) {
+    if (threadKind == ThreadKind.COMMON_POOL && getStallTime().compareTo(timeout) < 0) {
       // The watchdog counts this read: the pool adds no spare while a hung worker looks active.
       return BlockingCalls.runCompensated(() -> trackRead(read, threadKind, true));
     }
@@ -137,6 +138,24 @@ public final class DiskReads implements AutoCloseable {
       waiter.interrupt();
     }
     return result.isDone();
+  }
+
+  /**
+   * Runs a read of any length without a timeout. It calls its argument after each step, and only a
+   * long step is a stall.
+   */
+  public <T> T runSteps(Function<Runnable, T> read) throws TimeoutException {
+    if (getStallTime().compareTo(timeout) >= 0) {
+      throw new TimeoutException("disk reads have exceeded timeout=" + timeout);
+    }
+    var running = new RunningRead(ThreadKind.DEDICATED, tick);
+    runningReads.add(running);
+    try {
+      return BlockingCalls.<T, RuntimeException>runCall(
+          () -> read.apply(() -> running.startTick = tick));
+    } finally {
+      runningReads.remove(running);
+    }
   }
 
   private boolean acquirePermit() {

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,28 @@ class DiskReadsTest {
       } finally {
         isHung = false;
       }
+    }
+  }
+
+  @Test
+  void hungStepIsAStallThatRejectsScansAndPoolReads() throws Exception {
+    var diskRecovery = new CompletableFuture<Boolean>();
+    Duration timeout = Duration.ofMillis(200);
+    try (DiskReads reads = new DiskReads(timeout)) {
+      var scan = BlockingCalls.startCall(() -> reads.runSteps(_ -> diskRecovery.join()));
+      try {
+        while (reads.getStallTime().compareTo(timeout) < 0) {
+          Thread.sleep(10);
+        }
+        assertThatThrownBy(() -> reads.runSteps(_ -> true)).isInstanceOf(TimeoutException.class);
+        var poolRead =
+            new FutureTask<Boolean>(() -> reads.<Boolean, RuntimeException>runRead(() -> true));
+        ForkJoinPool.commonPool().execute(poolRead);
+        assertThatThrownBy(poolRead::get).hasCauseInstanceOf(TimeoutException.class);
+      } finally {
+        diskRecovery.complete(true);
+      }
+      assertThat(scan.get()).isTrue();
     }
   }
 }

@@ -117,4 +117,8 @@ final class ApiServer implements AutoCloseable {
     admission.close();
     registry.close();
   }
+
+  void abortOverdueRequests() {
+    handler.abortOverdueRequests();
+  }
 }

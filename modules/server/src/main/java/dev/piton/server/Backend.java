@@ -21,6 +21,13 @@ interface Backend extends AutoCloseable {
   /** Contacts no other node. */
   NodeStatus getStatus();
 
+  /**
+   * Returns whether requests may be blocked in disk reads that have no timeout. It never blocks.
+   */
+  default boolean isDiskStalled() {
+    return false;
+  }
+
   /** Returns whether this is a cache that reaches none of its upstream nodes. */
   default boolean isIsolated() {
     return false;

@@ -11,6 +11,7 @@ import dev.piton.consensus.SupersededException;
 import dev.piton.model.PitonException;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
+import dev.piton.server.store.SpaceRecovery;
 import dev.piton.server.store.StoreRecovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -144,8 +145,10 @@ public final class Node {
         StoreRecovery.discardState(this::reloadConfig, stateDirectory, transport, e);
         lastRecovery = Instant.now();
       } catch (IOException e) {
-        if (!(e.getCause() instanceof SupersededException)) {
-          StoreRecovery.awaitFreeSpace(config, stateDirectory, e);
+        if (e.getCause() instanceof SpaceRecovery.StateTooLargeException) {
+          SpaceRecovery.deleteLaggingState(stateDirectory);
+        } else if (!(e.getCause() instanceof SupersededException)) {
+          StoreRecovery.awaitFreeSpace(config, stateDirectory, transport, e);
         }
       }
     }
@@ -158,7 +161,7 @@ public final class Node {
       LOG.info("serving role={} {}", config.role().getWireName(), config.listeners());
       Throwable cause;
       try {
-        cause = waitForFailure(backend, failure);
+        cause = waitForFailure(backend, server, failure);
       } catch (ExecutionException e) {
         cause = e;
       } catch (InterruptedException e) {
@@ -174,7 +177,8 @@ public final class Node {
     }
   }
 
-  private Throwable waitForFailure(Backend backend, CompletableFuture<Throwable> failure)
+  private Throwable waitForFailure(
+      Backend backend, ApiServer server, CompletableFuture<Throwable> failure)
       throws ExecutionException, InterruptedException {
     if (isJvmShuttingDown()) {
       throw new InterruptedException("a library consumed the interrupt while the node started");
@@ -183,6 +187,9 @@ public final class Node {
       try {
         return failure.get(RELOAD_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
+        if (backend.isDiskStalled()) {
+          server.abortOverdueRequests();
+        }
         reloadPeers(backend::updatePeers);
       }
     }

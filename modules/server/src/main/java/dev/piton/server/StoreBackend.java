@@ -18,6 +18,7 @@ import dev.piton.server.observability.Meters;
 import dev.piton.server.observability.NodeMetrics;
 import dev.piton.server.store.LeadershipHandover;
 import dev.piton.server.store.MembershipEndpoints;
+import dev.piton.server.store.SpaceRecovery;
 import dev.piton.server.store.StorePeers;
 import dev.piton.server.store.StoreSettings;
 import dev.piton.server.store.StoreStatusReader;
@@ -27,6 +28,7 @@ import dev.piton.store.StoreStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,19 +39,27 @@ import java.util.function.ToLongFunction;
 
 /** A store with its Raft replica. */
 final class StoreBackend implements Backend {
+  private static final Duration MAX_READ_STALL = Duration.ofSeconds(5);
+
   private final NodeConfig config;
   private final Store store;
   private final StorePeers peers;
   private final Path checkpointsDirectory;
   private final StoreStatusReader status;
   private final LeadershipHandover handover;
+  private final SpaceRecovery spaceRecovery;
 
   private StoreBackend(
-      NodeConfig config, Store store, StorePeers peers, Path checkpointsDirectory) {
+      NodeConfig config,
+      Store store,
+      StorePeers peers,
+      Path checkpointsDirectory,
+      SpaceRecovery spaceRecovery) {
     this.checkpointsDirectory = checkpointsDirectory;
     this.config = config;
     this.store = store;
     this.peers = peers;
+    this.spaceRecovery = spaceRecovery;
     status = new StoreStatusReader(config, store);
     handover = new LeadershipHandover(store.getLog(), peers, status::readNodeStatus);
   }
@@ -75,11 +85,15 @@ final class StoreBackend implements Backend {
     Files.createDirectories(checkpointsDirectory);
     StorePeers peers = new StorePeers(config, transport);
     try {
-      return new StoreBackend(
-          config,
-          Store.open(options, machine -> Replica.open(logOptions, machine), peers::getClient),
-          peers,
-          checkpointsDirectory);
+      StoreBackend backend =
+          new StoreBackend(
+              config,
+              Store.open(options, machine -> Replica.open(logOptions, machine), peers::getClient),
+              peers,
+              checkpointsDirectory,
+              new SpaceRecovery(stateDirectory, config.getDiskReserveBytes(), peers));
+      backend.spaceRecovery.startMonitor(backend.store.getLog(), fatalErrorHandler);
+      return backend;
     } catch (IOException | RuntimeException e) {
       peers.close();
       throw e;
@@ -99,6 +113,11 @@ final class StoreBackend implements Backend {
   @Override
   public NodeStatus getStatus() {
     return status.readNodeStatus();
+  }
+
+  @Override
+  public boolean isDiskStalled() {
+    return store.getReadStallTime().compareTo(MAX_READ_STALL) >= 0;
   }
 
   @Override
@@ -212,6 +231,7 @@ final class StoreBackend implements Backend {
 
   @Override
   public void close() {
+    spaceRecovery.close();
     handover.close();
     store.close();
     peers.close();

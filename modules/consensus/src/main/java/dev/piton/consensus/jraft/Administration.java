@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -188,6 +189,7 @@ final class Administration {
   private void changeMembership(@Nullable Consumer<Closure> change, String nodeId)
       throws InterruptedException {
     long startNanos = System.nanoTime();
+    var syncedIndex = new AtomicLong();
     while (true) {
       var result = new CompletableFuture<Status>();
       if (change == null) {
@@ -205,6 +207,11 @@ final class Administration {
       if (nothingAppended && transferring.get()) {
         waitUntil(() -> !transferring.get());
         startNanos = System.nanoTime();
+      } else if (error == RaftError.ECATCHUP
+          && hasElapsed(startNanos, CONTACT_TIMEOUT)
+          && hasAdvanced(nodeId, syncedIndex)) {
+        // SOFAJRaft ends a catch-up after one late heartbeat, which a saturated link causes.
+        startNanos = System.nanoTime();
       } else if (!nothingAppended || hasElapsed(startNanos, CONTACT_TIMEOUT)) {
         if (error == RaftError.ECATCHUP && !isReachable(nodeId)) {
           throw new ConsensusException(
@@ -216,6 +223,17 @@ final class Administration {
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  /** Returns whether the log of {@code nodeId} has passed {@code syncedIndex}, and updates that. */
+  private boolean hasAdvanced(String nodeId, AtomicLong syncedIndex) {
+    long index =
+        prober
+            .apply(nodeId)
+            .thenApply(state -> state.syncedPosition().index())
+            .exceptionally(_ -> 0L)
+            .join();
+    return index > syncedIndex.getAndSet(index);
   }
 
   private boolean isReachable(String nodeId) {

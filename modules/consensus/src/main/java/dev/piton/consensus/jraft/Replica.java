@@ -105,6 +105,11 @@ public final class Replica implements ReplicatedLog {
     ReplicaStorage.bootstrap(options, RaftEntry::decode, machine);
   }
 
+  /** Returns whether the data directory exists and has {@link LogStatus#hasCompleteState}. */
+  public static boolean hasCompleteLog(ReplicatedLogOptions options) {
+    return ReplicaStorage.isComplete(options.dataDirectory());
+  }
+
   /** A single voter has no peer from which to receive a log that it has lost. */
   private static void checkSingleVoter(
       ReplicatedLogOptions options, ReplicaStorage storage, ReplicatedStateMachine machine)
@@ -259,6 +264,11 @@ public final class Replica implements ReplicatedLog {
   @Override
   public boolean isDiverged() {
     return raftNode.isDiverged();
+  }
+
+  @Override
+  public boolean lacksSnapshotSpace() {
+    return storage.snapshots.lacksDownloadSpace();
   }
 
   private CompletableFuture<Long> rejectAsDiverged() {

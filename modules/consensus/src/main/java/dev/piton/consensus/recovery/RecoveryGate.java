@@ -265,9 +265,25 @@ public final class RecoveryGate {
     return new ProbeRound(states, initialVoterIds, declarations.getLostPeerIds());
   }
 
+  /**
+   * Returns the stores that must respond before a store that is configured alone may lead alone:
+   * those that have contacted it, and with an empty log all that it has ever learned of.
+   */
+  private List<String> listMissingContacts(ProbeRound round) {
+    if (initialVoterIds.size() > 1
+        || !round.getPossibleVoterIds().equals(Set.of(options.nodeId()))) {
+      return List.of();
+    }
+    return (round.getHighestPosition().index() == 0
+            ? client.listKnownNodeIds()
+            : client.listContactedNodeIds())
+        .stream().filter(id -> !round.states().containsKey(id)).toList();
+  }
+
   private boolean checkSufficient(ProbeRound round) {
-    boolean sufficient = round.isSufficient();
-    List<String> missingPeerIds = sufficient ? List.of() : round.getMissingPeerIds();
+    List<String> missingPeerIds =
+        round.isSufficient() ? listMissingContacts(round) : round.getMissingPeerIds();
+    boolean sufficient = round.isSufficient() && missingPeerIds.isEmpty();
     if (round.hasIncompleteInitialVoters() && !loggedIncompleteVoters) {
       loggedIncompleteVoters = true;
       LOG.warn(

@@ -40,7 +40,7 @@ public final class ReplicaStorage implements AutoCloseable {
     incompleteMarker = directory.resolve(INCOMPLETE_MARKER_NAME);
     try {
       long salt = checkIdentity(directory, options.nodeId());
-      complete = Files.notExists(incompleteMarker);
+      complete = isComplete(directory);
       term = new TermStorage(directory.resolve("term"), failureHandler);
       snapshots = new SnapshotStore(directory.resolve("snapshots"));
       long segmentBytes = Math.clamp(options.snapshotThresholdBytes() / 4, 1, MAX_SEGMENT_BYTES);
@@ -135,6 +135,11 @@ public final class ReplicaStorage implements AutoCloseable {
    */
   public boolean isComplete() {
     return complete;
+  }
+
+  public static boolean isComplete(Path directory) {
+    return Files.exists(directory.resolve("identity"))
+        && Files.notExists(directory.resolve(INCOMPLETE_MARKER_NAME));
   }
 
   /** Records that this replica has caught up as a voter. */

@@ -9,10 +9,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +29,9 @@ import java.util.stream.Stream;
  */
 public final class SnapshotDownload {
   private static final int MAX_CHUNKS_IN_FLIGHT = 4;
+
+  /** For the log that follows the snapshot, and for its effect on the state. */
+  private static final long MAX_SPARE_BYTES = 320 << 20;
 
   private final SnapshotStore store;
   private final long snapshotIndex;
@@ -71,6 +76,7 @@ public final class SnapshotDownload {
     // that one also read the whole state, the log could move on again each time.
     boolean isLocalVerified = local != null && store.continuesDownload(local);
     Path filesDirectory = Files.createDirectory(store.resetStaging());
+    checkFreeSpace(manifest.files().stream().filter(file -> !localFiles.contains(file)).toList());
     for (int fileIndex = 0; fileIndex < manifest.files().size(); fileIndex++) {
       checkCancellation();
       SnapshotFile file = manifest.files().get(fileIndex);
@@ -88,9 +94,37 @@ public final class SnapshotDownload {
     } catch (CorruptLogException e) {
       awaitResponse(sendRequest(SnapshotRequest.MANIFEST, SnapshotRequest.VERIFY));
       throw e;
+    } catch (IOException e) {
+      delayRetry();
+      throw e;
     }
     store.publishStaging(manifest);
     store.recordDownload(manifest.position().index());
+  }
+
+  /** Fails before the disk fills, so that the replica keeps running while its owner frees space. */
+  private void checkFreeSpace(List<SnapshotFile> files) throws IOException {
+    long missingBytes = 0;
+    for (SnapshotFile file : files) {
+      missingBytes +=
+          Files.exists(resolveComplete(file))
+              ? 0
+              : file.sizeBytes() - resolvePartial(file).toFile().length();
+    }
+    store.lacksSpace =
+        missingBytes > 0
+            && Files.getFileStore(store.downloadDirectory).getUsableSpace()
+                < missingBytes + Math.min(missingBytes, MAX_SPARE_BYTES);
+    if (store.lacksSpace) {
+      delayRetry();
+      throw new IOException("the disk has no space for missingBytes=" + missingBytes);
+    }
+  }
+
+  /** The leader repeats a failed install at once. */
+  private void delayRetry() throws IOException {
+    awaitResponse(
+        new CompletableFuture<byte[]>().completeOnTimeout(new byte[0], 1, TimeUnit.SECONDS));
   }
 
   private Path resolveComplete(SnapshotFile file) {

@@ -44,6 +44,7 @@ public final class SnapshotStore implements AutoCloseable {
   private volatile long downloadedIndex = -1;
 
   private volatile long lastLoadNanos;
+  volatile boolean lacksSpace;
   private volatile SnapshotVerifier verifier = new SnapshotVerifier() {};
   private volatile @Nullable StoredSnapshot latest;
 
@@ -79,7 +80,13 @@ public final class SnapshotStore implements AutoCloseable {
     lastLoadNanos = System.nanoTime();
   }
 
+  /** Returns whether the last download did not fit the disk, and no entry was delivered since. */
+  public boolean lacksDownloadSpace() {
+    return lacksSpace;
+  }
+
   public void recordDeliveredEntry() {
+    lacksSpace = false;
     downloadedIndex = -1;
   }
 

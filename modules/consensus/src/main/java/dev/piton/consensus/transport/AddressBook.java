@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AddressBook {
   private final @Nullable Path file;
+  private final Set<String> contactedIds = ConcurrentHashMap.newKeySet();
   private List<Voter> configuredAddresses;
   private volatile Map<String, Voter> addresses;
 
@@ -56,12 +59,17 @@ public final class AddressBook {
     return voter.equals(addresses.get(voter.nodeId()));
   }
 
+  List<String> listContactedIds() {
+    return List.copyOf(contactedIds);
+  }
+
   List<Voter> listAddresses() {
     return List.copyOf(addresses.values());
   }
 
   /** Adds unknown addresses. Only a node's own report replaces a learned address. */
   synchronized void mergeAddresses(String senderId, List<Voter> reported) throws IOException {
+    contactedIds.add(senderId);
     Map<String, Voter> merged = new HashMap<>(addresses);
     for (Voter voter : reported) {
       if (voter.nodeId().equals(senderId) || !merged.containsKey(voter.nodeId())) {

@@ -85,7 +85,11 @@ public final class Incarnations {
    */
   public void confirmRegistration(String peerId) throws IOException {
     Lock lock = getRequestLock(peerId).writeLock();
-    lock.lock();
+    // The caller holds the lock of votes, for which such a request may be waiting. The peer
+    // retries.
+    if (!lock.tryLock()) {
+      throw new IOException("a request of peerId=" + peerId + " is still being handled");
+    }
     try {
       syncIncarnation(peerId);
     } finally {

@@ -105,6 +105,11 @@ public final class TransportClient implements AutoCloseable {
     return addressBook.listAddresses().stream().map(Voter::nodeId).toList();
   }
 
+  /** Returns the nodes that have exchanged a handshake with this process. */
+  public List<String> listContactedNodeIds() {
+    return addressBook.listContactedIds();
+  }
+
   public Incarnations getIncarnations() {
     return incarnations;
   }

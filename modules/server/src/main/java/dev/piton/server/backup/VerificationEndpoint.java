@@ -68,7 +68,8 @@ public final class VerificationEndpoint {
   }
 
   private void handleRequest(Exchange exchange) throws IOException {
-    VerificationReport.Request request = exchange.readAdminBody(VerificationReport.Request.class);
+    VerificationReport.Request request =
+        exchange.readAdminOrStoreBody(VerificationReport.Request.class);
     if (request.name() != null && !request.name().equals(storeName)) {
       relayRequest(peers.apply(request.name()), request, exchange);
       return;

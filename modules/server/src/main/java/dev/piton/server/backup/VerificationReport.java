@@ -3,6 +3,7 @@ package dev.piton.server.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Caller;
 import dev.piton.client.PitonClient;
 import dev.piton.client.protocol.Json;
 import dev.piton.model.PitonException;
@@ -40,10 +41,17 @@ public record VerificationReport(
   /** Verifies one store and returns the last line. {@code progressSink} gets the check counts. */
   public static VerificationReport verifyStore(
       PitonClient client, String storeName, LongConsumer progressSink) throws IOException {
+    return verifyStore(client, client.getCaller(), storeName, progressSink);
+  }
+
+  /** The same for a client without a token of its own. */
+  public static VerificationReport verifyStore(
+      PitonClient client, Caller caller, String storeName, LongConsumer progressSink)
+      throws IOException {
     try (BufferedReader reader =
         new BufferedReader(
             new InputStreamReader(
-                client.openStream(client.getCaller(), PATH, new Request(storeName)), UTF_8))) {
+                client.openStream(caller, PATH, new Request(storeName)), UTF_8))) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         VerificationReport report = Json.MAPPER.readValue(line, VerificationReport.class);
         if (report.summary() != null) {

@@ -23,6 +23,8 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +33,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -60,6 +63,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   private final Supplier<Health> health;
   private final Consumer<RequestRecord> observer;
   private final AtomicInteger unfinishedCount = new AtomicInteger();
+  private final Set<Call> runningCalls = ConcurrentHashMap.newKeySet();
   private volatile boolean isDraining;
 
   /** {@code observer} is called once for each request, on any thread. */
@@ -144,6 +148,18 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     }
   }
 
+  /**
+   * Closes the connection of each request that is past its timeout. A thread that waits for a disk
+   * cannot be interrupted, and owns its response.
+   */
+  public void abortOverdueRequests() {
+    for (Call call : runningCalls) {
+      if (call.delaysDrain && System.nanoTime() - call.startNanos > call.timeout.toNanos()) {
+        call.endPoint.close(new TimeoutException("the disk is stalled"));
+      }
+    }
+  }
+
   private static String chooseRequestId(Request request) {
     String id = request.getHeaders().get(Headers.REQUEST_ID);
     return id != null && REQUEST_ID.matcher(id).matches()
@@ -170,6 +186,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private final ConnectionAccount account;
     private final ClientChannel channel;
     private final String requestId;
+    private final EndPoint endPoint;
     private final long startNanos = System.nanoTime();
     private @Nullable Caller caller;
     private @Nullable Route route;
@@ -184,6 +201,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       this.account = account;
       this.channel = new ClientChannel(request, response, account);
       this.requestId = chooseRequestId(request);
+      this.endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
     }
 
     void admitRequest() {
@@ -241,9 +259,14 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
     @Override
     public void serve(Ticket ticket) {
-      ScopedValue.where(Headers.CURRENT_REQUEST_ID, requestId)
-          .where(RequestContext.CURRENT, ticket)
-          .run(() -> runEndpoint(ticket));
+      runningCalls.add(this);
+      try {
+        ScopedValue.where(Headers.CURRENT_REQUEST_ID, requestId)
+            .where(RequestContext.CURRENT, ticket)
+            .run(() -> runEndpoint(ticket));
+      } finally {
+        runningCalls.remove(this);
+      }
     }
 
     private void runEndpoint(Ticket ticket) {

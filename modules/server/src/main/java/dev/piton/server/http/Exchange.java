@@ -4,10 +4,12 @@ import dev.piton.api.Caller;
 import dev.piton.client.protocol.ErrorBody;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Json;
+import dev.piton.config.Role;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
+import dev.piton.security.NodeIdentity;
 import dev.piton.server.admission.Ticket;
 import java.io.ByteArrayInputStream;
 import java.io.FilterOutputStream;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.security.cert.X509Certificate;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -168,6 +171,20 @@ public final class Exchange {
   /** Parses the JSON body of a request that needs the admin scope. */
   public <T> T readAdminBody(Class<T> type) throws IOException {
     caller.checkIsAdmin();
+    return readStrictBody(type);
+  }
+
+  /** As {@link #readAdminBody}, but also accepts a store's own request, which has no token. */
+  public <T> T readAdminOrStoreBody(Class<T> type) throws IOException {
+    X509Certificate certificate = Authenticator.findCertificate(request);
+    return certificate != null
+            && !request.getHeaders().contains(HttpHeader.AUTHORIZATION)
+            && NodeIdentity.of(certificate).role() == Role.STORE
+        ? readStrictBody(type)
+        : readAdminBody(type);
+  }
+
+  private <T> T readStrictBody(Class<T> type) throws IOException {
     try {
       T body =
           Json.MAPPER

@@ -6,35 +6,46 @@ import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.Voter;
 import dev.piton.server.endpoint.NodeStatus;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Decides whether the other stores can replace a damaged store's state. Free of I/O. */
 final class DiscardRule {
   private DiscardRule() {}
 
   /**
-   * Returns whether peers with complete logs intersect every quorum. Witnesses have such logs, but
-   * no database, so they count only beside a working leader. They take turns in the order of their
-   * names.
-   *
-   * @param witnessNames the damaged peers that vote, and whose recovery gates are open
+   * Returns whether peers with complete logs intersect every quorum, and one of them has a
+   * database. {@code witnessNames} have only their logs.
    */
-  static boolean allowsDiscard(String name, List<NodeStatus> peers, Set<String> witnessNames) {
+  static boolean allowsDiscard(List<NodeStatus> peers, Set<String> witnessNames) {
     List<NodeStatus> completePeers = peers.stream().filter(DiscardRule::hasCompleteState).toList();
     List<String> voterNames = findVoterNames(completePeers);
-    Set<String> holderNames = new HashSet<>();
+    Set<String> holderNames = new HashSet<>(witnessNames);
     completePeers.forEach(peer -> holderNames.add(peer.name()));
-    if (completePeers.stream().anyMatch(peer -> peer.leader() && peer.ready())
-        && witnessNames.stream()
-            .filter(voterNames::contains)
-            .allMatch(other -> other.compareTo(name) > 0)) {
-      holderNames.addAll(witnessNames);
-    }
     holderNames.retainAll(voterNames);
     return !holderNames.isEmpty() && holderNames.size() >= Math.ceilDiv(voterNames.size(), 2);
+  }
+
+  /**
+   * The witness {@code name} first passes its log on to a working leader. Witnesses take turns in
+   * the order of their names.
+   */
+  static boolean allowsWitnessDiscard(
+      String name, List<NodeStatus> peers, Set<String> witnessNames) {
+    List<NodeStatus> leaders =
+        peers.stream().filter(peer -> peer.leader() && peer.ready()).toList();
+    return !leaders.isEmpty()
+        && witnessNames.stream()
+            .filter(findVoterNames(leaders)::contains)
+            .allMatch(other -> other.compareTo(name) > 0)
+        && allowsDiscard(peers, witnessNames);
   }
 
   /** Returns the voters of the most recent log. An empty store would report its configuration. */
@@ -52,5 +63,52 @@ final class DiscardRule {
     return log != null
         && Objects.requireNonNullElse(log.hasCompleteState(), peer.ready())
         && (log.differingPeerIds() == null || log.differingPeerIds().isEmpty());
+  }
+
+  /**
+   * Returns whether a copy of the state may be deleted: a majority of the voters without this store
+   * is current, and passes {@code verification}. Damage is found only when it is read, so even a
+   * damaged copy may hold the only intact bytes of an object.
+   */
+  static boolean allowsDeletion(
+      Supplier<List<NodeStatus>> peerSource, Predicate<String> verification) {
+    Map<String, CompletableFuture<Boolean>> results = new HashMap<>();
+    for (String name : findCurrentMajority(peerSource, _ -> true)) {
+      results.put(
+          name,
+          CompletableFuture.supplyAsync(() -> verification.test(name), Thread::startVirtualThread));
+    }
+    results.values().removeIf(result -> !result.join());
+    return !findCurrentMajority(peerSource, results::containsKey).isEmpty();
+  }
+
+  /**
+   * Returns the ready voters that have all that a leader had committed before, if they are a
+   * majority.
+   */
+  private static List<String> findCurrentMajority(
+      Supplier<List<NodeStatus>> peerSource, Predicate<String> filter) {
+    NodeStatus leader =
+        peerSource.get().stream()
+            .filter(peer -> peer.leader() && peer.ready())
+            .findFirst()
+            .orElse(null);
+    if (leader == null) {
+      return List.of();
+    }
+    List<String> voterNames = findVoterNames(List.of(leader));
+    long commitIndex = requireNonNull(leader.raft()).commitIndex();
+    List<String> names =
+        peerSource.get().stream()
+            .filter(peer -> peer.ready() && hasCompleteState(peer))
+            .filter(peer -> {
+              LogStatus log = requireNonNull(peer.raft());
+              return Math.min(log.appliedIndex(), log.lastLogIndex()) >= commitIndex;
+            })
+            .map(NodeStatus::name)
+            .filter(voterNames::contains)
+            .filter(filter)
+            .toList();
+    return names.size() > voterNames.size() / 2 ? names : List.of();
   }
 }

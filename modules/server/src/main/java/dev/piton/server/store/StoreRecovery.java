@@ -4,6 +4,7 @@ import dev.piton.client.HttpTransport;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.SystemError;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.recovery.PeerSurvey;
 import dev.piton.io.FileOperations;
@@ -16,10 +17,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,32 +34,33 @@ public final class StoreRecovery {
   private StoreRecovery() {}
 
   /** Waits until the disk has its reserve again if it caused {@code failure}, or rethrows that. */
-  public static void awaitFreeSpace(NodeConfig config, Path stateDirectory, IOException failure)
+  public static void awaitFreeSpace(
+      NodeConfig config, Path stateDirectory, HttpTransport transport, IOException failure)
       throws IOException, InterruptedException {
     if (!isDiskFull(stateDirectory, failure)) {
       throw failure;
     }
     long requiredBytes = Math.max(config.getDiskReserveBytes(), MIN_FREE_BYTES);
-    int probeCount = 0;
-    do {
-      if (probeCount++ % PROBES_PER_WARNING == 0) {
-        LOG.error(
-            "the disk of directory={} is full; waiting for free_bytes={}: {}",
-            stateDirectory,
-            requiredBytes,
-            failure.getMessage());
-      }
-      Thread.sleep(PROBE_INTERVAL);
-    } while (Files.getFileStore(stateDirectory).getUsableSpace() < requiredBytes);
+    try (StorePeers peers = new StorePeers(config, transport);
+        SpaceRecovery space = new SpaceRecovery(stateDirectory, requiredBytes, peers)) {
+      int probeCount = 0;
+      do {
+        if (probeCount++ % PROBES_PER_WARNING == 0) {
+          LOG.error(
+              "the disk of directory={} is full; waiting for free_bytes={}: {}",
+              stateDirectory,
+              requiredBytes,
+              failure.getMessage());
+        }
+        space.deleteDamagedCopies();
+        Thread.sleep(PROBE_INTERVAL);
+      } while (Files.getFileStore(stateDirectory).getUsableSpace() < requiredBytes);
+    }
   }
 
-  /**
-   * Java exposes no error number. The message depends on the locale, and the free space may have
-   * grown since the failure, so either counts.
-   */
+  /** The free space may have grown since the failure, and not every failure names its cause. */
   private static boolean isDiskFull(Path stateDirectory, IOException failure) throws IOException {
-    return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-            .anyMatch(cause -> cause.toString().contains("No space left on device"))
+    return SystemError.ENOSPC.isCauseOf(failure)
         || Files.getFileStore(stateDirectory).getUsableSpace() < 1 << 20;
   }
 
@@ -91,7 +91,7 @@ public final class StoreRecovery {
         }
         ReplicatedLogOptions options = StoreSettings.createLogOptions(config, stateDirectory);
         List<NodeStatus> statuses = peers.readStatuses(peers.getNames());
-        if (DiscardRule.allowsDiscard(config.name(), statuses, Set.of())) {
+        if (DiscardRule.allowsDiscard(statuses, Set.of())) {
           break;
         }
         if (probeCount % PROBES_PER_WARNING == 0) {
@@ -101,8 +101,12 @@ public final class StoreRecovery {
               damage.getMessage());
         }
         if (!statuses.isEmpty()) {
-          witness.keepRunning(options);
-          if (DiscardRule.allowsDiscard(config.name(), statuses, findWitnessNames(options))) {
+          boolean isWitness = witness.keepRunning(options);
+          Set<String> witnessNames = findWitnessNames(options);
+          // The peers' gates await a store without a log, so it cannot wait for a leader.
+          if (isWitness
+              ? DiscardRule.allowsWitnessDiscard(config.name(), statuses, witnessNames)
+              : DiscardRule.allowsDiscard(statuses, witnessNames)) {
             break;
           }
         }
@@ -117,15 +121,13 @@ public final class StoreRecovery {
   private static Set<String> findWitnessNames(ReplicatedLogOptions options)
       throws IOException, InterruptedException {
     Map<String, PeerState> states = new HashMap<>(PeerSurvey.probePeers(options));
-    states
-        .values()
-        .removeIf(state -> !state.recovered() || !state.passive() || state.sample().index() > 0);
+    states.values().removeIf(state -> !state.passive() || state.sample().index() > 0);
     return states.keySet();
   }
 
   /** Keeps earlier copies, since this state may be only part of a download. */
-  private static Path moveStateAside(Path stateDirectory) throws IOException {
-    Path damagedDirectory = stateDirectory.resolveSibling("damaged");
+  static Path moveStateAside(Path stateDirectory) throws IOException {
+    Path damagedDirectory = getDamagedDirectory(stateDirectory);
     FileOperations.createDirectory(damagedDirectory);
     int copyNumber = 1;
     while (Files.exists(damagedDirectory.resolve(Integer.toString(copyNumber)))) {
@@ -137,5 +139,9 @@ public final class StoreRecovery {
     FileOperations.syncPath(damagedDirectory);
     FileOperations.createDirectory(stateDirectory);
     return target;
+  }
+
+  static Path getDamagedDirectory(Path stateDirectory) {
+    return stateDirectory.resolveSibling("damaged");
   }
 }

@@ -8,7 +8,6 @@ import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.jraft.Replica;
 import dev.piton.store.storage.CheckpointFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +25,17 @@ final class Witness implements AutoCloseable {
   private StatelessMachine machine = new StatelessMachine();
   private boolean isLogDamaged;
 
-  /** Starts the log, again if it has failed, unless the log itself is damaged. */
-  void keepRunning(ReplicatedLogOptions options) {
+  /**
+   * Starts the log, again if it has failed, unless it is damaged or incomplete. Returns whether it
+   * runs.
+   */
+  boolean keepRunning(ReplicatedLogOptions options) {
     if (machine.hasFailed) {
       close();
     }
     if (log != null) {
       log.updateAddresses(options.voters());
-    } else if (!isLogDamaged && Files.isDirectory(options.dataDirectory())) {
+    } else if (!isLogDamaged && Replica.hasCompleteLog(options)) {
       machine = new StatelessMachine();
       try {
         log = Replica.open(options, machine);
@@ -42,6 +44,7 @@ final class Witness implements AutoCloseable {
         LOG.warn("the damaged store cannot vote: {}", e.getMessage());
       }
     }
+    return log != null;
   }
 
   @Override

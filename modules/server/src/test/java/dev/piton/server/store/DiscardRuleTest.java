@@ -36,7 +36,7 @@ class DiscardRuleTest {
   }
 
   private static boolean allowsDiscard(NodeStatus... peers) {
-    return DiscardRule.allowsDiscard("a", List.of(peers), Set.of());
+    return DiscardRule.allowsDiscard(List.of(peers), Set.of());
   }
 
   @Test
@@ -58,11 +58,62 @@ class DiscardRuleTest {
   @Test
   void witnessesTakeTurnsBesideALeader() {
     List<NodeStatus> leader = List.of(createStatus("c", "abc", true, true));
-    assertThat(DiscardRule.allowsDiscard("a", leader, Set.of("b"))).isTrue();
-    assertThat(DiscardRule.allowsDiscard("b", leader, Set.of("a"))).isFalse();
+    assertThat(DiscardRule.allowsWitnessDiscard("a", leader, Set.of("b"))).isTrue();
+    assertThat(DiscardRule.allowsWitnessDiscard("b", leader, Set.of("a"))).isFalse();
     assertThat(
-            DiscardRule.allowsDiscard(
+            DiscardRule.allowsWitnessDiscard(
                 "a", List.of(createStatus("c", "abc", true, false)), Set.of("b")))
         .isFalse();
+  }
+
+  private static NodeStatus createReadyStatus(String name, long appliedIndex) {
+    List<Voter> voters = createStatus(name, "abc", true, false).raft().voters();
+    var log =
+        new LogStatus(
+            LogStatus.Role.FOLLOWER,
+            1,
+            "b",
+            5,
+            5,
+            appliedIndex,
+            0,
+            voters,
+            List.of(),
+            null,
+            0,
+            0,
+            true,
+            null,
+            null,
+            null);
+    return new NodeStatus(
+        name, "store", 0, "epoch", true, name.equals("b"), false, 0, 0, 0, log, null);
+  }
+
+  @Test
+  void deletionNeedsACurrentAndVerifiedMajority() {
+    NodeStatus leader = createReadyStatus("b", 5);
+    List<NodeStatus> current = List.of(leader, createReadyStatus("c", 5));
+    assertThat(DiscardRule.allowsDeletion(() -> current, _ -> true)).isTrue();
+    assertThat(DiscardRule.allowsDeletion(() -> current, "b"::equals)).isFalse();
+    assertThat(DiscardRule.allowsDeletion(() -> List.of(leader), _ -> true)).isFalse();
+    assertThat(
+            DiscardRule.allowsDeletion(() -> List.of(leader, createReadyStatus("c", 4)), _ -> true))
+        .isFalse();
+    assertThat(
+            DiscardRule.allowsDeletion(
+                () -> List.of(leader, createStatus("c", "abc", false, false)), _ -> true))
+        .isFalse();
+  }
+
+  @Test
+  void storeWithoutALogCountsWitnessesBesideADatabase() {
+    assertThat(
+            DiscardRule.allowsDiscard(List.of(createStatus("c", "abc", true, false)), Set.of("a")))
+        .isTrue();
+    assertThat(
+            DiscardRule.allowsDiscard(List.of(createStatus("c", "abc", false, false)), Set.of("a")))
+        .isFalse();
+    assertThat(DiscardRule.allowsDiscard(List.of(), Set.of("a", "c"))).isFalse();
   }
 }

@@ -86,7 +86,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void verifySnapshot(Path directory, long lastDataIndex) throws IOException {
-    CheckpointFiles.verifyDirectory(directory, lastDataIndex);
+    // A snapshot that would be loaded must not erase lands, of which this may be the only copy.
+    Tip tip = storage.getMain().readTip();
+    CheckpointFiles.verifyDirectory(
+        directory, lastDataIndex, getAppliedIndex() < lastDataIndex ? tip : Tip.GENESIS);
   }
 
   public AppliedTips getTips() {

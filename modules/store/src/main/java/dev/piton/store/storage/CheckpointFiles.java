@@ -2,6 +2,7 @@ package dev.piton.store.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.api.Tip;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.SystemError;
 import dev.piton.io.FileOperations;
@@ -127,6 +128,15 @@ public final class CheckpointFiles {
    * opens an earlier state, so that state must have exactly the directory's files.
    */
   public static void verifyDirectory(Path directory, long minAppliedIndex) throws IOException {
+    verifyDirectory(directory, minAppliedIndex, Tip.GENESIS);
+  }
+
+  /**
+   * Also throws a plain {@link IOException} unless the checkpoint's main includes {@code
+   * requiredTip}.
+   */
+  public static void verifyDirectory(Path directory, long minAppliedIndex, Tip requiredTip)
+      throws IOException {
     List<String> names =
         FileOperations.listDirectory(directory).stream()
             .map(file -> file.getFileName().toString())
@@ -149,6 +159,13 @@ public final class CheckpointFiles {
                 + directory
                 + " does not describe its files through index="
                 + minAppliedIndex);
+      }
+      if (!Arrays.equals(
+          rocks.get(Keys.encodeSequence(requiredTip.sequence())),
+          requiredTip.changeset().digest().toBytes())) {
+        throw new IOException(
+            "the snapshot's main lacks this store's changeset=%s; follow \"Stores that differ\" in docs/consensus.md"
+                .formatted(requiredTip.changeset()));
       }
     } catch (RocksDBException e) {
       throw classifyFailure(directory, e);

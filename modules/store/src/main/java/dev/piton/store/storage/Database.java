@@ -20,6 +20,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -128,8 +129,17 @@ final class Database implements AutoCloseable {
   }
 
   /** For a scan whose length a request decides. The caller limits how many run at once. */
-  <T> T scanWithoutTimeout(Column column, Scan<T> scan) {
-    return BlockingCalls.runCall(() -> runOperation(rocks -> runScan(rocks, column, scan)));
+  <T> T scanWithoutTimeout(Column column, Function<Runnable, Scan<T>> scanWithStepListener) {
+    try {
+      return reads.runSteps(onStep ->
+          runOperation(rocks -> runScan(rocks, column, scanWithStepListener.apply(onStep))));
+    } catch (TimeoutException e) {
+      throw createStallError(e);
+    }
+  }
+
+  private static PitonException createStallError(TimeoutException cause) {
+    return PitonException.unavailable("the store's disk is stalled: " + cause.getMessage(), cause);
   }
 
   private <T> T runScan(RocksDB rocks, Column column, Scan<T> scan) throws RocksDBException {
@@ -219,7 +229,7 @@ final class Database implements AutoCloseable {
     try {
       return reads.<T, RuntimeException>runRead(() -> runOperation(operation));
     } catch (TimeoutException e) {
-      throw PitonException.unavailable("the store's disk is stalled: " + e.getMessage(), e);
+      throw createStallError(e);
     }
   }
 

@@ -22,7 +22,7 @@ final class HistoryScan {
    * Merges the paths on one iterator, which steps while one path supplies the result and seeks
    * otherwise.
    */
-  static LongStream mergeSequences(RocksIterator iterator, HistoryQuery query)
+  static LongStream mergeSequences(RocksIterator iterator, HistoryQuery query, Runnable onStep)
       throws RocksDBException {
     Comparator<Cursor> oldestFirst = Comparator.comparingLong(Cursor::sequence);
     Queue<Cursor> cursors =
@@ -33,6 +33,7 @@ final class HistoryScan {
     for (RepositoryPath path : new LinkedHashSet<>(query.paths())) {
       advanceCursor(iterator, query, new Cursor(path, startSequence), false, cursors);
       iteratorPath = path;
+      onStep.run();
     }
     Set<Long> sequences = new LinkedHashSet<>();
     while (!cursors.isEmpty()) {
@@ -44,6 +45,7 @@ final class HistoryScan {
           new Cursor(cursor.path(), cursor.sequence() + (query.isNewestFirst() ? -1 : 1));
       advanceCursor(iterator, query, start, cursor.path().equals(iteratorPath), cursors);
       iteratorPath = cursor.path();
+      onStep.run();
     }
     return sequences.stream().mapToLong(Long::longValue);
   }

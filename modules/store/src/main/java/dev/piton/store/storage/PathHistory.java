@@ -247,7 +247,8 @@ public final class PathHistory {
   private LongStream findSequences(HistoryQuery query, List<HistoryBacklog.Item> items) {
     LongStream indexed =
         database.scanWithoutTimeout(
-            Column.HISTORY, iterator -> HistoryScan.mergeSequences(iterator, query));
+            Column.HISTORY,
+            onStep -> iterator -> HistoryScan.mergeSequences(iterator, query, onStep));
     LongStream unindexed =
         items.stream()
             .filter(item -> query.paths().stream().anyMatch(path -> item.hasTouched(objects, path)))

@@ -96,6 +96,27 @@ class NodeLifecycleTest {
   }
 
   @Test
+  void storeThatLacksSpaceDeletesItsDamagedCopyAfterVerifyingItsPeers() throws IOException {
+    String tip = cluster.getApi().landFiles("add", Map.of("file", "content"));
+    TestNode store = cluster.findLeader();
+    cluster.stopNode(store, Signal.KILL);
+    Files.writeString(findFile(store, "CURRENT"), "damaged");
+    Path configFile = LocalCluster.open(cluster.getDirectory()).getNode(store.name()).configFile();
+    Files.writeString(
+        configFile,
+        Files.readString(configFile)
+            .replaceAll("disk_reserve = .*", "")
+            .replace(
+                "[capacity]",
+                "[capacity]\ndisk_reserve = " + store.dataDirectory().toFile().getTotalSpace()));
+    cluster.startNode(store);
+    cluster.waitForLogMessage(store, "after verifying the other stores");
+    assertThat(store.dataDirectory().resolve("damaged")).doesNotExist();
+    cluster.waitUntilReady(store);
+    assertThat(cluster.getApi(store).readTip()).isEqualTo(tip);
+  }
+
+  @Test
   void clusterWhoseStoresAreAllDamagedDiscardsNothing() throws IOException {
     cluster.getApi().landFiles("add", Map.of("file", "content"));
     List<TestNode> stores = cluster.getNodes("store");

@@ -1,0 +1,17 @@
+# S14. A damaged or lagging store never recovers on a disk of the documented size
+
+**Found by** an independent tester of the stores (a model).
+
+**How it showed.** The download filled the disk, and was repeated without end.
+
+**Cause.** Both cases need space for two databases: nothing deleted `damaged/`, and two stores share no files to link.
+
+**Fix.** A download that does not fit fails before it fills the disk. `SpaceRecovery` then deletes `damaged/`, or the whole lagging state,
+but only after a majority of the voters without this store has shown itself current, has passed a full verification, and is still current. A
+store's certificate may call `/v1/verify` for that. Readiness alone was rejected as proof: damage is found only when it is read.
+
+**Cost.** Such a recovery first verifies the peers' whole databases. With two voters, or peers of an earlier release, there is no proof, and
+nothing is deleted.
+
+**Test.** `DiscardRuleTest.deletionNeedsACurrentAndVerifiedMajority` covers the rule, and
+`NodeLifecycleTest.storeThatLacksSpaceDeletesItsDamagedCopyAfterVerifyingItsPeers` a deletion. The lagging store has no test in the repository.

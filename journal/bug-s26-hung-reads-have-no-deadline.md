@@ -1,0 +1,17 @@
+# S26. Reads of a store's hung disk have no deadline
+
+**Found by** a review of the project's own records (a model).
+
+**How it showed.** A log of a path, the first read of a file, an archive and a grep got no response while the disk hung.
+
+**Cause.** History scans were not tracked, reads in the common pool ignored a known stall, and a fast read runs on its request's thread.
+
+**Fix.** Each step of a history scan is tracked. Scans and reads in the pool fail once a stall has lasted 3 s. After 5 s, the connection of
+each request that is past its timeout is closed.
+
+A 503 from a timer was rejected: the blocked thread owns the response, and could later write into the connection's next one. Running every
+read on another thread was rejected for its cost to large lands.
+
+**Cost.** Such a request ends with a closed connection instead of a 503, as do others on that connection.
+
+**Test.** `DiskReadsTest.hungStepIsAStallThatRejectsScansAndPoolReads`. No test in the repository covers the closing.
