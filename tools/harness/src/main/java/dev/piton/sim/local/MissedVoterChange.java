@@ -49,12 +49,14 @@ record MissedVoterChange(
     }
   }
 
-  /** While a voter is absent, the stores refuse to grow to an odd number, so that is left out. */
+  /** While a voter is absent, the stores refuse to grow to an odd number, which this requires. */
   private void changeVoters() throws IOException, InterruptedException {
     List<NodeProcess> spares = List.copyOf(membership.getSpares());
     for (int index = 0; index < VoterChange.MAX_CHANGE_COUNT; index++) {
       if (index < change.addedCount() && membership.getVoters().size() % 2 == 1) {
         membership.addVoter(spares.get(index), listOtherVoters());
+      } else if (index < change.addedCount()) {
+        membership.requireRefusedAddition(spares.get(index), listOtherVoters());
       }
       if (index < change.removedCount()) {
         membership.removeVoter(listOtherVoters().getFirst(), listOtherVoters());

@@ -4,6 +4,7 @@ import dev.piton.api.Deadline;
 import dev.piton.client.PitonClient;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.config.NodeConfig.StorePeer;
+import dev.piton.model.PitonException;
 import dev.piton.sim.run.Tasks;
 import dev.piton.sim.trace.TraceEvent.FaultAction;
 import java.io.IOException;
@@ -94,6 +95,32 @@ final class StoreMembership {
     sendCommand("add", store, reachableVoters);
   }
 
+  /** Throws unless the stores refuse to add {@code store}, because a voter is not current. */
+  void requireRefusedAddition(NodeProcess store, List<NodeProcess> reachableVoters)
+      throws IOException, InterruptedException {
+    voters.add(store);
+    deployConfiguration();
+    store.restart(FaultAction.WIPE, 0);
+    try {
+      sendCommand("add", store, reachableVoters, true);
+    } catch (GrowthRefusedException e) {
+      store.kill();
+      voters.remove(store);
+      deployConfiguration();
+      return;
+    }
+    throw new IllegalStateException(
+        "store=" + store.getName() + " was added while a voter was absent");
+  }
+
+  private static final class GrowthRefusedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    GrowthRefusedException(PitonException cause) {
+      super(cause);
+    }
+  }
+
   /** Removes {@code store} from the voters, and stops it. */
   void removeVoter(NodeProcess store, List<NodeProcess> reachableVoters)
       throws IOException, InterruptedException {
@@ -120,6 +147,15 @@ final class StoreMembership {
 
   private void sendCommand(String operation, NodeProcess store, List<NodeProcess> reachableVoters)
       throws InterruptedException {
+    sendCommand(operation, store, reachableVoters, false);
+  }
+
+  private void sendCommand(
+      String operation,
+      NodeProcess store,
+      List<NodeProcess> reachableVoters,
+      boolean expectsRefusal)
+      throws InterruptedException {
     String urls =
         reachableVoters.stream()
             .map(voter -> voter.node().url().toString())
@@ -130,11 +166,18 @@ final class StoreMembership {
         if (operation.equals("remove") && store.getMonitor().isLeader()) {
           client.postJson(client.getCaller(), "/v1/stores/handover", Map.of(), Map.class);
         }
-        return client.postJson(
-            client.getCaller(),
-            "/v1/stores/" + operation,
-            Map.of("name", store.getName()),
-            Map.class);
+        try {
+          return client.postJson(
+              client.getCaller(),
+              "/v1/stores/" + operation,
+              Map.of("name", store.getName()),
+              Map.class);
+        } catch (PitonException e) {
+          throw expectsRefusal
+                  && String.valueOf(e.getMessage()).contains("needs every voter to be current")
+              ? new GrowthRefusedException(e)
+              : e;
+        }
       });
     }
   }
