@@ -28,6 +28,8 @@ bool write_output(int descriptor, const char *bytes, size_t length);
 
 /* original.c: returns the working directory to its path, if an interrupted checkout moved it. */
 void restore_original_root(void);
+/* The same, and stores the working directory in `path`, of PATH_MAX bytes. Returns false if getcwd fails. */
+bool restore_working_directory(char *path);
 
 /* host.c: returns the exit code. Without has_jvm, a host that cannot run the command is an error. */
 int run_on_host(char **arguments, const char *working_directory, bool has_jvm);

@@ -121,9 +121,9 @@ int main(int argument_count, char **arguments) {
       return EXIT_ERROR;
     }
   }
-  restore_original_root();
+  
   char working_directory[PATH_MAX];
-  bool has_working_directory = getcwd(working_directory, sizeof working_directory) != NULL;
+  bool has_working_directory = restore_working_directory(working_directory);
   if (!has_working_directory && errno == ENOENT) {
     fputs("piton: the working directory was deleted; change to one that exists\n", stderr);
     return EXIT_ERROR;

@@ -59,10 +59,21 @@ static bool try_restore_root(char *working_directory) {
   return is_done;
 }
 
+bool restore_working_directory(char *path) {
+  char settled_path[PATH_MAX] = "", path_copy[PATH_MAX];
+  for (int attempt = 0; getcwd(path, PATH_MAX) != NULL; attempt++) {
+    /* Another checkout can move the directory again at any time, so only a repeated path is final. */
+    if (strcmp(path, settled_path) == 0 || attempt == MAX_LOCK_ATTEMPT_COUNT || received_signal) return true;
+    if (try_restore_root(strcpy(path_copy, path))) {
+      strcpy(settled_path, path);
+    } else {
+      usleep(LOCK_POLL_MICROSECONDS);
+    }
+  }
+  return false;
+}
+
 void restore_original_root(void) {
   char path[PATH_MAX];
-  for (int attempt = 0; attempt < MAX_LOCK_ATTEMPT_COUNT && !received_signal; attempt++) {
-    if (getcwd(path, sizeof path) == NULL || try_restore_root(path)) return;
-    usleep(LOCK_POLL_MICROSECONDS);
-  }
+  restore_working_directory(path);
 }

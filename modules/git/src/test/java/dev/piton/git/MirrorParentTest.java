@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.model.ChangesetId;
 import dev.piton.testing.InMemoryRepository;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -121,16 +123,7 @@ class MirrorParentTest extends GitFixture {
     repository.landFiles(writeText("a", "2"), writeText("b", "2"));
     repository.landFiles(deleteFile("b"));
     updateMirror();
-    git.addCommits(formatFile("a", "lost"));
-    git.runGit(
-        "update-ref",
-        "refs/heads/main",
-        git.writeObject(
-            "commit",
-            git.runGit("cat-file", "commit", "main")
-                + "\n\nPiton-Changeset: "
-                + "1".repeat(64)
-                + "\n"));
+    addLostCommit();
 
     assertThat(importMain().importedCount()).isEqualTo(1);
     assertThat(importMain().importedCount()).isZero();
@@ -188,5 +181,34 @@ class MirrorParentTest extends GitFixture {
         ChangesetTrailer.findChangeset(git.runGit("cat-file", "commit", "main") + "\n");
     git.loadStream(
         exportAfter(repository, after == null ? "git:" + parent : after.toString(), parent));
+  }
+
+  @Test
+  void importAfterRestoreSkipsTheCommitsOfAFullExport() throws Exception {
+    repository.landFiles(writeText("a", "1"), writeText("b", "1"));
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    GitExporter.exportMain(repository, stream, (_, _) -> {});
+    git.loadStream(stream.toString(StandardCharsets.ISO_8859_1));
+    repository.landFiles(deleteFile("b"));
+    git.loadStream(exportAfter(repository, "1", git.runGit("rev-parse", "main")));
+    assertThatThrownBy(this::importMain).hasMessageContaining("mirrors main");
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "1"));
+
+    addLostCommit();
+    assertThat(importMain().importedCount()).isEqualTo(1);
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "lost"));
+  }
+
+  private void addLostCommit() throws Exception {
+    git.addCommits(formatFile("a", "lost"));
+    git.runGit(
+        "update-ref",
+        "refs/heads/main",
+        git.writeObject(
+            "commit",
+            git.runGit("cat-file", "commit", "main")
+                + "\n\nPiton-Changeset: "
+                + "1".repeat(64)
+                + "\n"));
   }
 }

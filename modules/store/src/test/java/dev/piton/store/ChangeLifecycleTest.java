@@ -258,4 +258,16 @@ class ChangeLifecycleTest extends ClusterTestBase {
   private List<ChangesetId> listOpenIds() {
     return listEntries(DraftState.OPEN).stream().map(DraftEntry::changeset).toList();
   }
+
+  @Test
+  void abandonOfReappliedDraftKeepsDraftThatLanded() {
+    ChangesetId first = createDraft("f");
+    ChangesetId upper = store.createDraft(ADMIN, createChange(first, writeText("g", "1")));
+    landDraft(store, rebaseDraft(QUEUE, first, advanceMain()));
+    abandonDraft(
+        rebaseDraft(ADMIN, first, landOnTip(store, new FileEdit.Delete(RepositoryPath.of("f")))));
+
+    ChangesetId rebased = rebaseDraft(ADMIN, upper, landOnTip(store, writeText("f", "1")));
+    assertThat(listOpenIds()).containsExactly(rebased);
+  }
 }

@@ -75,6 +75,11 @@ public final class Workspace implements AutoCloseable {
    */
   public static Workspace open(Path directory, Supplier<Repository> repository, SystemCalls calls) {
     Path root = findRoot(directory);
+    if (root != null && Layout.isDisplacedRoot(root)) {
+      throw new WorkspaceException(
+          "a checkout moved this directory; change to the workspace by its path again");
+    }
+
     try (Directory parent =
         root == null ? null : Directory.findPath(calls, requireNonNull(root.getParent()))) {
       LockedWorkspace locked =

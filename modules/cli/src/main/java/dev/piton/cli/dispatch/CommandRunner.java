@@ -1,5 +1,6 @@
 package dev.piton.cli.dispatch;
 
+import java.io.Closeable;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.HostedJob;
@@ -39,10 +40,9 @@ public final class CommandRunner {
   public int runCommand(List<String> arguments, Invocation invocation) {
     ExitCode exitCode = ExitCode.SUCCESS;
     try {
-      try (invocation) {
+            // A failed flush must not replace the command's own failure, which has the exit code.
+      try (Closeable _ = () -> invocation.getStdout().flush(); invocation) {
         dispatchCommand(arguments, invocation);
-      } finally {
-        invocation.getStdout().flush();
       }
     } catch (HostedJob.DeclinedException e) {
       throw e;

@@ -1,6 +1,7 @@
 package dev.piton.cli.workspace;
 
 import dev.piton.api.Revision;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.query.ConflictException;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
@@ -77,12 +78,15 @@ public final class RevertCommand implements Subcommand {
   }
 
   private ChangesetId createRevert(Invocation invocation, Revision onto) {
-    return invocation
-        .getQueries()
-        .revertChangeset(
-            invocation.getCaller().withDraftKey(DRAFT_KEY),
-            reverted.resolveId(invocation.getRepository()),
-            onto,
-            Workspaces.findAuthor(invocation, author).orElse(null));
+    return StoredDraftKeys.skipAbandonedKeys(
+        invocation.getCaller().withDraftKey(DRAFT_KEY),
+        caller ->
+            invocation
+                .getQueries()
+                .revertChangeset(
+                    caller,
+                    reverted.resolveId(invocation.getRepository()),
+                    onto,
+                    Workspaces.findAuthor(invocation, author).orElse(null)));
   }
 }

@@ -99,11 +99,17 @@ public final class ChangeRules {
     if (draft.state() == DraftState.ABANDONED) {
       return List.of();
     }
+    List<Row> coveredRows = listCoveredRows(draft);
+    List<Row> landedRows = coveredRows.stream().filter(row -> row.landedAs() != null).toList();
     Stream<Row> otherRows =
-        listCoveredRows(draft).reversed().stream()
+        coveredRows.reversed().stream()
             .filter(row ->
                 !row.id().equals(id)
                     && (row.state() == DraftState.OPEN || row.state() == DraftState.SUPERSEDED))
+            // A draft that landed through its rebase remains a valid parent of other drafts.
+            .filter(row ->
+                landedRows.stream()
+                    .noneMatch(landed -> hasLandedAfter(landed, readBaseSequence(row.id()))))
             .limit(DraftIndexWriter.EVENT_IDS_PER_ENTRY - 1);
     return Stream.concat(otherRows, Stream.of(draft))
         .sorted(Comparator.comparingLong(Row::number))

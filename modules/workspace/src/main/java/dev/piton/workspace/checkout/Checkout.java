@@ -89,7 +89,8 @@ public final class Checkout {
       Download.Progress progress,
       CheckoutTarget target) {
     // A relative path can lead there from a workspace that another checkout has moved for a while.
-    if (target.getPath().toString().contains("/" + Layout.STAGING_PREFIX)) {
+    if (target.getPath().toString().contains("/" + Layout.STAGING_PREFIX)
+        || Layout.isDisplacedRoot(target.getPath())) {
       throw new WorkspaceException(
           "directory=" + target.getPath() + " is in the staging directory of another checkout");
     }

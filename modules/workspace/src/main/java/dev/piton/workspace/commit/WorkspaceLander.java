@@ -112,8 +112,12 @@ public final class WorkspaceLander {
     }
     if (isRerunOf(pending.command()) || (request.message() == null && !request.isPartial())) {
       LandOutcome outcome = sendRecord(pending, true);
+      if (outcome.result() instanceof LandResult.Landed && outcome.warning() != null) {
+        return new LandOutcome(
+            outcome.result(),
+            outcome.warning() + "; any edits made since the first attempt are not landed");
+      }
       return outcome.result() instanceof LandResult.Landed
-              && outcome.warning() == null
               && !workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
           ? new LandOutcome(outcome.result(), "edits made since the first attempt are not landed")
           : outcome;

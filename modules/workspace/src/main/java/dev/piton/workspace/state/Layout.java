@@ -3,6 +3,7 @@ package dev.piton.workspace.state;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,16 @@ public final class Layout {
 
   public static boolean isRepositoryMetadata(String name) {
     return REPOSITORY_METADATA_NAMES.contains(name);
+  }
+
+  /**
+   * Returns whether a checkout has moved {@code root} away. Its state outlives its files, so no
+   * command may use it.
+   */
+  public static boolean isDisplacedRoot(Path root) {
+    Path parent = root.getParent();
+    return root.endsWith(METADATA + "/" + DisplacedTree.NAME)
+        || (parent != null && String.valueOf(parent.getFileName()).startsWith(STAGING_PREFIX));
   }
 
   /** Returns null for a name on disk that no tree can hold. */
