@@ -22,7 +22,8 @@ record MirrorCommits(GitSource git, Repository repository) {
   /**
    * After a restore, a mirror has commits whose changesets are still on main, and then commits
    * whose changesets were lost. Returns the number of commits before the latter; a full export's
-   * commits have no trailer, and count too. If none was lost, throws before anything lands. Returns 0 for any other branch.
+   * commits have no trailer, and count too. If none was lost, throws before anything lands. Returns
+   * 0 for any other branch.
    */
   int countRestoredCommits(List<ObjectId> commits) throws IOException {
     List<Integer> trailerIndexes = new ArrayList<>();
@@ -57,8 +58,10 @@ record MirrorCommits(GitSource git, Repository repository) {
         && Changesets.findIfPresent(() -> repository.readChangeset(source)) != null;
   }
 
-  private static PitonException createMirroredError(String commitName, @Nullable ChangesetId source) {
-    return PitonException.invalidRequest("%s was exported from changeset %s: the branch now mirrors main, so stop importing it".formatted(commitName, source));
+  private static PitonException createMirroredError(
+      String commitName, @Nullable ChangesetId source) {
+    return PitonException.invalidRequest(
+        "%s was exported from changeset %s: the branch now mirrors main, so stop importing it"
+            .formatted(commitName, source));
   }
-
 }

@@ -113,7 +113,7 @@ class MirrorParentTest extends GitFixture {
             "commit", git.runGit("cat-file", "commit", "main") + "\n\n" + trailer + "\n"));
 
     assertThatThrownBy(this::importMain).hasMessageContaining("now mirrors main");
-    assertThat(readMainFiles()).containsOnlyKeys("a", "stray");
+    assertThat(readMainFiles()).containsOnlyKeys("a");
   }
 
   @Test

@@ -264,4 +264,15 @@ class ConflictProceduresTest {
     runIn(workspace, 0, "land");
     assertThat(readMain("undo/x") + readMain("undo/y")).isEqualTo("resolved\n1\n");
   }
+
+  @Test
+  void revertCanBeRepeatedAfterItsDraftIsAbandoned() {
+    API.landFiles("m", Map.of("again/x", "1\n"));
+    String landed = API.landFiles("m", Map.of("again/x", "2\n"));
+    Path workspace = FIXTURE.checkOut("again");
+    String first = runIn(workspace, 0, "revert", landed).getStdout().strip();
+    runIn(workspace, 0, "abandon", first);
+    assertThat(runIn(FIXTURE.checkOut("again"), 0, "revert", landed).getStdout())
+        .doesNotContain(first);
+  }
 }

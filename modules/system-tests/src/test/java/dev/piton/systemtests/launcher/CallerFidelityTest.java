@@ -146,4 +146,14 @@ class CallerFidelityTest {
     return PosixFilePermissions.toString(
         Files.getPosixFilePermissions(directory.getPath().resolve(path)));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void landWhoseOutputFailsIsNoRejection(String daemonSetting) {
+    createScript(
+            "\"$0\" checkout out && cd out && echo 1 >daemon-$PITON_DAEMON && \"$0\" land -m m >/dev/full",
+            daemonSetting)
+        .run()
+        .assertExitCode(5);
+  }
 }
