@@ -10,7 +10,8 @@
 but only after a majority of the voters without this store has shown itself current, has passed a full verification, and is still current. A
 store's certificate may call `/v1/verify` for that. Readiness alone was rejected as proof: damage is found only when it is read.
 
-**Cost.** Such a recovery first verifies the peers' whole databases. With two voters, or peers of an earlier release, there is no proof, and
+**Cost.** Such a recovery first verifies the peers' whole databases, in parallel: 37 s for 600 MiB and 74 s for 1.3 GiB of large
+files, on a shared machine. With two voters, or peers of an earlier release, there is no proof, and
 nothing is deleted.
 
 **Test.** `DiscardRuleTest.deletionNeedsACurrentAndVerifiedMajority` covers the rule, and
