@@ -147,13 +147,33 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 One file for each bug: who found it, its cause, the fix, what that cost, and its test.
 
 - [S1. A leader replicates a truncated entry in place of a committed one](bug-s1-truncated-entry.md)
+- [S2. A damaged store discards the last copy](bug-s2-last-copy-discarded.md)
+- [S3. A snapshot copies damage over intact copies](bug-s3-snapshot-spreads-damage.md)
 - [S4. A change of leader during a snapshot load stalls the follower](bug-s4-snapshot-ahead-of-leader.md)
 - [S5. A leader with a hung disk never hands over](bug-s5-hung-leader.md)
+- [S6. A store with a missing or unreadable database file stays ready](bug-s6-unreadable-database-file.md)
+- [S7. The old machine of a replaced store wins an election](bug-s7-replaced-machine-returns.md)
 - [S8. Two of five stores, restored from machine images, lose an acknowledged land](bug-s8-machine-images.md)
 - [S9. A torn write of an upload that contains log records is taken for damage](bug-s9-torn-upload.md)
 - [S10. A leader whose log is far longer than its snapshot never commits](bug-s10-long-uncommitted-log.md)
 - [S11. An upload that a leader dates by its own wrong clock is deleted a minute later](bug-s11-upload-time.md)
+- [S12. A second snapshot download links a damaged file](bug-s12-second-download-unverified.md)
+- [S13. A follower that is behind reports itself ready](bug-s13-lagging-follower-ready.md)
+- [S14. A damaged or lagging store never recovers on a disk of the documented size](bug-s14-recovery-does-not-fit.md)
+- [S15. A paused node repeats an old `store remove`](bug-s15-repeated-store-removal.md)
+- [S16. The only voter cannot restart while it grows](bug-s16-only-voter-restart.md)
+- [S17. A hung write of the term blocks every request](bug-s17-hung-term-write.md)
 - [S19. `raft.lost_stores` loses later lands](bug-s19-stale-lost-stores.md)
+- [S20. A store with an image or a node.toml from when it ran alone forks main](bug-s20-single-store-image.md)
+- [S21. Two damaged stores of three wait for each other without end](bug-s21-damaged-majority.md)
+- [S22. A damaged store that waits misses a peer's new address](bug-s22-waiting-store-ignores-address.md)
+- [S24. One damaged voter of two advises a restore](bug-s24-two-voters-advise-restore.md)
+- [S25. A store cannot move while its old machine runs](bug-s25-move-while-old-machine-runs.md)
+- [S26. Reads of a store's hung disk have no deadline](bug-s26-hung-reads-have-no-deadline.md)
+- [S27. Failed snapshots are not reported](bug-s27-failed-snapshots.md)
+- [S28. `store add` pauses lands](bug-s28-store-add-pauses-lands.md)
+- [S29. Administrative requests ignore a misspelled field](bug-s29-unknown-admin-fields.md)
+- [S30. A handover fails just after another store has started](bug-s30-fenced-successor.md)
 - [M1. A rebase applies a change again that landed as its rebase](bug-m1-landed-rebase-applied-again.md)
 - [M2. The lower draft of a resolved stack overwrites a line of main](bug-m2-lower-draft-overwrites-main.md)
 - [M3. A conflict in one file drops main's edit from another](bug-m3-conflict-drops-edit-of-other-file.md)
@@ -169,13 +189,30 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [M13. A wholly reverted lower draft is dropped if another landed with it](bug-m13-reverted-lower-draft-dropped.md)
 - [M14. Two kinds of directory rename give no conflict](bug-m14-directory-rename-missed.md)
 - [M15. A lower draft overrides the merge attributes of `onto`](bug-m15-lower-draft-overrides-attributes.md)
+- [M16. A rebase silently clears a violated `require_unchanged`](bug-m16-rebase-clears-guard.md)
 - [M17. A resolution for a file that merged restores its old path](bug-m17-resolution-restores-merged-path.md)
 - [M18. A resolution loses the mode of its `copy_from`](bug-m18-resolution-loses-mode.md)
+- [M19. Blame gives 39,700 lines to a changeset that moved 600](bug-m19-blame-of-long-file.md)
 - [M20. Valid resolutions of a stack are rejected](bug-m20-valid-resolutions-rejected.md)
+- [M21. `git apply` rejects a patch with a renamed symlink](bug-m21-patch-with-renamed-symlink.md)
+- [M22. Conflict markers in a CRLF file end with a bare LF](bug-m22-crlf-conflict-markers.md)
+- [M23. On a cold host, a rebase, a revert and a long listing take one request for each directory level](bug-m23-request-per-level.md)
 - [M24. A rebase drops the deletion of a file that main split](bug-m24-deletion-of-split-file.md)
 - [M25. A change that was reverted and landed again is applied a third time](bug-m25-relanded-change-applied-again.md)
 - [M26. A rebase loses a copy's source, or records a wrong one](bug-m26-wrong-copy-source.md)
 - [M27. A directory move misses conflicts past 100,000](bug-m27-directory-move-past-limit.md)
+- [M28. A revert onto an older draft undoes only a part of the changeset](bug-m28-partial-revert-on-older-draft.md)
+- [M29. Renames of a file that a revert restored are ignored](bug-m29-restored-file-loses-renames.md)
+- [M30. A draft whose revert needed a resolution counts as landed](bug-m30-resolved-revert-not-found.md)
+- [M31. An edit follows a rename that was reverted](bug-m31-edit-follows-reverted-overwrite.md)
+- [M32. A conflict hides main's edit of a file that the draft replaces](bug-m32-conflict-hides-replaced-edit.md)
+- [M33. The search for a revert is quadratic in the history of a file](bug-m33-quadratic-search-for-revert.md)
+- [M34. A resolved deletion duplicates a file in a lower draft](bug-m34-resolved-deletion-duplicates-file.md)
+- [D1. A landed change stays open, and a queue lands it again after its revert](bug-d1-landed-change-stays-open.md)
+- [D2. A change lands after its author abandoned its only open draft](bug-d2-withdrawn-change-lands.md)
+- [D3. A delayed attempt lists a withdrawn change again](bug-d3-late-attempt-relists-draft.md)
+- [D4. Each attempt of a rebase lists a draft](bug-d4-rebase-has-no-key.md)
+- [D5. A rebase of an abandoned draft succeeds](bug-d5-rebase-of-abandoned-draft.md)
 - [D7. A request gets 429, and its draft is created](bug-d7-overloaded-draft.md)
 - [D8. A draft's check can read the example merge queue's token](bug-d8-queue-token.md)
 - [D9. `piton land` exits 0 for a change that has not landed](bug-d9-repeated-message.md)
@@ -185,9 +222,15 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [D13. A 400 for a retry hides an attempt that landed](bug-d13-retry-400.md)
 - [D14. A rerun with another subject says "nothing landed"](bug-d14-rerun-by-another-subject.md)
 - [D15. A pending land exits 5 for ever](bug-d15-pending-land-never-settles.md)
+- [D17. One rebase lists two open drafts of one change](bug-d17-two-open-drafts.md)
 - [D18. A land of a draft drops `message` and `author`](bug-d18-draft-land-fields.md)
+- [D19. A draft that its author resolved away stays open, and lands later](bug-d19-dropped-draft-stays-open.md)
 - [D21. A workspace stays blocked if the update after its land always fails](bug-d21-landed-workspace-blocked.md)
 - [D22. `land --draft` of a landed draft fails on a key that the user never chose](bug-d22-draft-land-key.md)
+- [D23. `land` with a misspelled path lands the draft without the edit](bug-d23-absent-path-lands-draft.md)
+- [D24. A revert fails after its draft was abandoned](bug-d24-revert-after-abandon.md)
+- [D25. A land without the daemon exits 1 after it landed](bug-d25-flush-replaces-exit-code.md)
+- [D26. An abandon blocks the stack above a landed draft](bug-d26-abandon-covers-landed-draft.md)
 - [W1. `commit --resolved PATH` resolves every other conflict too](bug-w1-partial-resolve.md)
 - [W2. A rename clears `unresolved`](bug-w2-rename-clears-unresolved.md)
 - [W3. `discard` deletes ignored files when it restores their .gitignore](bug-w3-discard-deletes-ignored.md)
@@ -214,6 +257,15 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [W25. Moving an unresolved file that main deleted clears its mark](bug-w25-moved-untracked-conflict.md)
 - [W26. A kept ignored file that main begins to track blocks later checkouts](bug-w26-kept-file-blocks-checkout.md)
 - [W27. A `--clean` checkout that exits 4 has already deleted files](bug-w27-failed-clean-deletes.md)
+- [W28. A union merge puts an ignored file on main](bug-w28-union-merges-ignored-file.md)
+- [W29. A copy with conflict markers lands once its conflict has ended](bug-w29-copied-markers-land.md)
+- [W30. A file that is renamed again during its resolution loses its history](bug-w30-resolution-loses-source.md)
+- [W31. `land --resolved PATH` exits 1 after it finishes a rebase](bug-w31-resolved-land-with-path.md)
+- [W32. `checkout NEW/.` fails](bug-w32-absent-directory-with-dot.md)
+- [W33. `--require-unchanged NAME` in a subdirectory guards nothing](bug-w33-guard-in-subdirectory.md)
+- [W34. Undoing a conflicting rename overwrites main's edit](bug-w34-rename-conflict-moves-back.md)
+- [W35. A land from a root that a checkout moved deletes files from main](bug-w35-land-from-displaced-root.md)
+- [W36. Commands beside `checkout .` fail instead of waiting](bug-w36-commands-beside-inside-checkout.md)
 - [J1. Two chroots share one daemon](bug-j1-daemon-in-another-chroot.md)
 - [J2. In an unreadable working directory, a JVM writes its files elsewhere](bug-j2-unreadable-working-directory.md)
 - [J3. Two signals interrupt the publication of a checkout](bug-j3-repeated-signal.md)
@@ -223,6 +275,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [J7. A JVM fails on a nonblocking standard output](bug-j7-nonblocking-output.md)
 - [J8. A JVM with blocked output runs for 60 s after SIGTERM](bug-j8-blocked-output.md)
 - [J9. A checkout through an absent parent throws in a JVM](bug-j9-absent-parent.md)
+- [J10. A socket URL with a trailing slash exits 4](bug-j10-socket-url-slash.md)
 - [N1. Small requests to land one large draft end every store](bug-n1-draft-lands.md)
 - [N2. One landed file makes the blame follower end every store](bug-n2-blame-follower.md)
 - [N3. Requests with long lists of paths end a host or a store](bug-n3-path-lists.md)
@@ -237,6 +290,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [N12. One diff of a renamed file with many lines ends a host](bug-n12-rename-fingerprint.md)
 - [N13. One valid land of 480,000 files ends a host](bug-n13-large-land.md)
 - [N14. Finished commands' arguments fill a host's heap](bug-n14-idle-parsers.md)
+- [N15. A node is healthy before its socket exists](bug-n15-socket-after-health.md)
 - [C1. With local reads, main is stale or goes back after a system suspend](bug-c1-system-suspend.md)
 - [C2. With local reads, main goes back inside a region](bug-c2-shorter-path.md)
 - [C3. With local reads, main is stale after a pause that stops every clock](bug-c3-stopped-clocks.md)
@@ -245,12 +299,17 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [C6. A dead connection for large writes or fetches is never replaced](bug-c6-dead-connection.md)
 - [C7. A cache's hung disk blocks later requests](bug-c7-hung-cache-disk.md)
 - [C8. A slow upstream outlasts the request's deadline](bug-c8-slow-upstream.md)
+- [C9. A rebase waits 132 s for a paused host](bug-c9-paused-host-long-call.md)
 - [C10. In an outage, a cached blob above 1 MiB cannot be read by its id](bug-c10-large-blob-by-id.md)
 - [C11. Shared caches lose objects of the tip, and never reload them](bug-c11-tip-eviction.md)
 - [C12. No cache loads the trees that a feed event left out](bug-c12-omitted-trees.md)
 - [C13. A subject's unservable misses fail its reads that the region can serve](bug-c13-miss-flood.md)
+- [C14. A graceful stop of one cache fails requests at the hosts](bug-c14-graceful-stop-fails-requests.md)
+- [C15. A land with a file above 1 MiB does not fail over](bug-c15-large-upload-failover.md)
+- [C16. `abandon` does not try the second host](bug-c16-abandon-not-hedged.md)
 - [C17. A long fetch cannot resume on a cold host](bug-c17-resumed-fetch.md)
 - [C18. One job's short timeout fails another job's read](bug-c18-shared-timeout.md)
+- [C19. A watch outlives an outage for longer with each host](bug-c19-watch-outlives-outage.md)
 - [Q1. `grep --exclude ""` hides every match](bug-q1-empty-exclude.md)
 - [Q2. Unicode classes in grep miss characters newer than Unicode 6.0](bug-q2-unicode-classes.md)
 - [Q3. `piton blame` replaces bytes that are not UTF-8](bug-q3-blame-bytes.md)
@@ -258,7 +317,11 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [Q5. A blame that outlasts its deadline makes no progress on a retry](bug-q5-blame-progress.md)
 - [Q6. A followed log lists other files](bug-q6-followed-log.md)
 - [Q7. Concurrent blames through a host's socket exit 4 without waiting](bug-q7-hosted-blame.md)
+- [Q8. An interrupted patch exits 1, and does not fail over](bug-q8-interrupted-patch.md)
+- [Q9. A diff whose first bytes take 12 s always exits 4](bug-q9-slow-diff.md)
+- [Q10. `git apply` rejects a patch below a directory whose name ends with a space](bug-q10-trailing-space.md)
 - [Q11. Grep truncates lines of supplementary characters early](bug-q11-grep-truncation.md)
+- [Q12. Grep rejects RE2's `\C`](bug-q12-any-byte.md)
 - [G1. An import drops a directory that one old tree listed twice](bug-g1-repeated-tree-entries.md)
 - [G2. The mirror omits lands that precede the last import](bug-g2-mirror-omits-lands.md)
 - [G3. An export onto the wrong parent builds a wrong mirror](bug-g3-wrong-export-parent.md)
@@ -276,6 +339,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [G15. An import accepts the mirror's own commits](bug-g15-import-of-mirror-commits.md)
 - [G16. The mirror keeps a deleted file whose name starts with `%git%`](bug-g16-prefixed-names.md)
 - [G17. After a restore, a mirror that is ahead never continues](bug-g17-mirror-after-restore.md)
+- [G18. An import after a restore undoes a land](bug-g18-import-replays-full-export.md)
 - [O1. `restore` accepts a damaged backup](bug-o1-restore-of-damaged-backup.md)
 - [O2. A second restore reuses the epoch](bug-o2-reused-epoch.md)
 - [O3. `verify` calls an intact store damaged after a crash](bug-o3-verify-after-crash.md)
@@ -292,3 +356,6 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [O15. A killed `cluster up` leaves a node that `cluster down` does not stop](bug-o15-orphaned-node.md)
 - [O16. A revoked token keeps working after one failed read of the key file](bug-o16-failed-key-reload.md)
 - [A leader may exit with "Corrupted entry" during a compaction](bug-compaction-race.md)
+- [S1b. A snapshot erases the lands of a store that has diverged](bug-s1b-snapshot-erases-diverged-store.md)
+- [S20b. A store that its peers had contacted still starts alone](bug-s20b-contacted-store-starts-alone.md)
+- [S21b. A store with a damaged log blocks a witness](bug-s21b-damaged-log-beside-witness.md)
