@@ -1,5 +1,6 @@
 package dev.piton.query.merge;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -92,9 +93,7 @@ final class ResolvedStack {
           if (state.hasConflicted()) {
             conflictingFiles.add(file);
           }
-          if (file.ours != null
-              && file.hasNewPathInOurs()
-              && !hasOwnOutput(state, file.ours.path())) {
+          if (file.ours != null && isDisplaced(file, state.findOutput(file.ours.path()))) {
             displacedFiles.put(file.ours.path(), file);
           }
         });
@@ -415,8 +414,12 @@ final class ResolvedStack {
     return output != null && output.merged().conflict() == ConflictReason.FILE_DIRECTORY;
   }
 
-  private static boolean hasOwnOutput(DeferredState state, RepositoryPath path) {
-    Output output = state.findOutput(path);
-    return output != null && !output.isShared();
+  /** {@code output} is that of the file at our path. */
+  private static boolean isDisplaced(TrackedFile file, @Nullable Output output) {
+    if (output == null) {
+      return file.hasNewPathInOurs();
+    }
+    return output.isShared()
+        && (file.hasNewPathInOurs() || output.merged().inputs().base() == null);
   }
 }
