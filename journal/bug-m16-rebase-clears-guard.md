@@ -12,6 +12,9 @@ the caller started the change. It is not a merge conflict, so `rebase --merge` d
 
 **Rejected:** Comparing with the draft's own subject lets a queue's second rebase clear the guard.
 
+**Failed attempt:** The check first ran in previews too. A client does not know its subject, so the author's own rebase was refused.
+`ConflictProceduresTest.resolvedStackKeepsItsGuardItsMessagesAndAnIgnoredFile` shows that.
+
 **Cost:** A history query for each guarded draft. Unmodified files and those of dropped drafts are stored as required paths, so
 their changes need the author too.
 

@@ -1,9 +1,12 @@
 package dev.piton.workspace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Revision;
+import dev.piton.api.query.PageRequest;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
 import dev.piton.query.RepositoryQueries;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
@@ -141,6 +144,44 @@ class LocalMergeTest extends WorkspaceFixture {
 
     assertThat(runCommand(Workspace::getState).base().changeset()).isEqualTo(tip);
     assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void rebaseThatConflictsWithALocalEditListsNothing() throws IOException {
+    checkOut(Map.of("x", "file:base\n"));
+    writeFile("y", "draft\n");
+    commitChanges();
+    writeFile("x", "local\n");
+    repository.replaceFiles(Map.of("x", "file:main\n"));
+    long eventId = repository.getDrafts().readLastEventId();
+
+    assertThatThrownBy(() ->
+            runCommand(workspace -> createRebases(workspace).rebaseStack(Revision.main(), false)))
+        .hasMessageContaining("nothing was changed");
+    assertThat(repository.getDrafts().readLastEventId()).isEqualTo(eventId);
+  }
+
+  @Test
+  void resolvedRebaseRecordsTheRequiredPaths() throws IOException {
+    checkOut(Map.of("x", "file:base\n"));
+    writeFile("x", "draft\n");
+    commitChanges();
+    repository.replaceFiles(Map.of("x", "file:main\n"));
+    rebaseStack();
+    writeFile("x", "both\n");
+    List<RepositoryPath> paths = List.of(RepositoryPath.of("interface"));
+    CommitRequest request =
+        new CommitRequest(InMemoryRepository.ADMIN, InMemoryRepository.AUTHOR, "m", paths, true);
+
+    boolean wasPending = runCommand(workspace -> createRebases(workspace).finishRebase(request));
+
+    assertThat(wasPending).isTrue();
+    Revision draft = new Revision.Id(runCommand(Workspace::getState).base().changeset());
+    assertThat(
+            new RepositoryQueries(repository, "epoch")
+                .showChangeset(draft, PageRequest.FIRST)
+                .requireUnchanged())
+        .isEqualTo(paths);
   }
 
   private ChangesetId commitChanges() {

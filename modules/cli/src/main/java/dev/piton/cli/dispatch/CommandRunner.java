@@ -1,6 +1,5 @@
 package dev.piton.cli.dispatch;
 
-import java.io.Closeable;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.HostedJob;
@@ -10,6 +9,7 @@ import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.cli.hosted.HostedCommands;
 import dev.piton.cli.operations.ServeCommand;
+import java.io.Closeable;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +40,9 @@ public final class CommandRunner {
   public int runCommand(List<String> arguments, Invocation invocation) {
     ExitCode exitCode = ExitCode.SUCCESS;
     try {
-            // A failed flush must not replace the command's own failure, which has the exit code.
-      try (Closeable _ = () -> invocation.getStdout().flush(); invocation) {
+      // A failed flush must not replace the command's own failure, which has the exit code.
+      try (Closeable _ = () -> invocation.getStdout().flush();
+          invocation) {
         dispatchCommand(arguments, invocation);
       }
     } catch (HostedJob.DeclinedException e) {

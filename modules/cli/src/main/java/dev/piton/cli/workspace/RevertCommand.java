@@ -1,5 +1,6 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.query.ConflictException;
@@ -7,6 +8,7 @@ import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
+import dev.piton.query.merge.DraftRewriter;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.update.UpdateRequest;
@@ -63,13 +65,20 @@ public final class RevertCommand implements Subcommand {
   private UpdateResult moveToRevert(Invocation invocation, Workspace workspace) {
     Base base = workspace.getState().base();
     Revision onto = base.isDraft() ? new Revision.Id(base.changeset()) : Revision.main();
+    if (!keepsConflicts) {
+      Repository repository = invocation.getRepository();
+      reverted = new Revision.Id(reverted.resolveId(repository));
+      ChangesetId ontoId = onto.resolveId(repository);
+      return Workspaces.createRebases(invocation, workspace)
+          .moveToNewDraft(
+              new DraftRewriter(repository)
+                  .previewRevert(invocation.getCaller(), reverted.resolveId(repository), ontoId),
+              () -> createRevert(invocation, new Revision.Id(ontoId)));
+    }
     ChangesetId draft;
     try {
       draft = createRevert(invocation, onto);
     } catch (ConflictException e) {
-      if (!keepsConflicts) {
-        throw e;
-      }
       // A revert onto the changeset itself cannot conflict, and its rebase takes resolutions.
       return Workspaces.createRebases(invocation, workspace)
           .rebaseDraft(createRevert(invocation, reverted), new Revision.Id(e.getOnto()), true);

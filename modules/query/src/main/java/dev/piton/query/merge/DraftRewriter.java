@@ -50,6 +50,16 @@ public final class DraftRewriter {
   /** Implements {@link Queries#rebaseDraft}. */
   public ChangesetId rebaseDraft(
       Caller caller, ChangesetId draft, Snapshot onto, List<FileEdit> resolutions) {
+    return rebaseDraft(caller, draft, onto, resolutions, List.of());
+  }
+
+  /** Also adds {@code requiredPaths} to the {@code require_unchanged} of the new top draft. */
+  public ChangesetId rebaseDraft(
+      Caller caller,
+      ChangesetId draft,
+      Snapshot onto,
+      List<FileEdit> resolutions,
+      List<RepositoryPath> requiredPaths) {
     DraftStack stack = DraftStack.readStack(repository, draft);
     if (stack.drafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + draft + " is a landed changeset, not a draft");
@@ -60,7 +70,7 @@ public final class DraftRewriter {
         Stream.generate(() ->
                 Optional.ofNullable(
                     new StackRebase(repository, keyed, stack, onto.changeset(), resolutions)
-                        .rebaseStack()))
+                        .rebaseStack(requiredPaths)))
             .limit(2)
             .flatMap(Optional::stream)
             .findFirst()
@@ -90,6 +100,18 @@ public final class DraftRewriter {
 
   /** Implements {@link Queries#revertChangeset}. */
   public ChangesetId revertChangeset(Caller caller, ChangesetId id, Snapshot onto, String author) {
+    return repository.createDraft(caller, buildRevert(caller, id, onto, author));
+  }
+
+  /** Returns the tree of a revert as a draft that is not listed, and cannot land. */
+  public ChangesetId previewRevert(Caller caller, ChangesetId id, ChangesetId onto) {
+    return repository
+        .getDrafts()
+        .stageDraft(
+            caller, buildRevert(caller, id, Snapshot.readSnapshot(repository, onto), "preview"));
+  }
+
+  private Change buildRevert(Caller caller, ChangesetId id, Snapshot onto, String author) {
     Changeset changeset = repository.readChangeset(id);
     if (changeset.parent() == null) {
       throw PitonException.invalidRequest(
@@ -124,7 +146,7 @@ public final class DraftRewriter {
             + "\""
             + RevertMessages.formatTrailer(id);
     content.flushBatch();
-    return repository.createDraft(caller, Change.of(onto.changeset(), author, message, edits));
+    return Change.of(onto.changeset(), author, message, edits);
   }
 
   /** Throws {@link ConflictException} unless {@code files} is empty. */

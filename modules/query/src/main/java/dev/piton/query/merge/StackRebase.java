@@ -73,8 +73,8 @@ final class StackRebase implements StackMerge.DraftSink {
    * Returns the new top draft, or {@code onto} if no draft changes anything there. Returns null if
    * another attempt with the caller's key was published first.
    */
-  @Nullable ChangesetId rebaseStack() {
-    ChangesetId result = stageStack();
+  @Nullable ChangesetId rebaseStack(List<RepositoryPath> requiredPaths) {
+    ChangesetId result = stageStack(requiredPaths);
     if (!replacements.isEmpty() || !droppedDrafts.isEmpty()) {
       try {
         repository
@@ -104,10 +104,10 @@ final class StackRebase implements StackMerge.DraftSink {
    */
   ChangesetId previewStack() {
     isPreview = true;
-    return stageStack();
+    return stageStack(List.of());
   }
 
-  private ChangesetId stageStack() {
+  private ChangesetId stageStack(List<RepositoryPath> requiredPaths) {
     checkNotAbandoned();
     Map<Long, Long> counterparts = Counterparts.findPositions(stack, ontoStack, statuses);
     List<Header> drafts = LandedDrafts.listMissingDrafts(stack, ontoStack, counterparts);
@@ -116,9 +116,19 @@ final class StackRebase implements StackMerge.DraftSink {
         && onto.equals(drafts.getFirst().changeset().parent())) {
       return drafts.getLast().id();
     }
-    RequiredPaths.checkUnchanged(caller, drafts, stack, ontoStack, statuses);
+    // The exceptions run in a client, which does not know its subject. A node checks the same
+    // rebase after a preview, and has done so before a resolution.
+    if (!isPreview && requiredPaths.isEmpty()) {
+      RequiredPaths.checkUnchanged(caller, drafts, stack, ontoStack, statuses);
+    }
     new StackMerge(content, stack, ontoStack, counterparts, this)
         .mergeDrafts(drafts, resolutions, isPreview);
+    // Resolutions, or naming a superseded draft, ask for the old content explicitly.
+    DraftStatus topStatus = statuses.get(stack.getTop().id());
+    if (resolutions.isEmpty() && topStatus != null && topStatus.state() == DraftState.OPEN) {
+      SupersededDrafts.checkNotResolved(repository, drafts, statuses);
+    }
+    orphanedPaths.addAll(requiredPaths);
     if (topChange != null && !orphanedPaths.isEmpty()) {
       orphanedPaths.addAll(topChange.requireUnchanged());
       stageDraft(

@@ -180,6 +180,28 @@ class StackResolutionTest extends MergeTestBase {
   }
 
   @Test
+  void rebaseOfAnUpperDraftKeepsTheResolutionOfALowerOne() {
+    ChangesetId lower = createDraft(base, writeText("notes", "draft\n"));
+    ChangesetId upper = createDraft(lower, writeText("upper", ""));
+    landFiles(writeText("notes", "main\n"));
+    ChangesetId resolved = rebaseDraft(lower, writeText("notes", "both\n"));
+    landFiles(writeText("notes", "base\n"));
+
+    assertFailure(ErrorCode.CONFLICT, "superseded by draft=" + resolved, () -> rebaseDraft(upper));
+    assertThat(getParent(rebaseOnto(upper, resolved))).isEqualTo(resolved);
+  }
+
+  @Test
+  void cleanRebaseOfALowerDraftDoesNotBlockAnUpperOne() {
+    ChangesetId lower = createDraft(base, writeText("f", editText("2 lower")));
+    ChangesetId upper = createDraft(lower, writeText("upper", ""));
+    landFiles(deleteFile("f"), copyFile("f", "g", editText("20 main")));
+    rebaseDraft(lower);
+
+    assertThat(readFiles(rebaseDraft(upper))).containsEntry("g", editText("2 lower", "20 main"));
+  }
+
+  @Test
   void resolutionCannotRestoreAFileThatMerged() {
     ChangesetId draft =
         createDraft(

@@ -146,6 +146,19 @@ class ReviewTest {
   }
 
   @Test
+  void revertThatConflictsWithALocalEditListsNothing() throws Exception {
+    api.landFiles("Add a limit", Map.of("limits/file", "30"));
+    api.landFiles("Raise the limit", Map.of("limits/file", "60"));
+    Path workspace = CLUSTER.allocatePath();
+    CLUSTER.createCommand("checkout", workspace, "limits").runSuccessfully();
+    Files.writeString(workspace.resolve("limits/file"), "90");
+
+    CLUSTER.createCommand("revert", api.readTip()).inDirectory(workspace).run().assertExitCode(3);
+
+    assertThat(api.getJson("/v1/drafts?path=limits").get("drafts")).isEmpty();
+  }
+
+  @Test
   void queueNeverLandsBothOfTwoDraftsThatFailTogether() throws Exception {
     api.landFiles("create the project", Map.of("app/main", "1"));
     List<String> changes = List.of(createDraft("app/left"), createDraft("app/right"));

@@ -16,6 +16,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.merge.PathValues;
+import dev.piton.query.read.Snapshot;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.WorkspaceStatus;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -51,17 +53,41 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
   public UpdateResult rebaseDraft(ChangesetId draft, Revision onto, boolean keepsConflicts) {
     workspace.checkNoPendingLand();
     workspace.checkNoPendingRebase();
-    ChangesetId result;
-    if (keepsConflicts) {
-      try {
-        result = resolveDraft(draft, onto.resolveId(workspace.getRepository()), List.of());
-      } catch (ConflictException e) {
-        return previewConflicts(draft, e);
-      }
-    } else {
-      result = queries.rebaseDraft(caller, draft, onto);
+    ChangesetId ontoId = onto.resolveId(workspace.getRepository());
+    if (!keepsConflicts) {
+      return moveToNewDraft(
+          new DraftRewriter(workspace.getRepository())
+              .previewRebase(caller, draft, ontoId, List.of()),
+          () -> queries.rebaseDraft(caller, draft, new Revision.Id(ontoId)));
     }
-    return workspace.update(UpdateRequest.of(new Revision.Id(result), keepsConflicts));
+    ChangesetId result;
+    try {
+      result = resolveDraft(draft, ontoId, List.of(), List.of());
+    } catch (ConflictException e) {
+      return previewConflicts(draft, e);
+    }
+    return workspace.update(UpdateRequest.of(new Revision.Id(result), true));
+  }
+
+  /**
+   * Moves the workspace to the draft that {@code creator} lists. A queue may land that at once, so
+   * the local edits are first checked against {@code preview}, an unlisted draft of the same tree.
+   */
+  public UpdateResult moveToNewDraft(ChangesetId preview, Supplier<ChangesetId> creator) {
+    workspace.update(UpdateRequest.ofDryRun(new Revision.Id(preview)));
+    ChangesetId draft = creator.get();
+    try {
+      return workspace.update(UpdateRequest.of(new Revision.Id(draft), false));
+    } catch (PitonException | WorkspaceException e) {
+      boolean isConflict =
+          e instanceof PitonException error && error.getCode() == ErrorCode.CONFLICT;
+      throw new WorkspaceException(
+          "draft=%s was created, but the workspace did not move to it: %s; run piton update --merge --rev %s"
+              .formatted(
+                  draft,
+                  isConflict ? "a local edit now conflicts with it" : e.getMessage(),
+                  draft));
+    }
   }
 
   private UpdateResult previewConflicts(ChangesetId draft, ConflictException conflict) {
@@ -139,7 +165,11 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
     ChangeBuilder.buildEdits(workspace, status, caller, changes)
         .forEach(edit -> resolutions.put(edit.path(), edit));
     ChangesetId result =
-        resolveDraft(rebase.draft(), rebase.onto(), List.copyOf(resolutions.values()));
+        resolveDraft(
+            rebase.draft(),
+            rebase.onto(),
+            List.copyOf(resolutions.values()),
+            request.requireUnchanged());
     workspace.update(new UpdateRequest(new Revision.Id(result), List.of(), true, paths::contains));
     workspace.writePendingRebase(null);
     return true;
@@ -161,8 +191,18 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
 
   /** Returns {@code onto} if the drafts change nothing there. */
   private ChangesetId resolveDraft(
-      ChangesetId draft, ChangesetId onto, List<FileEdit> resolutions) {
+      ChangesetId draft,
+      ChangesetId onto,
+      List<FileEdit> resolutions,
+      List<RepositoryPath> requiredPaths) {
     try {
+      if (!requiredPaths.isEmpty()) {
+        // The request of a rebase has no field for these, so it runs in the client.
+        Repository repository = workspace.getRepository();
+        return new DraftRewriter(repository)
+            .rebaseDraft(
+                caller, draft, Snapshot.readSnapshot(repository, onto), resolutions, requiredPaths);
+      }
       return queries.rebaseDraft(caller, draft, new Revision.Id(onto), resolutions);
     } catch (PitonException e) {
       if (DraftRewriter.isEmptyRebase(e)) {

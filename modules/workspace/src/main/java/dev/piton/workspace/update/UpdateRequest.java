@@ -17,13 +17,24 @@ import org.jspecify.annotations.Nullable;
  *     they are on disk
  * @param draftDifferences if not null, the target is a draft that differs from the base by exactly
  *     these, in path order, so that the update need not read it
+ * @param isDryRun whether to stop after the check for conflicts
  */
 public record UpdateRequest(
     Revision revision,
     List<RepositoryPath> addedPaths,
     boolean keepsConflicts,
     Predicate<RepositoryPath> isCommitted,
-    @Nullable List<TreeDiff.Difference> draftDifferences) {
+    @Nullable List<TreeDiff.Difference> draftDifferences,
+    boolean isDryRun) {
+  public UpdateRequest(
+      Revision revision,
+      List<RepositoryPath> addedPaths,
+      boolean keepsConflicts,
+      Predicate<RepositoryPath> isCommitted,
+      @Nullable List<TreeDiff.Difference> draftDifferences) {
+    this(revision, addedPaths, keepsConflicts, isCommitted, draftDifferences, false);
+  }
+
   public UpdateRequest(
       Revision revision,
       List<RepositoryPath> addedPaths,
@@ -34,5 +45,10 @@ public record UpdateRequest(
 
   public static UpdateRequest of(Revision revision, boolean keepsConflicts) {
     return new UpdateRequest(revision, List.of(), keepsConflicts, _ -> false);
+  }
+
+  /** Returns a request that only throws CONFLICT if a local edit does not merge. */
+  public static UpdateRequest ofDryRun(Revision revision) {
+    return new UpdateRequest(revision, List.of(), false, _ -> false, null, true);
   }
 }

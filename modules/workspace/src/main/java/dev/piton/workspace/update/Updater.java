@@ -97,6 +97,9 @@ public final class Updater {
                 + WorkspaceException.describePaths(plan.conflictPaths)
                 + "; nothing was changed, and --merge writes conflict markers");
       }
+      if (request.isDryRun()) {
+        return new UpdateResult(state.base(), 0, List.of(), List.of());
+      }
       Map<RepositoryPath, RepositoryPath> moves = plan.collectMoves();
       Set<RepositoryPath> unresolvedPaths = applyMoves(state.unresolvedPaths(), moves);
       unresolvedPaths.addAll(plan.conflictPaths);
