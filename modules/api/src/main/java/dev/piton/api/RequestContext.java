@@ -101,8 +101,18 @@ public interface RequestContext {
   }
 
   /**
-   * Throws TOO_LARGE if the node's heap cannot hold {@code sizeBytes} beside the compared contents
-   * and one copy of them.
+   * Waits for {@code sizeBytes} of the comparison budget, for the paths and trees of a merge, and
+   * throws OVERLOADED at the deadline. A merge that exceeds the budget runs alone. A nested {@link
+   * #reserveComparisonMemory} grows this reservation, and throws OVERLOADED rather than wait, since
+   * two merges could wait for each other's memory.
+   */
+  default Reservation reserveMergeMemory(long sizeBytes) {
+    return () -> {};
+  }
+
+  /**
+   * Throws TOO_LARGE if the node's heap cannot hold {@code sizeBytes} beside the compared contents,
+   * one copy of them, and the reservation of {@link #reserveMergeMemory}.
    */
   default void checkFitsAlone(long sizeBytes) {}
 

@@ -21,6 +21,7 @@ import dev.piton.api.query.WatchListener;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.DraftRewriter;
+import dev.piton.query.merge.MergeMemory;
 import dev.piton.query.read.Snapshot;
 import dev.piton.query.watch.WatchService;
 import java.io.IOException;
@@ -126,19 +127,23 @@ public final class RepositoryQueries implements Queries {
     if (!resolutions.isEmpty()) {
       Queries.checkPinned(onto);
     }
-    return drafts.rebaseDraft(
-        caller, draft, Snapshot.resolveRevision(repository, onto), resolutions);
+    try (var _ = MergeMemory.reserveForRebase(repository, draft)) {
+      return drafts.rebaseDraft(
+          caller, draft, Snapshot.resolveRevision(repository, onto), resolutions);
+    }
   }
 
   @Override
   public ChangesetId revertChangeset(
       Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
     caller.checkCanWrite();
-    return drafts.revertChangeset(
-        caller,
-        changeset,
-        Snapshot.resolveRevision(repository, onto),
-        author == null ? caller.subject() : author);
+    try (var _ = MergeMemory.reserveForRevert(repository, changeset)) {
+      return drafts.revertChangeset(
+          caller,
+          changeset,
+          Snapshot.resolveRevision(repository, onto),
+          author == null ? caller.subject() : author);
+    }
   }
 
   private static List<RepositoryPath> selectPaths(List<RepositoryPath> paths) {

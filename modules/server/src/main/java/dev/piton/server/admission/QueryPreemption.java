@@ -31,6 +31,8 @@ final class QueryPreemption {
             .skip(Math.max(1, maxRunning / 2))
             .filter(entry -> entry.getValue() - latestStartNanos <= 0)
             .map(Map.Entry::getKey)
+            // The oldest queries may be waiting for this merge, and would time out as well.
+            .filter(query -> !query.holdsContendedMergeMemory())
             .filter(query ->
                 query.getSubject().equals(waitingSubject)
                     || runningCount.applyAsInt(query.getSubject())

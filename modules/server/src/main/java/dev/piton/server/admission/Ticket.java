@@ -59,6 +59,11 @@ public final class Ticket implements RequestContext {
   private long parsedBytes;
   private long excessBytes;
   private long comparedBytes;
+  private volatile long mergeBytes;
+
+  /** The sum of {@link #mergeBytes} and the largest nested comparison so far. */
+  private long peakMergeBytes;
+
   private boolean hasOfferedSlot;
   private boolean hasCompressor;
   private boolean hasUpload;
@@ -218,7 +223,7 @@ public final class Ticket implements RequestContext {
 
   @Override
   public void checkFitsAlone(long sizeBytes) {
-    long totalBytes = sizeBytes + 2 * comparedBytes;
+    long totalBytes = sizeBytes + 2 * comparedBytes + mergeBytes;
     MemoryLimitException.checkLimit(
         "comparison memory size_bytes", totalBytes, controller.getLimits().getMaxComparisonBytes());
     controller.evictCacheIfNeeded(totalBytes);
@@ -230,6 +235,11 @@ public final class Ticket implements RequestContext {
     if (comparedBytes > 0 || sizeBytes <= FREE_COMPARISON_BYTES) {
       return () -> {};
     }
+    if (mergeBytes > 0) {
+      growMergeMemory(mergeBytes + sizeBytes);
+      comparedBytes = contentBytes;
+      return () -> comparedBytes = 0;
+    }
     beginWait();
     controller.getComparisonMemory().reserveBytes(this, sizeBytes);
     comparedBytes = contentBytes;
@@ -237,6 +247,35 @@ public final class Ticket implements RequestContext {
       comparedBytes = 0;
       controller.getComparisonMemory().releaseBytes(this);
     };
+  }
+
+  @Override
+  public Reservation reserveMergeMemory(long sizeBytes) {
+    if (sizeBytes <= FREE_COMPARISON_BYTES) {
+      return () -> {};
+    }
+    beginWait();
+    controller.getComparisonMemory().reserveBytes(this, sizeBytes);
+    // The wait must not shorten the timeout of the merge's first write.
+    restartDeadline();
+    controller.evictCacheIfNeeded(sizeBytes);
+    mergeBytes = sizeBytes;
+    peakMergeBytes = sizeBytes;
+    return () -> {
+      mergeBytes = 0;
+      controller.getComparisonMemory().releaseBytes(this);
+    };
+  }
+
+  private void growMergeMemory(long sizeBytes) {
+    if (sizeBytes > peakMergeBytes) {
+      MemoryBudget budget = controller.getComparisonMemory();
+      if (!budget.tryGrow(this, sizeBytes)) {
+        controller.abortStalledRequests(budget.listHolders());
+        throw PitonException.overloaded(budget.describeShortage());
+      }
+      peakMergeBytes = sizeBytes;
+    }
   }
 
   /** Waits for memory that the request holds until it ends, in any class. Call it at most once. */
@@ -310,6 +349,11 @@ public final class Ticket implements RequestContext {
       heldBytes = 0;
       controller.getResultMemory(requestClass).releaseBytes(this);
     }
+  }
+
+  /** Returns whether the request holds a merge's memory while another waits for that budget. */
+  boolean holdsContendedMergeMemory() {
+    return mergeBytes > 0 && controller.getComparisonMemory().hasWaiters();
   }
 
   /** Makes the request fail at its next step. */

@@ -69,6 +69,23 @@ class HeldMemoryTest {
   }
 
   @Test
+  void nestedComparisonFailsWhileAnotherMergeHoldsTheBudget() {
+    FakeRequest holder = submitRequest(BULK, ticket -> ticket.reserveMergeMemory(8 << 20));
+    assertThat(holder.workResult.join()).isEmpty();
+
+    assertThat(submitMerge(8 << 20, 512 << 10).workResult.join()).isEmpty();
+    assertThat(submitMerge(8 << 20, 2 << 20).workResult.join()).contains(ErrorCode.OVERLOADED);
+    assertThat(controller.getComparisonMemory().getReservedBytes()).isEqualTo(8 << 20);
+  }
+
+  @Test
+  void singleMergeMayExceedTheBudget() {
+    assertThat(submitMerge(8 << 20, 16 << 20).workResult.join()).isEmpty();
+    assertThat(submitMerge(150 << 20, 16 << 20).workResult.join()).isEmpty();
+    assertThat(controller.getComparisonMemory().getReservedBytes()).isZero();
+  }
+
+  @Test
   void computationEndsAtItsDeadline() {
     FakeRequest request = new FakeRequest(BULK, "subject");
     request.timeout = Duration.ofMillis(20);
@@ -80,6 +97,17 @@ class HeldMemoryTest {
     requests.add(request);
     controller.submitRequest(request);
     assertThat(request.workResult.join()).contains(ErrorCode.UNAVAILABLE);
+  }
+
+  private FakeRequest submitMerge(long mergeBytes, long contentBytes) {
+    return submitRequest(
+        BULK,
+        ticket -> {
+          try (var _ = ticket.reserveMergeMemory(mergeBytes)) {
+            ticket.reserveComparisonMemory(contentBytes).close();
+            ticket.reserveComparisonMemory(contentBytes + 1).close();
+          }
+        });
   }
 
   private FakeRequest submitRequest(RequestClass requestClass, Consumer<Ticket> work) {

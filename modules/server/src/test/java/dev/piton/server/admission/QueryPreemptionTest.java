@@ -7,6 +7,7 @@ import dev.piton.model.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,39 @@ class QueryPreemptionTest {
 
     other.finished.complete(true);
     assertThat(other.workResult.join()).isEmpty();
+  }
+
+  @Test
+  void mergeKeepsItsSlotWhileOlderQueryWaitsForItsMemory() {
+    FakeRequest older = new FakeRequest(QUERY, "busy");
+    FakeRequest merge = new FakeRequest(QUERY, "busy");
+    CompletableFuture<Ticket> holder = new CompletableFuture<>();
+    older.work =
+        ticket -> {
+          holder.join();
+          ticket.reserveMergeMemory(100 << 20).close();
+        };
+    merge.work =
+        ticket -> {
+          try (var _ = ticket.reserveMergeMemory(100 << 20)) {
+            holder.complete(ticket);
+            merge.finished.join();
+          }
+        };
+    requests.addAll(List.of(older, merge));
+    controller.submitRequest(older);
+    assertThat(older.awaitDecision()).isTrue();
+    controller.submitRequest(merge);
+    Ticket mergeTicket = holder.join();
+    while (!controller.getComparisonMemory().hasWaiters()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+
+    assertThat(submitQuery("busy").awaitDecision()).isFalse();
+
+    assertThat(mergeTicket.isPreempted()).isFalse();
+    merge.finished.complete(true);
+    assertThat(older.workResult.join()).isEmpty();
   }
 
   /** The query computes until it is finished. */

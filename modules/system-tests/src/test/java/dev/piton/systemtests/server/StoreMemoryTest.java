@@ -130,6 +130,24 @@ class StoreMemoryTest {
   }
 
   @Test
+  void concurrentRebasesAndRevertsOfManyFilesFitInHost() {
+    writeManyFiles("/v1/land", "x");
+    String draft = writeManyFiles("/v1/drafts", "y");
+    store.landFiles("unrelated", Map.of("unrelated", "x"));
+    byte[] rebase = JsonMapper.shared().writeValueAsBytes(Map.of("draft", draft));
+    byte[] revert =
+        JsonMapper.shared().writeValueAsBytes(Map.of("changeset", draft, "onto", draft));
+
+    assertThat(sendConcurrently(2, _ -> host.startRequest("POST", "/v1/rebase", rebase)))
+        .contains(200)
+        .isSubsetOf(200, 429);
+    assertThat(sendConcurrently(2, _ -> host.startRequest("POST", "/v1/revert", revert)))
+        .contains(200)
+        .isSubsetOf(200, 429);
+    Polling.waitUntil("an idle host", () -> host.readMetric("reserved_bytes") == 0);
+  }
+
+  @Test
   void binaryRequestsOfShortPathsAreCountedAndCharged() {
     byte[] query = writePaths(new Encoder().writeRaw(new byte[] {1, 1, 0, 0}), 8_000_000);
     assertThat(host.sendRequest("POST", "/v1/rpc/list-drafts", query).statusCode()).isEqualTo(413);
@@ -213,6 +231,23 @@ class StoreMemoryTest {
 
     byte[] conflict = host.sendRequest("POST", "/v1/land", body.getBytes(UTF_8)).body();
     assertThat(JsonMapper.shared().readTree(conflict).at("/error/paths")).hasSize(files.size());
+  }
+
+  private String writeManyFiles(String endpoint, String content) {
+    String prefix = "services/team/src/main/java/com/example/module";
+    List<?> files =
+        IntStream.range(0, 99_000)
+            .mapToObj(index ->
+                Map.of(
+                    "path",
+                    "%s%05d/internal/GeneratedType%07d.java".formatted(prefix, index / 100, index),
+                    "content",
+                    content))
+            .toList();
+    return store
+        .postJson(endpoint, Changes.createChange(store.readTip(), files))
+        .get("changeset")
+        .asString();
   }
 
   private Socket startRequest(String methodAndTarget, String chunks) throws IOException {
