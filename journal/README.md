@@ -213,6 +213,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [D3. A delayed attempt lists a withdrawn change again](bug-d3-late-attempt-relists-draft.md)
 - [D4. Each attempt of a rebase lists a draft](bug-d4-rebase-has-no-key.md)
 - [D5. A rebase of an abandoned draft succeeds](bug-d5-rebase-of-abandoned-draft.md)
+- [D6. A `revert` or `rebase` that says "nothing was changed" has published a draft](bug-d6-failed-command-lists-draft.md)
 - [D7. A request gets 429, and its draft is created](bug-d7-overloaded-draft.md)
 - [D8. A draft's check can read the example merge queue's token](bug-d8-queue-token.md)
 - [D9. `piton land` exits 0 for a change that has not landed](bug-d9-repeated-message.md)
@@ -225,6 +226,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [D17. One rebase lists two open drafts of one change](bug-d17-two-open-drafts.md)
 - [D18. A land of a draft drops `message` and `author`](bug-d18-draft-land-fields.md)
 - [D19. A draft that its author resolved away stays open, and lands later](bug-d19-dropped-draft-stays-open.md)
+- [D20. A stack's rebase replaces a resolved lower draft with its old content](bug-d20-rebase-discards-lower-resolution.md)
 - [D21. A workspace stays blocked if the update after its land always fails](bug-d21-landed-workspace-blocked.md)
 - [D22. `land --draft` of a landed draft fails on a key that the user never chose](bug-d22-draft-land-key.md)
 - [D23. `land` with a misspelled path lands the draft without the edit](bug-d23-absent-path-lands-draft.md)
@@ -243,6 +245,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [W10. After a power failure, a land deletes another author's file](bug-w10-lost-file-lands-as-deletion.md)
 - [W11. A tracked file that moves to an ignored path lands as a deletion](bug-w11-ignored-move-lands-as-deletion.md)
 - [W12. A write during `update` is deleted with the outgoing file](bug-w12-write-during-update.md)
+- [W13. `commit --resolved` drops `--require-unchanged`](bug-w13-resolved-commit-drops-guard.md)
 - [W14. A killed checkout leaves neither the old changeset nor the new one](bug-w14-killed-checkout-lacks-files.md)
 - [W15. A change below a mount point deletes files, and then every command fails](bug-w15-mount-point.md)
 - [W16. A read-only tracked directory deletes files, and then every command fails](bug-w16-read-only-directory.md)
@@ -291,6 +294,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [N13. One valid land of 480,000 files ends a host](bug-n13-large-land.md)
 - [N14. Finished commands' arguments fill a host's heap](bug-n14-idle-parsers.md)
 - [N15. A node is healthy before its socket exists](bug-n15-socket-after-health.md)
+- [N16. Concurrent rebases of many files end a node](bug-n16-rebases-of-many-files-end-a-node.md)
 - [C1. With local reads, main is stale or goes back after a system suspend](bug-c1-system-suspend.md)
 - [C2. With local reads, main goes back inside a region](bug-c2-shorter-path.md)
 - [C3. With local reads, main is stale after a pause that stops every clock](bug-c3-stopped-clocks.md)

@@ -167,7 +167,7 @@ class StoredFormatTest {
               formatFile,
               Files.readString(formatFile)
                   .replaceAll("(?m)^epoch *=.*", "epoch = \"" + config.epoch() + "\""));
-                    // A store probes every learned address, and the fixture's is not of this test.
+          // A store probes every learned address, and the fixture's is not of this test.
           Files.deleteIfExists(data.resolve("store/raft/addresses"));
           Files.delete(config.dataDirectory());
 
