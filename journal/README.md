@@ -144,7 +144,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 
 ## Bugs
 
-One file for each bug: who found it, its cause, the fix, what that cost, and its test.
+One file for each bug: who found it, its cause, the fix, what that cost, and its test. [Their total cost](cost-of-the-fixes.md) was measured too.
 
 - [S1. A leader replicates a truncated entry in place of a committed one](bug-s1-truncated-entry.md)
 - [S2. A damaged store discards the last copy](bug-s2-last-copy-discarded.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Both cases need space for two databases: nothing deleted `damaged/`, and two stores share no files to link.
 
-**Fix.** A download that does not fit fails before it fills the disk. `SpaceRecovery` then deletes `damaged/`, or the whole lagging state,
+**Fix.** A download that does not fit fails before it fills the disk. `SpaceRecovery` then deletes `damaged/`,
 but only after a majority of the voters without this store has shown itself current, has passed a full verification, and is still current. A
 store's certificate may call `/v1/verify` for that. Readiness alone was rejected as proof: damage is found only when it is read.
 
@@ -15,4 +15,9 @@ files, on a shared machine. With two voters, or peers of an earlier release, the
 nothing is deleted.
 
 **Test.** `DiscardRuleTest.deletionNeedsACurrentAndVerifiedMajority` covers the rule, and
-`NodeLifecycleTest.storeThatLacksSpaceDeletesItsDamagedCopyAfterVerifyingItsPeers` a deletion. The lagging store has no test in the repository.
+`NodeLifecycleTest.storeThatLacksSpaceDeletesItsDamagedCopyAfterVerifyingItsPeers` a deletion.
+
+**Undone.** A lagging store also deleted its own state, with the same proof. An independent tester of this fix (a model) made that delete the only
+copy of an acknowledged land, on a store that 0.2.0 had diverged: the peers had restarted and forgotten the difference. A margin of 320 MiB also
+refused a snapshot that fitted. Both were removed, so the lagging case is open. Another attempt must check that the verified peers have this store's
+tip, and that the deletion frees enough.

@@ -11,7 +11,6 @@ import dev.piton.consensus.SupersededException;
 import dev.piton.model.PitonException;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
-import dev.piton.server.store.SpaceRecovery;
 import dev.piton.server.store.StoreRecovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -145,9 +144,7 @@ public final class Node {
         StoreRecovery.discardState(this::reloadConfig, stateDirectory, transport, e);
         lastRecovery = Instant.now();
       } catch (IOException e) {
-        if (e.getCause() instanceof SpaceRecovery.StateTooLargeException) {
-          SpaceRecovery.deleteLaggingState(stateDirectory);
-        } else if (!(e.getCause() instanceof SupersededException)) {
+        if (!(e.getCause() instanceof SupersededException)) {
           StoreRecovery.awaitFreeSpace(config, stateDirectory, transport, e);
         }
       }

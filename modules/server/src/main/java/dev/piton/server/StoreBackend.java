@@ -92,7 +92,7 @@ final class StoreBackend implements Backend {
               peers,
               checkpointsDirectory,
               new SpaceRecovery(stateDirectory, config.getDiskReserveBytes(), peers));
-      backend.spaceRecovery.startMonitor(backend.store.getLog(), fatalErrorHandler);
+      backend.spaceRecovery.startMonitor(backend.store.getLog());
       return backend;
     } catch (IOException | RuntimeException e) {
       peers.close();

@@ -30,9 +30,6 @@ import java.util.stream.Stream;
 public final class SnapshotDownload {
   private static final int MAX_CHUNKS_IN_FLIGHT = 4;
 
-  /** For the log that follows the snapshot, and for its effect on the state. */
-  private static final long MAX_SPARE_BYTES = 320 << 20;
-
   private final SnapshotStore store;
   private final long snapshotIndex;
   private final Function<byte[], CompletableFuture<byte[]>> leader;
@@ -113,8 +110,7 @@ public final class SnapshotDownload {
     }
     store.lacksSpace =
         missingBytes > 0
-            && Files.getFileStore(store.downloadDirectory).getUsableSpace()
-                < missingBytes + Math.min(missingBytes, MAX_SPARE_BYTES);
+            && Files.getFileStore(store.downloadDirectory).getUsableSpace() < missingBytes;
     if (store.lacksSpace) {
       delayRetry();
       throw new IOException("the disk has no space for missingBytes=" + missingBytes);

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,16 +34,6 @@ public final class SpaceRecovery implements AutoCloseable {
   /** A log at its largest. */
   private static final long LOG_BYTES = 320 << 20;
 
-  /** Stops a lagging store, so that {@link #deleteLaggingState} can run. */
-  public static final class StateTooLargeException extends IOException {
-    private static final long serialVersionUID = 1;
-
-    StateTooLargeException() {
-      super(
-          "the leader's snapshot does not fit beside this store's state, which the other stores can replace");
-    }
-  }
-
   private final Path stateDirectory;
   private final long reserveBytes;
   private final StorePeers peers;
@@ -59,15 +48,12 @@ public final class SpaceRecovery implements AutoCloseable {
   }
 
   /** Checks the space of the running store until {@link #close}. */
-  public void startMonitor(ReplicatedLog log, Consumer<Throwable> fatalErrorHandler) {
+  public void startMonitor(ReplicatedLog log) {
     monitor =
-        Thread.ofPlatform()
-            .name("piton-space-recovery")
-            .daemon()
-            .start(() -> monitorSpace(log, fatalErrorHandler));
+        Thread.ofPlatform().name("piton-space-recovery").daemon().start(() -> monitorSpace(log));
   }
 
-  private void monitorSpace(ReplicatedLog log, Consumer<Throwable> fatalErrorHandler) {
+  private void monitorSpace(ReplicatedLog log) {
     try {
       while (true) {
         Thread.sleep(CHECK_INTERVAL);
@@ -76,18 +62,11 @@ public final class SpaceRecovery implements AutoCloseable {
               || stateDirectory.toFile().getUsableSpace() < reserveBytes + LOG_BYTES) {
             deleteDamagedCopies();
           }
-        } else if (isStuckBehindOwnState(log) && obtainProof() && isStuckBehindOwnState(log)) {
-          fatalErrorHandler.accept(new StateTooLargeException());
-          return;
         }
       }
     } catch (InterruptedException | PitonException e) { // A status read reports an interrupt too.
       LOG.debug("the store is closing");
     }
-  }
-
-  private static boolean isStuckBehindOwnState(ReplicatedLog log) {
-    return log.lacksSnapshotSpace() && !log.isDiverged() && log.getStatus().lastLogIndex() > 0;
   }
 
   /** Does nothing without proof. */
@@ -107,15 +86,6 @@ public final class SpaceRecovery implements AutoCloseable {
         }
       }
     }
-  }
-
-  /** Deletes the closed store's log too, with which it must not vote once its database is gone. */
-  public static void deleteLaggingState(Path stateDirectory) throws IOException {
-    StoreRecovery.moveStateAside(stateDirectory);
-    FileOperations.deleteRecursively(StoreRecovery.getDamagedDirectory(stateDirectory));
-    LOG.warn(
-        "deleted the lagging state in directory={} for space, after verifying the other stores",
-        stateDirectory);
   }
 
   private boolean obtainProof() {
