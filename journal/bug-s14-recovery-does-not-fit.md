@@ -21,3 +21,4 @@ nothing is deleted.
 copy of an acknowledged land, on a store that 0.2.0 had diverged: the peers had restarted and forgotten the difference. A margin of 320 MiB also
 refused a snapshot that fitted. Both were removed, so the lagging case is open. Another attempt must check that the verified peers have this store's
 tip, and that the deletion frees enough.
+The deletion of `damaged/` has no such check either; that a store which is diverged, damaged and full loses a land has not been tried.
