@@ -144,9 +144,10 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 
 ## Bugs
 
-One file for each bug: who found it, its cause, the fix, what that cost, and its test. [Their total cost](cost-of-the-fixes.md) was measured too.
+One file for each bug: who found it, its cause, the fix, what that cost, and its test.
 
 - [S1. A leader replicates a truncated entry in place of a committed one](bug-s1-truncated-entry.md)
+- [S1b. A snapshot erases the lands of a store that has diverged](bug-s1b-snapshot-erases-diverged-store.md)
 - [S2. A damaged store discards the last copy](bug-s2-last-copy-discarded.md)
 - [S3. A snapshot copies damage over intact copies](bug-s3-snapshot-spreads-damage.md)
 - [S4. A change of leader during a snapshot load stalls the follower](bug-s4-snapshot-ahead-of-leader.md)
@@ -165,7 +166,9 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [S17. A hung write of the term blocks every request](bug-s17-hung-term-write.md)
 - [S19. `raft.lost_stores` loses later lands](bug-s19-stale-lost-stores.md)
 - [S20. A store with an image or a node.toml from when it ran alone forks main](bug-s20-single-store-image.md)
+- [S20b. A store that its peers had contacted still starts alone](bug-s20b-contacted-store-starts-alone.md)
 - [S21. Two damaged stores of three wait for each other without end](bug-s21-damaged-majority.md)
+- [S21b. A store with a damaged log blocks a witness](bug-s21b-damaged-log-beside-witness.md)
 - [S22. A damaged store that waits misses a peer's new address](bug-s22-waiting-store-ignores-address.md)
 - [S24. One damaged voter of two advises a restore](bug-s24-two-voters-advise-restore.md)
 - [S25. A store cannot move while its old machine runs](bug-s25-move-while-old-machine-runs.md)
@@ -174,6 +177,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [S28. `store add` pauses lands](bug-s28-store-add-pauses-lands.md)
 - [S29. Administrative requests ignore a misspelled field](bug-s29-unknown-admin-fields.md)
 - [S30. A handover fails just after another store has started](bug-s30-fenced-successor.md)
+- [A leader may exit with "Corrupted entry" during a compaction](bug-compaction-race.md)
 - [M1. A rebase applies a change again that landed as its rebase](bug-m1-landed-rebase-applied-again.md)
 - [M2. The lower draft of a resolved stack overwrites a line of main](bug-m2-lower-draft-overwrites-main.md)
 - [M3. A conflict in one file drops main's edit from another](bug-m3-conflict-drops-edit-of-other-file.md)
@@ -344,6 +348,8 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [G16. The mirror keeps a deleted file whose name starts with `%git%`](bug-g16-prefixed-names.md)
 - [G17. After a restore, a mirror that is ahead never continues](bug-g17-mirror-after-restore.md)
 - [G18. An import after a restore undoes a land](bug-g18-import-replays-full-export.md)
+- [G19. The import of a mirror after a restore renames a file](bug-g19-import-renames-substituted-file.md)
+- [G20. The import of a full export applies old lands again](bug-g20-full-export-is-imported-again.md)
 - [O1. `restore` accepts a damaged backup](bug-o1-restore-of-damaged-backup.md)
 - [O2. A second restore reuses the epoch](bug-o2-reused-epoch.md)
 - [O3. `verify` calls an intact store damaged after a crash](bug-o3-verify-after-crash.md)
@@ -359,7 +365,3 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [O14. An interrupted `cluster up` blocks its directory](bug-o14-interrupted-cluster-up.md)
 - [O15. A killed `cluster up` leaves a node that `cluster down` does not stop](bug-o15-orphaned-node.md)
 - [O16. A revoked token keeps working after one failed read of the key file](bug-o16-failed-key-reload.md)
-- [A leader may exit with "Corrupted entry" during a compaction](bug-compaction-race.md)
-- [S1b. A snapshot erases the lands of a store that has diverged](bug-s1b-snapshot-erases-diverged-store.md)
-- [S20b. A store that its peers had contacted still starts alone](bug-s20b-contacted-store-starts-alone.md)
-- [S21b. A store with a damaged log blocks a witness](bug-s21b-damaged-log-beside-witness.md)

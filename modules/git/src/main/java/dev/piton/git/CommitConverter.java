@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ record CommitConverter(
     ResumePoint resumePoint,
     OmissionCounter omissions,
     MirrorCommits mirrorCommits,
+    SubstitutedFiles substitutedFiles,
     ExecutorService fileExecutor) {
   /**
    * The files of one task. A task for each file costs more in thread wakeups than a small file's
@@ -56,7 +58,12 @@ record CommitConverter(
    *
    * @param overlaps its files that are at, above or under a landed path
    */
-  record Conversion(GitCommit source, ImportedCommit commit, List<Difference> overlaps) {}
+  record Conversion(GitCommit source, ImportedCommit commit, List<Difference> overlaps) {
+    /** Such a conversion is valid only directly on the tip of the converter's resume point. */
+    boolean hasSubstitutedFiles() {
+      return commit.description().extensions().containsKey(ResumePoint.SUBSTITUTED_EXTENSION);
+    }
+  }
 
   /** Leaves out {@code appliedPaths}, at which main already equals the commit. */
   Conversion convertCommit(ObjectId id, Set<RepositoryPath> appliedPaths) throws IOException {
@@ -65,11 +72,20 @@ record CommitConverter(
       mirrorCommits.checkNotMirrored(commit);
       ObjectId parentTree =
           commit.parents().isEmpty() ? null : git.readTreeId(commit.parents().getFirst());
-      FileListBuilder files =
-          new FileListBuilder(
-              new GitTreeDiff(git, parentTree, commit.tree(), omissions), appliedPaths);
+      Map<String, byte[]> longNames = new HashMap<>();
+      GitTreeDiff diff = new GitTreeDiff(git, parentTree, commit.tree(), omissions, longNames);
+      List<Difference> restored =
+          ChangesetTrailer.findChangeset(commit.message()) == null
+              ? null
+              : substitutedFiles.restorePaths(diff);
+      FileListBuilder builder = new FileListBuilder(diff, appliedPaths);
+      FileList files = builder.buildList(restored);
+      Map<String, String> extensions = LongNames.createExtensions(longNames);
+      if (restored != null) {
+        extensions.put(ResumePoint.SUBSTITUTED_EXTENSION, "");
+      }
       return new Conversion(
-          commit, new ImportedCommit(describeCommit(commit), files.buildList()), files.overlaps);
+          commit, new ImportedCommit(describeCommit(commit, extensions), files), builder.overlaps);
     } catch (PitonException e) {
       throw new PitonException(e.getCode(), "commit " + id.name() + ": " + e.getMessage(), e);
     } catch (MissingObjectException e) {
@@ -80,12 +96,13 @@ record CommitConverter(
     }
   }
 
-  private Description describeCommit(GitCommit commit) {
+  private Description describeCommit(GitCommit commit, Map<String, String> fileExtensions) {
     Limits.checkLimit(
         "message length_bytes",
         Utf8.countBytes("message", commit.message()),
         Limits.MAX_MESSAGE_BYTES);
     Map<String, String> extensions = new HashMap<>(resumePoint.getExtensions());
+    extensions.putAll(fileExtensions);
     extensions.put(ResumePoint.REPLACEMENTS_EXTENSION, git.getReplacementsDigest());
     GitIdentity author = GitIdentity.parse(commit.authorHeader().strip());
     String authorHeader = GitIdentity.repairHeader(commit.authorHeader());
@@ -150,6 +167,7 @@ record CommitConverter(
     private final GitTreeDiff diff;
     private final Set<RepositoryPath> appliedPaths;
     private final List<Difference> overlaps = new ArrayList<>();
+
     private final FileListWriter writer = new FileListWriter(uploader::addObject);
     private final Deque<Future<List<FileChange>>> pendingGroups = new ArrayDeque<>();
     private List<Difference> group = new ArrayList<>();
@@ -160,8 +178,23 @@ record CommitConverter(
       this.appliedPaths = appliedPaths;
     }
 
-    FileList buildList() throws IOException {
-      diff.visitDifferences(this::addDifference);
+    /** {@code restored}, unless it is null, replaces the differences of the commit. */
+    FileList buildList(@Nullable List<Difference> restored) throws IOException {
+      if (restored == null) {
+        diff.visitDifferences(this::addDifference);
+      } else {
+        renameSources = new HashMap<>(RenameSources.findSources(diff));
+        renameSources
+            .values()
+            .retainAll(
+                restored.stream()
+                    .filter(difference -> difference.newFile() == null)
+                    .map(Difference::path)
+                    .collect(Collectors.toSet()));
+        for (Difference difference : restored) {
+          addDifference(difference);
+        }
+      }
       List<FileChange> lastGroup = convertFiles(group, renameSources);
       writePendingGroups(0);
       lastGroup.forEach(this::writeFile);

@@ -16,6 +16,7 @@ import dev.piton.model.TreeId;
 import dev.piton.model.TreeValue;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -47,6 +48,7 @@ final class CommitWriter {
 
   private final Repository repository;
   private final FastImportStream stream;
+  private final LongNames longNames;
   private final Consumer<RepositoryPath> substitutionListener;
 
   /** False only to reproduce a commit of release 0.2.0, which did not check content. */
@@ -55,12 +57,19 @@ final class CommitWriter {
   CommitWriter(
       Repository repository,
       FastImportStream stream,
+      LongNames longNames,
       Consumer<RepositoryPath> substitutionListener,
       boolean checksContent) {
     this.checksContent = checksContent;
     this.repository = repository;
     this.stream = stream;
+    this.longNames = longNames;
     this.substitutionListener = substitutionListener;
+  }
+
+  /** Git's tools end a message at NUL, and its object check rejects one. */
+  static String formatMessage(String message) {
+    return message.replace('\0', '\ufffd');
   }
 
   static boolean isValidSha1(GitCommitId commit) {
@@ -90,8 +99,7 @@ final class CommitWriter {
     if (encoding.isDeclaredUtf8()) {
       stream.writeText("encoding " + encoding.name() + "\n");
     }
-    // Git's tools end a message at NUL, and its object check rejects one.
-    stream.writeData(commit.message().replace('\0', '\ufffd'));
+    stream.writeData(formatMessage(commit.message()));
     if (parent != null) {
       stream.writeText("from " + parent + "\n");
     }
@@ -109,7 +117,7 @@ final class CommitWriter {
     visitAliases(commit.header().changeset().root(), aliases, visitor);
   }
 
-  private static void visitSortedFiles(
+  private void visitSortedFiles(
       Iterator<FileChange> files, Deque<RepositoryPath> aliases, FileVisitor visitor)
       throws IOException {
     RepositoryPath lastWritten = null;
@@ -117,7 +125,7 @@ final class CommitWriter {
       FileChange file = files.next();
       // A file that replaces a directory has already removed what was under it.
       if (lastWritten == null || !file.path().isBelow(lastWritten)) {
-        ExportedPath path = new ExportedPath(file.path());
+        ExportedPath path = new ExportedPath(file.path(), longNames);
         if (!file.isDeletion() && path.listSpellings().size() > 1) {
           visitor.visitFile(new FileChange(file.path(), null, null));
         }
@@ -138,17 +146,19 @@ final class CommitWriter {
     while (!aliases.isEmpty()) {
       RepositoryPath alias = aliases.removeFirst();
       if (visitedPaths.add(alias)) {
+        List<FileChange> aliasFiles = new ArrayList<>();
         TreeDiff.visitDifferences(
             Changesets.createTreeSource(repository),
             Tree.EMPTY_ID,
             root,
             PathSelection.of(List.of(alias)),
             null,
-            difference -> {
-              files.add(new FileChange(difference.path(), difference.newValue(), null));
-              aliases.addAll(new ExportedPath(difference.path()).listAliases());
-              return true;
-            });
+            difference ->
+                aliasFiles.add(new FileChange(difference.path(), difference.newValue(), null)));
+        for (FileChange file : aliasFiles) {
+          files.add(file);
+          aliases.addAll(new ExportedPath(file.path(), longNames).listAliases());
+        }
       }
     }
     // One file's deletion can remove another, so all deletions come first.
@@ -161,7 +171,7 @@ final class CommitWriter {
   }
 
   private void writeFile(FileChange change) throws IOException {
-    ExportedPath path = new ExportedPath(change.path());
+    ExportedPath path = new ExportedPath(change.path(), longNames);
     TreeValue value = change.value();
     if (value == null) {
       writeDeletions(path.listSpellings());

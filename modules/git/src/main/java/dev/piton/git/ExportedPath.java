@@ -7,16 +7,20 @@ import dev.piton.model.FileMode;
 import dev.piton.model.GitPathRule;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 
 /**
  * A path as an export spells it, C-quoted in ASCII. Each name is that of {@link GitNames}, except
  * that one which Git rejects gets the prefix {@code %git%}, with '%' and '\' percent-encoded. So
- * does a name that has this prefix already, which keeps two paths from sharing a spelling.
+ * does a name that has this prefix already, or a hashed name that no import recorded, which keeps
+ * two paths from sharing a spelling.
  */
 final class ExportedPath {
   private static final String PREFIX = "%git%";
@@ -24,11 +28,47 @@ final class ExportedPath {
   /** Each char is one byte of a Git name. */
   private final List<String> names;
 
-  ExportedPath(RepositoryPath path) {
-    this.names =
-        path.getComponents().stream()
-            .map(name -> new String(GitNames.unescapeName(name), ISO_8859_1))
-            .toList();
+  /** The indexes in {@code names} of the hashed names that no import recorded. */
+  private final BitSet unknownHashes = new BitSet();
+
+  ExportedPath(RepositoryPath path, LongNames longNames) throws IOException {
+
+    this.names = new ArrayList<>();
+    List<String> components = path.getComponents();
+    for (String name : components) {
+      Optional<byte[]> longName = Optional.empty();
+      if (GitNames.isHashedName(name)) {
+        longName =
+            longNames.findGitName(
+                RepositoryPath.of(String.join("/", components.subList(0, names.size() + 1))));
+        unknownHashes.set(names.size(), longName.isEmpty());
+      }
+      names.add(new String(longName.orElseGet(() -> GitNames.unescapeName(name)), ISO_8859_1));
+    }
+  }
+
+  /** Returns the path whose substitute an import reads as {@code path}, or {@code path} if none. */
+  static RepositoryPath findOriginal(RepositoryPath path) {
+    if (!path.toString().contains("%")) {
+      return path;
+    }
+    List<String> originalNames = new ArrayList<>();
+    for (String component : path.getComponents()) {
+      String name = new String(GitNames.unescapeName(component), ISO_8859_1);
+      String original = removePrefix(name);
+      if (original.equals(name)) {
+        originalNames.add(component);
+      } else if (!addPrefix(original).equals(name)) {
+        return path;
+      } else if (GitNames.isHashedName(original)) {
+        originalNames.add(original);
+      } else if (needsPrefix(original, FileMode.DIRECTORY)) {
+        originalNames.add(GitNames.escapeName(original.getBytes(ISO_8859_1)));
+      } else {
+        return path;
+      }
+    }
+    return RepositoryPath.of(String.join("/", originalNames));
   }
 
   String formatPath(FileMode mode) {
@@ -58,13 +98,13 @@ final class ExportedPath {
     for (List<String> alias :
         List.of(
             substituteNames(FileMode.FILE), substituteNames(FileMode.DIRECTORY), originalNames)) {
-      if (!alias.equals(names)) {
+      if (!alias.equals(names) || !unknownHashes.isEmpty()) {
         try {
-          RepositoryPath path = RepositoryPath.ROOT;
+          RepositoryPath aliasPath = RepositoryPath.ROOT;
           for (String name : alias) {
-            path = path.resolve(GitNames.escapeName(name.getBytes(ISO_8859_1)));
+            aliasPath = aliasPath.resolve(GitNames.escapeName(name.getBytes(ISO_8859_1)));
           }
-          aliases.add(path);
+          aliases.add(aliasPath);
         } catch (PitonException _) {
           // Main cannot have an illegal path.
         }
@@ -77,12 +117,19 @@ final class ExportedPath {
     List<String> substitutes = new ArrayList<>();
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);
-      boolean needsPrefix =
-          name.startsWith(PREFIX)
-              || isRejected(name, index + 1 < names.size() ? FileMode.DIRECTORY : mode);
-      substitutes.add(needsPrefix ? PREFIX + name.replace("%", "%25").replace("\\", "%5C") : name);
+      FileMode nameMode = index + 1 < names.size() ? FileMode.DIRECTORY : mode;
+      substitutes.add(
+          unknownHashes.get(index) || needsPrefix(name, nameMode) ? addPrefix(name) : name);
     }
     return substitutes;
+  }
+
+  private static boolean needsPrefix(String name, FileMode mode) {
+    return name.startsWith(PREFIX) || isRejected(name, mode);
+  }
+
+  private static String addPrefix(String name) {
+    return PREFIX + name.replace("%", "%25").replace("\\", "%5C");
   }
 
   private static String removePrefix(String name) {

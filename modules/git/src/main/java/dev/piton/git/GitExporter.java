@@ -48,6 +48,7 @@ public final class GitExporter {
   private final FastImportStream stream;
   private final Listener listener;
   private final CommitWriter writer;
+  private final LongNames longNames;
   private final boolean hasTrailers;
   private final long tipSequence;
 
@@ -78,11 +79,13 @@ public final class GitExporter {
     this.listener = listener;
     this.repository = repository;
     this.stream = new FastImportStream(repository, output);
+    this.longNames = new LongNames(repository, tipSequence);
     Set<RepositoryPath> substitutedPaths = new HashSet<>();
     this.writer =
         new CommitWriter(
             repository,
             stream,
+            longNames,
             path -> {
               if (substitutedPaths.add(path)) {
                 listener.onSubstituted(path);
@@ -218,9 +221,11 @@ public final class GitExporter {
       writer.writeCommit(start.carriedLands(), 0, parent);
       parent = null;
     }
+    ExportVerifier verifier = new ExportVerifier(repository);
     long sequence = start.sequence();
     while (sequence < tipSequence) {
       List<Changesets.Header> page = readHeaders(sequence);
+      verifier.verifyPage(page);
       Function<Text, String> messages =
           Retries.sendRequest(() -> Changesets.prefetchMessages(repository, page));
       for (Changesets.Header header : page) {
@@ -247,7 +252,8 @@ public final class GitExporter {
     int markCount = 0;
     for (boolean checksContent : List.of(true, false)) {
       CommitWriter candidateWriter =
-          new CommitWriter(repository, stream, _ -> hasSubstitute.set(true), checksContent);
+          new CommitWriter(
+              repository, stream, longNames, _ -> hasSubstitute.set(true), checksContent);
       for (Commit candidate : start.parentCandidates()) {
         if (checksContent || hasSubstitute.get()) {
           candidateWriter.writeCommit(

@@ -104,7 +104,7 @@ public final class GitImporter {
               ? null
               : ObjectId.fromString(resumePoint.lastCommit().hex());
       List<ObjectId> newCommits = git.listCommits(lastCommit, branch.tip());
-      int restoredCount = mirrorCommits.countRestoredCommits(newCommits);
+      int restoredCount = mirrorCommits.countRestoredCommits(newCommits, resumePoint);
       ObjectId base = restoredCount == 0 ? lastCommit : newCommits.get(restoredCount - 1);
       List<ObjectId> commits = newCommits.subList(restoredCount, newCommits.size());
       long previousCount = importedCount;
@@ -120,7 +120,10 @@ public final class GitImporter {
         "main moved during each of " + failedAttemptCount + " attempts; pause other writers");
   }
 
-  /** Returns false if another writer moved main, which has the files of {@code base}. */
+  /**
+   * Main has the files of {@code base}. Returns false if {@code resumePoint} is out of date:
+   * another writer moved main, or a commit has substituted names.
+   */
   private boolean importCommits(
       @Nullable ObjectId base, List<ObjectId> commits, ResumePoint resumePoint)
       throws IOException, InterruptedException {
@@ -130,8 +133,17 @@ public final class GitImporter {
       BlobImporter blobs = new BlobImporter(git, repository, caller, uploader, contentBytes);
       CommitConverter converter =
           new CommitConverter(
-              git, blobs, uploader, resumePoint, omissions, mirrorCommits, fileExecutor);
-      ImportVerifier verifier = new ImportVerifier(git, repository, blobs, resumePoint);
+              git,
+              blobs,
+              uploader,
+              resumePoint,
+              omissions,
+              mirrorCommits,
+              new SubstitutedFiles(repository, resumePoint),
+              fileExecutor);
+      ImportVerifier verifier =
+          new ImportVerifier(
+              git, repository, blobs, resumePoint, new UnverifiedPaths(resumePoint.landedPaths()));
       if (base != null && !Objects.equals(base, verifiedCommit)) {
         verifier.verifyResumption(base);
         verifiedCommit = base;
@@ -148,13 +160,16 @@ public final class GitImporter {
           List<Conversion> batch = takeBatch(conversions, reconciler);
           // Only the first commit of a batch needs a check, so those before a conflict have landed.
           Conversion first = batch.getFirst();
+          if (first.hasSubstitutedFiles() && sequence != resumePoint.tip().sequence()) {
+            return false;
+          }
           Set<RepositoryPath> appliedPaths =
               reconciler.reconcileCommit(first.source(), first.overlaps());
           if (!appliedPaths.isEmpty()) {
             batch.set(0, converter.convertCommit(first.source().id(), appliedPaths));
           }
           uploader.flush();
-          if (!landBatch(batch)) {
+          if (!landBatch(batch) || first.hasSubstitutedFiles()) {
             return false;
           }
           verifier.verifyBatch(batch.stream().map(Conversion::source).toList(), sequence);
@@ -188,6 +203,8 @@ public final class GitImporter {
       fileCount += commit.files().getFileCount();
       if (!batch.isEmpty()
           && (!reconciler.isSettled(conversion.overlaps())
+              || conversion.hasSubstitutedFiles()
+              || batch.getFirst().hasSubstitutedFiles()
               || fileCount > MAX_BATCH_FILE_COUNT
               || encodedBatch.getSizeBytes() > LandRequest.OfImport.MAX_BATCH_BYTES / 2)) {
         break;

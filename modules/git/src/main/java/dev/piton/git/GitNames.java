@@ -2,6 +2,7 @@ package dev.piton.git;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.piton.model.Digest;
 import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import java.io.ByteArrayOutputStream;
@@ -16,15 +17,20 @@ import java.util.regex.Pattern;
  *
  * <p>A name is escaped if it is reserved, is not UTF-8, or is itself the escaped form of another
  * name. The escaped form is {@code %%} and then the name, with '%' and every non-ASCII byte
- * percent-encoded. If that is too long, it is {@code %%=} and the name in base64url. Every other
- * name maps to itself.
+ * percent-encoded. If that is too long, it is {@code %%=} and the name in base64url, or else {@code
+ * %%#} and its SHA-256, which only {@link LongNames} can reverse. Every other name maps to itself.
  */
 public final class GitNames {
   private static final String PREFIX = "%%";
   private static final String BASE64_PREFIX = PREFIX + "=";
   private static final Pattern BASE64_NAME =
       Pattern.compile(BASE64_PREFIX + "(?:[\\w-]{4})*+(?:[\\w-]{2,3})?");
+  private static final String HASH_PREFIX = PREFIX + "#";
+  private static final Pattern HASHED_NAME = Pattern.compile(HASH_PREFIX + "[0-9a-f]{64}");
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
+
+  /** No name up to this length is hashed. */
+  static final int MAX_REVERSIBLE_BYTES = (Limits.MAX_NAME_BYTES - BASE64_PREFIX.length()) * 3 / 4;
 
   private GitNames() {}
 
@@ -33,13 +39,22 @@ public final class GitNames {
     return needsEscaping(gitName) ? encodeName(gitName) : new String(gitName, UTF_8);
   }
 
+  static boolean isHashedName(String name) {
+    return name.startsWith(HASH_PREFIX) && HASHED_NAME.matcher(name).matches();
+  }
+
+  /** Leaves a hashed name unchanged. */
   static byte[] unescapeName(String name) {
     return decodeName(name).orElseGet(() -> name.getBytes(UTF_8));
   }
 
   static boolean hasEscapedName(RepositoryPath path) {
     return path.toString().contains(PREFIX)
-        && path.getComponents().stream().anyMatch(name -> decodeName(name).isPresent());
+        && path.getComponents().stream().anyMatch(GitNames::isEscapedName);
+  }
+
+  private static boolean isEscapedName(String name) {
+    return isHashedName(name) || decodeName(name).isPresent();
   }
 
   private static boolean needsEscaping(byte[] gitName) {
@@ -49,7 +64,7 @@ public final class GitNames {
     }
     return !Arrays.equals(text.getBytes(UTF_8), gitName)
         || RepositoryPath.isReservedName(text)
-        || decodeName(text).isPresent();
+        || isEscapedName(text);
   }
 
   private static String encodeName(byte[] gitName) {
@@ -61,8 +76,11 @@ public final class GitNames {
         name.append((char) value);
       }
     }
-    return name.length() <= Limits.MAX_NAME_BYTES
-        ? name.toString()
+    if (name.length() <= Limits.MAX_NAME_BYTES) {
+      return name.toString();
+    }
+    return gitName.length > MAX_REVERSIBLE_BYTES && gitName.length <= Limits.MAX_NAME_BYTES
+        ? HASH_PREFIX + Digest.compute(gitName)
         : BASE64_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(gitName);
   }
 

@@ -1,6 +1,6 @@
 package dev.piton.git;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
@@ -156,7 +156,12 @@ final class GitSource implements AutoCloseable {
 
   /** Returns the changeset that a commit's trailer names, whatever the encoding of the rest. */
   @Nullable ChangesetId readTrailer(ObjectId commit) throws IOException {
-    return ChangesetTrailer.findChangeset(new String(readRawCommit(commit), ISO_8859_1));
+    return ChangesetTrailer.findChangeset(readCommitText(commit));
+  }
+
+  /** Returns the whole commit as UTF-8, with U+FFFD for malformed bytes. */
+  String readCommitText(ObjectId commit) throws IOException {
+    return new String(readRawCommit(commit), UTF_8);
   }
 
   ObjectLoader openBlob(ObjectId id) throws IOException {

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * on their order.
  *
  * @param entries by name, each char of which is one byte
+ * @param longNames the Git names that Piton replaces by a hash, by that hashed name
  */
-record GitTree(Map<String, Entry> entries) {
+record GitTree(Map<String, Entry> entries, Map<String, byte[]> longNames) {
   private static final int OWNER_EXECUTE_BIT = 0100;
 
   /**
@@ -68,8 +69,9 @@ record GitTree(Map<String, Entry> entries) {
   static GitTree read(GitSource git, RepositoryPath directory, @Nullable ObjectId id)
       throws IOException {
     Map<String, Entry> entries = new HashMap<>();
+    Map<String, byte[]> longNames = new HashMap<>();
     if (id == null) {
-      return new GitTree(entries);
+      return new GitTree(entries, longNames);
     }
     for (CanonicalTreeParser parser = new CanonicalTreeParser(null, git.getReader(), id);
         !parser.eof();
@@ -77,6 +79,10 @@ record GitTree(Map<String, Entry> entries) {
       String name =
           new String(parser.getEntryPathBuffer(), 0, parser.getEntryPathLength(), ISO_8859_1);
       Entry entry = Entry.of(parser.getEntryRawMode(), parser.getEntryObjectId());
+      if (name.length() > GitNames.MAX_REVERSIBLE_BYTES
+          && GitNames.isHashedName(escapeName(name))) {
+        longNames.put(escapeName(name), name.getBytes(ISO_8859_1));
+      }
       Entry previous = entries.put(name, entry);
       if (previous != null) {
         if (!previous.hasSameValue(entry)) {
@@ -90,12 +96,13 @@ record GitTree(Map<String, Entry> entries) {
         entries.put(name, new Entry(entry.file(), entry.tree(), true));
       }
     }
-    return new GitTree(entries);
+    return new GitTree(entries, longNames);
   }
 
   /** {@code name} is Piton's. */
   Entry getEntry(String name) {
-    return entries.getOrDefault(new String(GitNames.unescapeName(name), ISO_8859_1), Entry.ABSENT);
+    byte[] gitName = longNames.getOrDefault(name, GitNames.unescapeName(name));
+    return entries.getOrDefault(new String(gitName, ISO_8859_1), Entry.ABSENT);
   }
 
   /**

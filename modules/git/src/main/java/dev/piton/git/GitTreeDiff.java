@@ -2,6 +2,7 @@ package dev.piton.git;
 
 import dev.piton.model.RepositoryPath;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +12,14 @@ import org.jspecify.annotations.Nullable;
  * Memory follows the entries of the directories on the current path.
  *
  * @param oldTree null for a root commit
+ * @param addedLongNames receives each Git name that a directory gains and Piton hashes, by its hash
  */
 record GitTreeDiff(
-    GitSource source, @Nullable ObjectId oldTree, ObjectId newTree, OmissionCounter omissions) {
+    GitSource source,
+    @Nullable ObjectId oldTree,
+    ObjectId newTree,
+    OmissionCounter omissions,
+    Map<String, byte[]> addedLongNames) {
 
   /** A side is null if the path is not a file there. */
   record Difference(RepositoryPath path, @Nullable GitFile oldFile, @Nullable GitFile newFile) {}
@@ -24,6 +30,16 @@ record GitTreeDiff(
 
   void visitDifferences(Visitor visitor) throws IOException {
     visitDirectory(RepositoryPath.ROOT, oldTree, newTree, visitor);
+  }
+
+  @Nullable GitFile findFile(@Nullable ObjectId root, RepositoryPath path) throws IOException {
+    GitTree.Entry entry = new GitTree.Entry(null, root, false);
+    RepositoryPath directory = RepositoryPath.ROOT;
+    for (String name : path.getComponents()) {
+      entry = GitTree.read(source, directory, entry.tree()).getEntry(name);
+      directory = directory.resolve(name);
+    }
+    return entry.file();
   }
 
   private void visitDirectory(
@@ -38,6 +54,10 @@ record GitTreeDiff(
       RepositoryPath path = directory.resolve(name);
       GitTree.Entry oldEntry = oldEntries.getEntry(name);
       GitTree.Entry newEntry = newEntries.getEntry(name);
+      byte[] longName = newEntries.longNames().get(name);
+      if (longName != null && !oldEntries.longNames().containsKey(name)) {
+        addedLongNames.put(name, longName);
+      }
       if (newEntry.isMalformed()) {
         omissions.addPath(Omission.MALFORMED_ENTRIES, path);
       }

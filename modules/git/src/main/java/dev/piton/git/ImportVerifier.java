@@ -19,7 +19,11 @@ import org.eclipse.jgit.lib.ObjectId;
  * paths. An import sends only differences, so one wrong file would stay in every later changeset.
  */
 record ImportVerifier(
-    GitSource git, Repository repository, BlobImporter blobs, ResumePoint resumePoint) {
+    GitSource git,
+    Repository repository,
+    BlobImporter blobs,
+    ResumePoint resumePoint,
+    UnverifiedPaths unverifiedPaths) {
   /**
    * Checks main's tip against {@code base}, on which the import continues.
    *
@@ -91,7 +95,7 @@ record ImportVerifier(
 
   private void verifyRoots(List<Pair> roots, List<ObjectId> commits) throws IOException {
     TreeComparison.Mismatch mismatch =
-        new TreeComparison(git, repository, blobs, resumePoint.landedPaths()).findMismatch(roots);
+        new TreeComparison(git, repository, blobs, unverifiedPaths).findMismatch(roots);
     if (mismatch != null) {
       throw new PitonException(
           ErrorCode.CONFLICT,

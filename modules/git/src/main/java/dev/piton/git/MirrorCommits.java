@@ -1,8 +1,12 @@
 package dev.piton.git;
 
+import dev.piton.api.Blobs;
+import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.Description;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +29,7 @@ record MirrorCommits(GitSource git, Repository repository) {
    * commits have no trailer, and count too. If none was lost, throws before anything lands. Returns
    * 0 for any other branch.
    */
-  int countRestoredCommits(List<ObjectId> commits) throws IOException {
+  int countRestoredCommits(List<ObjectId> commits, ResumePoint resumePoint) throws IOException {
     List<Integer> trailerIndexes = new ArrayList<>();
     for (int index = 0; index < commits.size(); index++) {
       if (git.readTrailer(commits.get(index)) != null) {
@@ -33,24 +37,69 @@ record MirrorCommits(GitSource git, Repository repository) {
       }
     }
 
+    int count =
+        countPrefix(
+            trailerIndexes.size(),
+            index -> hasChangeset(git.readTrailer(commits.get(trailerIndexes.get(index)))));
+    if (count == 0) {
+      return countFullExportCommits(commits, resumePoint);
+    }
+    if (count == trailerIndexes.size()) {
+      ObjectId first = commits.get(trailerIndexes.getFirst());
+      throw createMirroredError("commit " + first.name(), git.readTrailer(first));
+    }
+    return trailerIndexes.get(count - 1) + 1;
+  }
+
+  /** Such a commit has the position, the author, the time and the message of a land. */
+  private int countFullExportCommits(List<ObjectId> commits, ResumePoint resumePoint)
+      throws IOException {
+    long firstSequence = resumePoint.lastImportedSequence() + 1;
+    int count =
+        countPrefix(
+            (int) Math.min(commits.size(), resumePoint.tip().sequence() - firstSequence + 1),
+            index -> {
+              Description land = readHeader(firstSequence + index).changeset().description();
+              String author = new GitIdentity(land.author(), land.time()).formatHeader();
+              String message =
+                  Retries.sendRequest(() -> Blobs.readText(repository, land.message()));
+              return git.readCommitText(commits.get(index))
+                  .endsWith(
+                      "\nauthor %s\ncommitter %s\n\n%s"
+                          .formatted(author, author, CommitWriter.formatMessage(message)));
+            });
+    if (count > 0 && count == commits.size()) {
+      throw createMirroredError(
+          "commit " + commits.getFirst().name(), readHeader(firstSequence).id());
+    }
+    return count;
+  }
+
+  private interface IndexPredicate {
+    boolean test(int index) throws IOException;
+  }
+
+  /**
+   * Returns how many indexes below {@code size} satisfy {@code predicate}. They must be a prefix.
+   */
+  private static int countPrefix(int size, IndexPredicate predicate) throws IOException {
     int low = 0;
-    int high = trailerIndexes.size();
+    int high = size;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (hasChangeset(git.readTrailer(commits.get(trailerIndexes.get(middle))))) {
+      if (predicate.test(middle)) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    if (low == 0) {
-      return 0;
-    }
-    if (low == trailerIndexes.size()) {
-      ObjectId first = commits.get(trailerIndexes.getFirst());
-      throw createMirroredError("commit " + first.name(), git.readTrailer(first));
-    }
-    return trailerIndexes.get(low - 1) + 1;
+    return low;
+  }
+
+  private Changesets.Header readHeader(long sequence) throws IOException {
+    return Changesets.readHistory(
+            repository, HistoryQuery.ofLastChange(RepositoryPath.ROOT, sequence))
+        .getFirst();
   }
 
   private boolean hasChangeset(@Nullable ChangesetId source) throws IOException {

@@ -41,6 +41,11 @@ record ResumePoint(
 
   static final String REPLACEMENTS_EXTENSION = "git.replace";
 
+  /**
+   * Marks a changeset of {@link SubstitutedFiles}. Its paths are not Git's, so it counts as a land.
+   */
+  static final String SUBSTITUTED_EXTENSION = "git.substituted";
+
   private static final int MAX_PAGE_SIZE = 1000;
   private static final int MAX_FETCHED_PATH_COUNT = 1000;
 
@@ -60,11 +65,13 @@ record ResumePoint(
         Changeset changeset = header.changeset();
         sequence = changeset.getLandedSequence() - 1;
         Description description = changeset.description();
-        if (description.gitCommit() == null) {
+        if (description.gitCommit() == null
+            || description.extensions().containsKey(SUBSTITUTED_EXTENSION)) {
           firstLandedSequence = changeset.getLandedSequence();
           Changesets.iterateFiles(repository, changeset.files())
               .forEachRemaining(file -> landedPaths.add(file.path()));
-        } else if (lastCommit == null) {
+        }
+        if (description.gitCommit() != null && lastCommit == null) {
           lastCommit = description.gitCommit();
           lastImportedSequence = changeset.getLandedSequence();
           replacementsDigest = description.extensions().get(REPLACEMENTS_EXTENSION);

@@ -65,12 +65,12 @@ final class TreeComparison {
   private final GitSource git;
   private final Repository repository;
   private final BlobImporter blobs;
-  private final Set<RepositoryPath> ignoredPaths;
+  private final UnverifiedPaths ignoredPaths;
   private final Deque<Task> tasks = new ArrayDeque<>();
   private @Nullable Mismatch firstMismatch;
 
   TreeComparison(
-      GitSource git, Repository repository, BlobImporter blobs, Set<RepositoryPath> ignoredPaths) {
+      GitSource git, Repository repository, BlobImporter blobs, UnverifiedPaths ignoredPaths) {
     this.git = git;
     this.repository = repository;
     this.blobs = blobs;
@@ -148,7 +148,7 @@ final class TreeComparison {
       }
       RepositoryPath path = task.directory().resolve(name);
       GitTree.Entry newEntry = newGit.getEntry(name);
-      if (!ignoredPaths.contains(path)
+      if (!ignoredPaths.containsPath(path)
           && !blobs.isSameFile(
               newValue instanceof TreeValue.Directory ? null : newValue, newEntry.file())) {
         addMismatch(task.index(), path);

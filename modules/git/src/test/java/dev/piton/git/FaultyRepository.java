@@ -1,10 +1,12 @@
 package dev.piton.git;
 
 import dev.piton.api.Repository;
+import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -15,6 +17,31 @@ final class FaultyRepository {
   private FaultyRepository() {}
 
   static Repository wrap(Repository repository, BiConsumer<String, Object[]> interceptor) {
+    return wrap(repository, interceptor, result -> result);
+  }
+
+  /**
+   * Puts {@code replacement} in place of {@code id} in each list of objects that a call returns.
+   */
+  static Repository replaceObject(Repository repository, ObjectId id, StoredObject replacement) {
+    return wrap(
+        repository,
+        (_, _) -> {},
+        result ->
+            result instanceof List<?> list
+                ? list.stream()
+                    .map(element ->
+                        element instanceof StoredObject object && object.id().equals(id)
+                            ? replacement
+                            : element)
+                    .toList()
+                : result);
+  }
+
+  private static Repository wrap(
+      Repository repository,
+      BiConsumer<String, Object[]> interceptor,
+      UnaryOperator<Object> resultMapper) {
     return (Repository)
         Proxy.newProxyInstance(
             Repository.class.getClassLoader(),
@@ -22,7 +49,7 @@ final class FaultyRepository {
             (_, method, arguments) -> {
               interceptor.accept(method.getName(), arguments);
               try {
-                return method.invoke(repository, arguments);
+                return resultMapper.apply(method.invoke(repository, arguments));
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }

@@ -6,6 +6,7 @@ import dev.piton.api.Blobs;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.GitCommitId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
@@ -88,5 +89,27 @@ abstract class GitFixture {
           return true;
         });
     return files;
+  }
+
+  /** The documented step "Mirror back". */
+  void exportToMirror() throws Exception {
+    String parent = git.runGit("rev-parse", "main");
+    ChangesetId after =
+        ChangesetTrailer.findChangeset(git.runGit("cat-file", "commit", "main") + "\n");
+    git.loadStream(
+        exportAfter(repository, after == null ? "git:" + parent : after.toString(), parent));
+  }
+
+  void addLostCommit() throws Exception {
+    git.addCommits(TestGitRepository.formatFile("a", "lost"));
+    git.runGit(
+        "update-ref",
+        "refs/heads/main",
+        git.writeObject(
+            "commit",
+            git.runGit("cat-file", "commit", "main")
+                + "\n\nPiton-Changeset: "
+                + "1".repeat(64)
+                + "\n"));
   }
 }

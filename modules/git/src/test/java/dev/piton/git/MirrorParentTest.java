@@ -6,7 +6,6 @@ import static dev.piton.git.TestGitRepository.formatFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piton.model.ChangesetId;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -174,15 +173,6 @@ class MirrorParentTest extends GitFixture {
     assertThat(git.readLog("%T").getLast()).isEqualTo(exportMain().readLog("%T").getLast());
   }
 
-  /** The documented step "Mirror back". */
-  private void exportToMirror() throws Exception {
-    String parent = git.runGit("rev-parse", "main");
-    ChangesetId after =
-        ChangesetTrailer.findChangeset(git.runGit("cat-file", "commit", "main") + "\n");
-    git.loadStream(
-        exportAfter(repository, after == null ? "git:" + parent : after.toString(), parent));
-  }
-
   @Test
   void importAfterRestoreSkipsTheCommitsOfAFullExport() throws Exception {
     repository.landFiles(writeText("a", "1"), writeText("b", "1"));
@@ -197,18 +187,5 @@ class MirrorParentTest extends GitFixture {
     addLostCommit();
     assertThat(importMain().importedCount()).isEqualTo(1);
     assertThat(readMainFiles()).isEqualTo(Map.of("a", "lost"));
-  }
-
-  private void addLostCommit() throws Exception {
-    git.addCommits(formatFile("a", "lost"));
-    git.runGit(
-        "update-ref",
-        "refs/heads/main",
-        git.writeObject(
-            "commit",
-            git.runGit("cat-file", "commit", "main")
-                + "\n\nPiton-Changeset: "
-                + "1".repeat(64)
-                + "\n"));
   }
 }

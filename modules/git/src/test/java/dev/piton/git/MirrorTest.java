@@ -114,7 +114,8 @@ class MirrorTest extends GitFixture {
     long fetchCount = repository.getFetchCount();
 
     assertThat(exportAfter("1500", git.runGit("rev-parse", "main"))).doesNotContain("old");
-    assertThat(repository.getFetchCount() - fetchCount).isLessThanOrEqualTo(4);
+    // The comparison with the trees adds the parent and two roots.
+    assertThat(repository.getFetchCount() - fetchCount).isLessThanOrEqualTo(4 + 3);
   }
 
   @Test

@@ -1,0 +1,89 @@
+package dev.piton.git;
+
+import static dev.piton.api.FileEdit.deleteFile;
+import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.git.TestGitRepository.formatFile;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.testing.InMemoryRepository;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Imports are deterministic, so a second import of the same commits stands for a restore. */
+class ImportAfterRestoreTest extends GitFixture {
+  private static final List<String> PATHS =
+      List.of("plain", "%git%x", "%git%%25git%25x", "%git%.GIT/a", "%git%d/a", "%git%d/b");
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void restoresTheNamesThatTheExportSubstituted(int seed) throws Exception {
+    git.addCommits(
+        PATHS.stream()
+            .map(path -> formatFile(path, seed % 2 == 0 ? path : "equal"))
+            .collect(Collectors.joining()));
+    importMain();
+    InMemoryRepository restored = new InMemoryRepository();
+    importMain(restored);
+    Random random = new Random(seed);
+    for (int round = 0; round < 3; round++) {
+      for (int index = 0; index < 4; index++) {
+        String path = PATHS.get(random.nextInt(PATHS.size()));
+        repository.landFiles(
+            readMainFiles().containsKey(path) && random.nextBoolean()
+                ? deleteFile(path)
+                : writeText(path, "v" + random.nextInt()),
+            writeText("%git%new/" + round + index, "new"));
+      }
+      exportToMirror();
+
+      assertThat(importMain(restored).importedCount()).isEqualTo(4);
+      assertThat(restored.readMain().root()).isEqualTo(readTip().root());
+    }
+    assertThat(importMain(restored).importedCount()).isZero();
+
+    repository = restored;
+    repository.landFiles(writeText("%git%x", "last"));
+    exportToMirror();
+    assertThat(git.runGit("grep", "-h", "", "main").lines())
+        .containsExactlyInAnyOrderElementsOf(readMainFiles().values());
+  }
+
+  @Test
+  void continuesAfterASurvivingLandOfASubstitutedName() throws Exception {
+    git.addCommits(formatFile("%git%x", "1") + formatFile("%git%%25git%25x", "2"));
+    importMain();
+    repository.landFiles(writeText("%git%x", "3"));
+    exportToMirror();
+    addLostCommit();
+
+    importMain();
+
+    assertThat(readMainFiles())
+        .isEqualTo(Map.of("%git%x", "3", "%git%%25git%25x", "2", "a", "lost"));
+  }
+
+  @Test
+  void skipsAFullExportThatNoSurvivingTrailerFollows() throws Exception {
+    repository.landFiles(writeText("b", "1"));
+    repository.landFiles(writeText("a", "1"));
+    repository.landFiles(writeText("a", "2"), deleteFile("b"));
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    GitExporter.exportMain(repository, stream, (_, _) -> {});
+    git.loadStream(stream.toString(ISO_8859_1));
+
+    assertThatThrownBy(this::importMain).hasMessageContaining("mirrors main");
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "2"));
+
+    addLostCommit();
+    assertThat(importMain().importedCount()).isEqualTo(1);
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "lost"));
+  }
+}
