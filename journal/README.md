@@ -141,6 +141,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [Independent check of local reads](local-reads-check.md)
 - [Design review](design-review.md)
 - [The duration of the checks](test-duration.md)
+- [An export checks its files](export-verification.md)
+- [The cost of the fixes](cost-of-the-fixes.md)
 
 ## Bugs
 

@@ -11,3 +11,6 @@ Git cannot be made to check a tree id: a stream has no assertion about one, and 
 ## Cost
 
 An export reads the changed trees. `MirrorTest.readsNothingOfTheEarlierHistory` therefore allows 7 requests in place of 4.
+
+A full export of pytest (7,979 commits) through a host took 23.8 s in place of 17.8 s, and wrote the same bytes. These are medians of 4 alternating
+runs at a load average of 65 on 32 cores, and only the old build had its AOT cache.
