@@ -15,10 +15,20 @@ process while it reaches another one at its own address for the name, so the old
 Checking only the address was rejected: a store that keeps its old node.toml would still vote with the old machine. Stopping a superseded
 process for good was rejected too: after a takeover in both directions, the right machine would stay down.
 
-Three cases cannot be fenced: an only voter, which has no peer; a memory image of the current process, which has its id; and an old machine
-that runs a release before 0.3.0. The rule is not in the Spin models.
+Release 0.3.0 accepted every process of an earlier release, and this file called that unavoidable. A second reading showed that it is not: a store
+cannot go back past 0.3.0 without a restore, so such a process is older than any registration of its name. Since 0.4.0 its messages are rejected,
+in both directions. That includes probes, since it would never stop by itself, and its response could lower the bound of a recovering peer.
+
+Two cases cannot be fenced:
+
+- **An only voter.** Two machines that start from copies of its disk exchange no message, and each has the input of a plain restart, which must open.
+- **A memory image of the current process.** Follower B acknowledges an entry that C lacks, B returns to an earlier image, and leader A fails. B and C
+  then have exactly the state of a run in which B's machine was suspended and A failed before it sent the entry. In that run they must elect a
+  leader, and B's gate, which would await A, must not close. Clocks do not help, since a suspension has the same effect on them.
+
+The rule is not in the Spin models.
 
 **Cost.** One more round of probes and one sync on each peer at every start. A replacement at a new address waits while a peer still reaches
 the old process. One new file, and new optional fields in handshakes and probes.
 
-**Test.** `ReplacedMachineTest.oldMachineFormsNoQuorumWithFollowerThatMissedACommit`.
+**Test.** `ReplacedMachineTest.oldMachineFormsNoQuorumWithFollowerThatMissedACommit`, and `IncarnationsTest` for an earlier release.

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * id would have a vote each, so two majorities need not intersect. Thread-safe.
  */
 public final class Incarnations {
-  /** The process id of a release before 0.3.0, which cannot be fenced. */
+  /** The process id of a release before 0.3.0. Any registration of its node id supersedes it. */
   static final long UNKNOWN_PROCESS_ID = 0;
 
   private static final Comparator<Incarnation> ORDER =
@@ -110,18 +110,20 @@ public final class Incarnations {
     return requestLocks.computeIfAbsent(peerId, _ -> new ReentrantReadWriteLock());
   }
 
-  /** Any process may exchange probes, through which it registers. */
+  /**
+   * A process registers through probes, and stops once one shows that it is superseded. That of a
+   * release before 0.3.0 does neither, so its probes are rejected too.
+   */
   void checkCurrent(MessageType type, String peerId, long peerProcessId) throws IOException {
-    if (type != MessageType.PROBE && !isCurrent(peerId, peerProcessId)) {
+    if ((type != MessageType.PROBE || peerProcessId == UNKNOWN_PROCESS_ID)
+        && !isCurrent(peerId, peerProcessId)) {
       throw new IOException("another process has registered as peerId=" + peerId);
     }
   }
 
   private boolean isCurrent(String id, long expectedProcessId) {
     Incarnation incarnation = newest.get(id);
-    return incarnation == null
-        || expectedProcessId == UNKNOWN_PROCESS_ID
-        || incarnation.processId() == expectedProcessId;
+    return incarnation == null || incarnation.processId() == expectedProcessId;
   }
 
   List<Incarnation> listIncarnations() {
