@@ -5,7 +5,9 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import java.io.OutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     appender.setContext(loggerContext);
     appender.setEncoder(new JsonLogEncoder(nodeName));
     appender.setOutputStream(output);
+    appender.addFilter(new SelfElectionFilter());
     appender.start();
     var root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();
@@ -40,5 +43,20 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     // It warns of every failed call to a peer that is down.
     loggerContext.getLogger("com.alipay.sofa").setLevel(Level.ERROR);
     loggerContext.getLogger("dev.piton").setLevel(logsEveryRequest ? Level.DEBUG : Level.INFO);
+  }
+
+  /**
+   * Drops SOFAJRaft's error for the first vote of an only voter, which Piton reports as failed so
+   * that the recovery gate precedes the election. A write that does fail stops the store with an
+   * error of its own.
+   */
+  private static final class SelfElectionFilter extends Filter<ILoggingEvent> {
+    @Override
+    public FilterReply decide(ILoggingEvent event) {
+      return "Node {} failed to persist term={} and votedFor={}, stepping down."
+              .equals(event.getMessage())
+          ? FilterReply.DENY
+          : FilterReply.NEUTRAL;
+    }
   }
 }

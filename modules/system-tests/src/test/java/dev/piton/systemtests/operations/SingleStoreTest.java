@@ -1,0 +1,33 @@
+package dev.piton.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.NodeLauncher;
+import dev.piton.systemtests.harness.Distribution;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.ScratchDirectory;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class SingleStoreTest {
+  @AutoClose private final ScratchDirectory scratch = ScratchDirectory.create();
+
+  @Test
+  void logsNoErrorWhenItStarts() throws Exception {
+    LocalCluster cluster =
+        LocalCluster.create(scratch.getPath().resolve("cluster"), ClusterShape.of(1, 0, 0, 1, 0));
+    try {
+      cluster.startNode("store-0", NodeLauncher.of(Distribution.getExecutable()));
+      cluster.waitUntilReady("store-0", Polling.DEFAULT_TIMEOUT);
+
+      assertThat(cluster.getNode("store-0").logFile())
+          .content()
+          .contains("leads term=")
+          .doesNotContainIgnoringCase("\"error\"");
+    } finally {
+      cluster.kill();
+    }
+  }
+}
