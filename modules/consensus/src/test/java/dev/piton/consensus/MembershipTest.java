@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.ConsensusException.Reason;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,13 +168,76 @@ class MembershipTest {
       // It learns each peer's address for itself, which no other node uses.
       cluster.listOthers(alone).forEach(peer -> cluster.getLink(peer, peer).stalled = true);
       cluster.startNode(alone);
-      waitUntil(
-          "a wait or an election",
-          () ->
-              !alone.log.getStatus().awaitedPeerIds().isEmpty()
-                  || alone.getRole() != LogStatus.Role.RECOVERING);
-      assertThat(alone.getRole()).isEqualTo(LogStatus.Role.RECOVERING);
+      assertAwaitsPeers(alone);
       cluster.healPartitions();
+      assertThat(readValues(alone)).containsExactly("value");
+    }
+  }
+
+  /** Grows the cluster to three voters, and returns the first, stopped and as it was alone. */
+  private static RaftTestNode restoreImageOfOnlyVoter(RaftTestCluster cluster) throws IOException {
+    RaftTestNode first = cluster.startAll();
+    cluster.stopNode(first);
+    Path oldDisk = first.copyDisk();
+    cluster.startAll();
+    joinCluster(cluster, "store-1");
+    joinCluster(cluster, "store-2");
+    cluster.commitValue("value");
+    cluster.stopNode(first);
+    first.restoreDisk(oldDisk);
+    return first;
+  }
+
+  private static void assertAwaitsPeers(RaftTestNode node) {
+    waitUntil(
+        "a wait or an election",
+        () ->
+            !node.log.getStatus().awaitedPeerIds().isEmpty()
+                || node.getRole() != LogStatus.Role.RECOVERING);
+    assertThat(node.getRole()).isEqualTo(LogStatus.Role.RECOVERING);
+  }
+
+  @Test
+  void imageOfOnlyVoterAwaitsItsContactsAcrossRestartsUntilTheyAreDeclaredLost() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 1)) {
+      RaftTestNode first = restoreImageOfOnlyVoter(cluster);
+      List<RaftTestNode> peers = cluster.listOthers(first);
+      // The peers reach it, but it reaches them at no address that it can learn.
+      cluster.nodes.forEach(
+          source -> peers.forEach(peer -> cluster.getLink(source, peer).stalled = true));
+      cluster.startNode(first);
+      assertAwaitsPeers(first);
+
+      cluster.nodes.forEach(cluster::stopNode);
+      cluster.healPartitions();
+      cluster.startNode(first);
+      assertAwaitsPeers(first);
+
+      cluster.stopNode(first);
+      first.lostPeerIds = Set.of("store-1", "store-2");
+      cluster.startNode(first);
+      assertThat(cluster.waitForLeader()).isSameAs(first);
+    }
+  }
+
+  @Test
+  void storeThatIsConfiguredAloneAwaitsASlowHandshake() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode alone = cluster.listOthers(cluster.startAll()).getFirst();
+      cluster.commitValue("value");
+      cluster.stopNode(alone);
+      alone.wipeDisk();
+      alone.voterIds = List.of(alone.id);
+      List<Link> links =
+          cluster.listOthers(alone).stream().map(peer -> cluster.getLink(peer, alone)).toList();
+      // The three flights of a TLS handshake outlast the wait for contacts.
+      links.forEach(link -> link.delayMillis = 1100);
+
+      cluster.startNode(alone);
+      waitUntil("a contact", () -> Files.exists(alone.directory.resolve("addresses")));
+      assertThat(alone.getRole()).isEqualTo(LogStatus.Role.RECOVERING);
+
+      links.forEach(link -> link.delayMillis = 0);
       assertThat(readValues(alone)).containsExactly("value");
     }
   }

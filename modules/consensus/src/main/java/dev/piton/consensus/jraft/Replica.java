@@ -193,7 +193,7 @@ public final class Replica implements ReplicatedLog {
 
   private void runGate() {
     try {
-      gate.run();
+      gate.run(server::hasPendingHandshake);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       lifecycle.reportFatalError(e);
     }

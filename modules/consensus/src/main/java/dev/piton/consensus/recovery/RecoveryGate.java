@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,9 @@ public final class RecoveryGate {
   private static final Duration CONTACT_TIMEOUT =
       OPEN_INTERVAL.multipliedBy(KEEPALIVE_INTERVAL_COUNT + 2);
 
+  /** The limit of that time while a peer's handshake is in progress. */
+  private static final Duration MAX_CONTACT_TIMEOUT = Duration.ofSeconds(10);
+
   private final ReplicatedLogOptions options;
   private final List<String> initialVoterIds;
   private final GatedReplica replica;
@@ -61,6 +65,7 @@ public final class RecoveryGate {
   private final PeerClocks clocks;
   private final LossDeclarations declarations;
   private final Prober prober;
+  private final Contacts contacts;
   private final Incarnations incarnations;
   private final VoteFence fence = new VoteFence();
   private final Set<String> knownPeerIds = new TreeSet<>();
@@ -87,6 +92,7 @@ public final class RecoveryGate {
     this.clocks = new PeerClocks(options.nodeId());
     this.declarations =
         new LossDeclarations(options.dataDirectory().resolve("lost-stores"), options.lostPeerIds());
+    this.contacts = new Contacts(options.dataDirectory().resolve("contacted"), client);
     this.prober = new Prober(options.nodeId(), client, clocks, declarations, divergence);
   }
 
@@ -145,12 +151,11 @@ public final class RecoveryGate {
   }
 
   /** Opens the gate, then maintains the vote fence until {@link #stop}. */
-  public void run() throws IOException, InterruptedException {
+  public void run(BooleanSupplier hasPendingHandshake) throws IOException, InterruptedException {
     if (!declarations.getLostPeerIds().isEmpty()) {
       LOG.warn("the recovery gate does not wait for lostPeerIds={}", declarations.getLostPeerIds());
     }
-    if (initialVoterIds.size() == 1
-        && stopSignal.await(CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+    if (initialVoterIds.size() == 1 && !awaitContact(hasPendingHandshake)) {
       return;
     }
     long intervalCount = 0;
@@ -169,6 +174,20 @@ public final class RecoveryGate {
     stopSignal.countDown();
   }
 
+  /** Gives peers the time to make contact. Returns false after a stop. */
+  private boolean awaitContact(BooleanSupplier hasPendingHandshake)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!stopSignal.await(CLOSED_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+      Duration timeout = hasPendingHandshake.getAsBoolean() ? MAX_CONTACT_TIMEOUT : CONTACT_TIMEOUT;
+      contacts.recordContact();
+      if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void advanceRecovery() throws IOException {
     // The bound may name an entry that was never committed and that nobody has any more, so it is
     // renewed until it is reached. A renewal is as safe as a restart.
@@ -176,6 +195,7 @@ public final class RecoveryGate {
       renewBound();
     }
     if (hasReachedBound()) {
+      contacts.deleteMarker();
       open = true;
       awaitedPeerIds = List.of();
       replica.allowCandidacy();
@@ -266,21 +286,16 @@ public final class RecoveryGate {
   }
 
   /**
-   * Returns the stores that must respond before a store that is configured alone may lead alone:
-   * those that have contacted it, and with an empty log all that it has ever learned of.
+   * Returns the stores that must respond before a store that is configured alone may lead alone.
    */
-  private List<String> listMissingContacts(ProbeRound round) {
-    if (initialVoterIds.size() > 1
-        || !round.getPossibleVoterIds().equals(Set.of(options.nodeId()))) {
-      return List.of();
-    }
-    return (round.getHighestPosition().index() == 0
-            ? client.listKnownNodeIds()
-            : client.listContactedNodeIds())
-        .stream().filter(id -> !round.states().containsKey(id)).toList();
+  private List<String> listMissingContacts(ProbeRound round) throws IOException {
+    return initialVoterIds.size() == 1
+            && round.getPossibleVoterIds().equals(Set.of(options.nodeId()))
+        ? contacts.listMissingPeers(round)
+        : List.of();
   }
 
-  private boolean checkSufficient(ProbeRound round) {
+  private boolean checkSufficient(ProbeRound round) throws IOException {
     List<String> missingPeerIds =
         round.isSufficient() ? listMissingContacts(round) : round.getMissingPeerIds();
     boolean sufficient = round.isSufficient() && missingPeerIds.isEmpty();
@@ -297,7 +312,12 @@ public final class RecoveryGate {
       LOG.info("the recovery gate of nodeId={} awaits {}", options.nodeId(), missingPeerIds);
       Set<String> nonVoterIds = new TreeSet<>(missingPeerIds);
       nonVoterIds.removeAll(round.getMembership().getAllVoterIds());
-      if (!nonVoterIds.isEmpty()) {
+      if (round.isSufficient()) {
+        LOG.warn(
+            "nodeId={} is configured alone, but has learned of stores={}. Install its current node directory",
+            options.nodeId(),
+            missingPeerIds);
+      } else if (!nonVoterIds.isEmpty()) {
         LOG.warn(
             "stores={} are configured, and a lost log may have made them voters. Start them; or, if"
                 + " they are removed or were never added, delete them from every store's"

@@ -30,6 +30,7 @@ public final class TransportServer implements AutoCloseable {
   private final ServerSocket listener;
   private final Set<String> loggedRejections = ConcurrentHashMap.newKeySet();
   private final Set<FrameChannel> channels = ConcurrentHashMap.newKeySet();
+  private final Set<FrameChannel> channelsInHandshake = ConcurrentHashMap.newKeySet();
 
   /** Binds {@code bindAddress}. Connections wait in the backlog until {@link #start}. */
   public TransportServer(
@@ -57,6 +58,11 @@ public final class TransportServer implements AutoCloseable {
     Thread.ofPlatform().daemon().name("raft-acceptor").start(() -> acceptConnections(handler));
   }
 
+  /** Returns whether a peer has connected, and has not yet named itself. */
+  public boolean hasPendingHandshake() {
+    return !channelsInHandshake.isEmpty();
+  }
+
   private void acceptConnections(RequestHandler handler) {
     while (!listener.isClosed()) {
       try {
@@ -78,11 +84,13 @@ public final class TransportServer implements AutoCloseable {
   }
 
   private void serve(FrameChannel channel, RequestHandler handler) {
+    channelsInHandshake.add(channel);
     try (channel) {
       DataInputStream input = channel.start(tls.secureSocket(channel.socket, false));
       Handshake handshake = decodeHandshake(FrameChannel.readFrame(input));
       incarnations.mergeTable(handshake.incarnations());
       addressBook.mergeAddresses(handshake.senderId(), handshake.addresses());
+      channelsInHandshake.remove(channel);
       channel.send(
           new Handshake(
                   nodeId,
@@ -98,6 +106,7 @@ public final class TransportServer implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.debug("Raft connection from {} ended", channel.socket.getRemoteSocketAddress(), e);
     } finally {
+      channelsInHandshake.remove(channel);
       channels.remove(channel);
     }
   }
