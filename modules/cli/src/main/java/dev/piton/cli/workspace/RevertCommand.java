@@ -1,5 +1,6 @@
 package dev.piton.cli.workspace;
 
+import dev.piton.api.Caller;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
@@ -13,6 +14,7 @@ import dev.piton.workspace.Workspace;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,7 +52,11 @@ public final class RevertCommand implements Subcommand {
   public void run(Invocation invocation) {
     if (!keepsConflicts && Workspace.findRoot(invocation.getWorkingDirectory()) == null) {
       Workspaces.printChangeset(
-          invocation, json, new Base(createRevert(invocation, Revision.main()), null));
+          invocation,
+          json,
+          new Base(
+              findOrCreateRevert(invocation, invocation.getRepository().readMain().changeset()),
+              null));
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
@@ -73,11 +79,11 @@ public final class RevertCommand implements Subcommand {
           .moveToNewDraft(
               new DraftRewriter(repository)
                   .previewRevert(invocation.getCaller(), reverted.resolveId(repository), ontoId),
-              () -> createRevert(invocation, new Revision.Id(ontoId)));
+              () -> createWorkspaceRevert(invocation, base, ontoId));
     }
     ChangesetId draft;
     try {
-      draft = createRevert(invocation, onto);
+      draft = createWorkspaceRevert(invocation, base, onto.resolveId(invocation.getRepository()));
     } catch (ConflictException e) {
       // A revert onto the changeset itself cannot conflict, and its rebase takes resolutions.
       return Workspaces.createRebases(invocation, workspace)
@@ -86,14 +92,56 @@ public final class RevertCommand implements Subcommand {
     return workspace.update(UpdateRequest.of(new Revision.Id(draft), keepsConflicts));
   }
 
+  /** Returns a revert whose parent is {@code onto}, which is {@code base} or the tip of main. */
+  private ChangesetId createWorkspaceRevert(Invocation invocation, Base base, ChangesetId onto) {
+    if (base.isDraft()) {
+      return createRevert(invocation, new Revision.Id(onto));
+    }
+    ChangesetId draft = findOrCreateRevert(invocation, onto);
+    return onto.equals(invocation.getRepository().readChangeset(draft).parent())
+        ? draft
+        : invocation.getQueries().rebaseDraft(invocation.getCaller(), draft, new Revision.Id(onto));
+  }
+
+  /**
+   * Returns the open draft of this subject's earlier revert onto main, or a new one onto {@code
+   * tip}.
+   */
+  private ChangesetId findOrCreateRevert(Invocation invocation, ChangesetId tip) {
+    Repository repository = invocation.getRepository();
+    Caller caller =
+        invocation
+            .getCaller()
+            .withDraftKey(
+                StoredDraftKeys.BASE_INDEPENDENT_PREFIX
+                    + DRAFT_KEY
+                    + reverted.resolveId(repository));
+    while (true) {
+      ChangesetId draft = createRevert(invocation, caller, new Revision.Id(tip));
+      if (tip.equals(repository.readChangeset(draft).parent())) {
+        return draft;
+      }
+      ChangesetId openDraft =
+          repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft();
+      if (openDraft != null) {
+        return openDraft;
+      }
+      caller = caller.deriveDraftKey(draft);
+    }
+  }
+
   private ChangesetId createRevert(Invocation invocation, Revision onto) {
+    return createRevert(invocation, invocation.getCaller().withDraftKey(DRAFT_KEY), onto);
+  }
+
+  private ChangesetId createRevert(Invocation invocation, Caller caller, Revision onto) {
     return StoredDraftKeys.skipAbandonedKeys(
-        invocation.getCaller().withDraftKey(DRAFT_KEY),
-        caller ->
+        caller,
+        keyed ->
             invocation
                 .getQueries()
                 .revertChangeset(
-                    caller,
+                    keyed,
                     reverted.resolveId(invocation.getRepository()),
                     onto,
                     Workspaces.findAuthor(invocation, author).orElse(null)));

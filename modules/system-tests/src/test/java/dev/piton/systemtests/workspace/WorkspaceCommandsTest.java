@@ -134,6 +134,27 @@ class WorkspaceCommandsTest {
   }
 
   @Test
+  void repeatedRevertKeepsOneOpenDraft() {
+    CLUSTER.getApi().landFiles("m", Map.of("rerun/x", "1\n"));
+    String reverted = CLUSTER.getApi().landFiles("m", Map.of("rerun/x", "2\n"));
+    String first = CLUSTER.createCommand("revert", reverted).runSuccessfully().getStdout().strip();
+    CLUSTER.getApi().landFiles("m", Map.of("rerun/y", "1\n"));
+    assertThat(CLUSTER.createCommand("revert", reverted).runSuccessfully().getStdout())
+        .startsWith(first);
+    Path workspace = checkOut("rerun");
+    runIn(workspace, 0, "revert", reverted);
+    assertThat(workspace.resolve("rerun/y")).exists();
+    assertThat(listOpenDrafts("rerun")).hasSize(1);
+    runIn(workspace, 0, "abandon", first);
+    CLUSTER.createCommand("revert", reverted).runSuccessfully();
+    assertThat(listOpenDrafts("rerun")).hasSize(1);
+  }
+
+  private static List<String> listOpenDrafts(String path) {
+    return CLUSTER.getApi().getJson("/v1/drafts?path=" + path).findValuesAsString("changeset");
+  }
+
+  @Test
   void conflictIsResolvedInTheWorkspace() throws IOException {
     CLUSTER.getApi().landFiles("m", Map.of("conflict/x", "base\n"));
     Path workspace = checkOut("conflict");
