@@ -10,6 +10,7 @@ import argparse
 import ctypes
 import json
 import os
+import signal
 import struct
 import subprocess
 import sys
@@ -62,7 +63,11 @@ def enter_sandbox(writable_directories: list[str], command: list[str]) -> None:
         set_mount_attributes(path, 0, 0, MOUNT_ATTR_NODEV if path in DEVICES else MOUNT_ATTR_RDONLY)
     os.chdir(writable_directories[0])
     os.setsid()
-    os.execvp("setpriv", ["setpriv", "--no-new-privs", "--bounding-set=-all", "--inh-caps=-all", "--", *command])
+    for number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores these, which an exec would pass on.
+        signal.signal(number, signal.SIG_DFL)
+    # The kernel drops unhandled signals for process 1, so a shell takes that id and the command is its child.
+    init = ["sh", "-c", '(exec "$@"); exit $?', "sh"]
+    os.execvp("setpriv", ["setpriv", "--no-new-privs", "--bounding-set=-all", "--inh-caps=-all", "--", *init, *command])
 
 
 def run_piton(command, *arguments):

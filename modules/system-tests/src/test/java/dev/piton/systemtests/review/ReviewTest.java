@@ -165,13 +165,14 @@ class ReviewTest {
     Path barrier = Files.createDirectory(CLUSTER.allocatePath());
     // A check fails if it can read a token, or write where the queue's programs are.
     // Each draft's first check waits for the other's, so both pass before either lands.
+    // The last check fails by a signal, which the sandbox must neither ignore nor drop.
     String check =
         """
         ! grep -qs "PITON_TOKE[N]=" /proc/[0-9]*/environ || exit 1
         ! touch "$1/planted" 2>/dev/null || exit 1
         mktemp -p "$0" >/dev/null
         until [ "$(ls "$0" | wc -l)" -ge 2 ]; do sleep 0.05; done
-        ! { test -e app/left && test -e app/right; }\
+        if test -e app/left && test -e app/right; then kill -PIPE $$; fi\
         """;
 
     try (RunningCommand running =
