@@ -81,6 +81,18 @@ public final class DraftIndex {
     writer.finishEntry();
   }
 
+  /**
+   * Invalidates the cursors and event ids of every other history. Every replica calls it at {@code
+   * logIndex}, before the first event after a restore.
+   */
+  public void recordRestore(WriteBuffer buffer, long logIndex, String historyId) {
+    readRestores().addRestore(buffer, logIndex, readHead().lastEventId(), historyId);
+  }
+
+  DraftRestores readRestores() {
+    return DraftRestores.readRestores(database);
+  }
+
   /** Returns null unless {@code id} is a listed draft. */
   public @Nullable Row findRow(ChangesetId id) {
     return findNumberedRow(DraftKeys.encodeId(id));

@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * overlap: each reads what the previous one wrote. Not thread-safe.
  */
 public final class DraftIndexWriter {
-  /** An event's id is its entry's log index times this, plus its position in the entry. */
+  /**
+   * An event's id is its entry's log index times this, plus its position in the entry. {@link
+   * DraftRestores} shifts the index.
+   */
   static final long EVENT_IDS_PER_ENTRY = 10_000;
 
   /**
@@ -54,7 +57,7 @@ public final class DraftIndexWriter {
     DraftIndex.Head head = index.readHead();
     draftCount = head.draftCount();
     lastEventId = head.lastEventId();
-    nextEventId = logIndex * EVENT_IDS_PER_ENTRY;
+    nextEventId = (logIndex + index.readRestores().getIndexOffset()) * EVENT_IDS_PER_ENTRY;
   }
 
   /** Lists the draft {@code id} as open, unless it or a draft with its key is listed. */

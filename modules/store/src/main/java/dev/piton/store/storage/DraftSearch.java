@@ -94,13 +94,16 @@ public final class DraftSearch {
       number--;
     }
     return new DraftPage(
-        entries, head.lastEventId(), number < 0 ? null : index.readRow(number).id());
+        entries,
+        head.lastEventId(),
+        number < 0 ? null : index.readRestores().maskCursor(index.readRow(number).id()));
   }
 
   /** Never waits. Throws NOT_FOUND if this replica has not reached {@code afterId}. */
   public DraftEvents readEvents(DraftEvents.Query query) {
     long afterId = query.afterId();
     long lastId = index.readHead().lastEventId();
+    index.readRestores().checkEventId(afterId);
     if (afterId > lastId) {
       throw PitonException.notFound(
           "after=" + afterId + " is past the last draft event, whose id is " + lastId);
@@ -137,12 +140,14 @@ public final class DraftSearch {
     return stepCount >= MAX_STEP_COUNT || responseBytes >= TARGET_RESPONSE_BYTES;
   }
 
-  /** A cursor is the first draft that the previous page did not examine. */
+  /** A cursor names the first draft that the previous page did not examine. */
   private long decodeCursor(ChangesetId cursor) {
-    Row row = index.findRow(cursor);
+    Row row = index.findRow(index.readRestores().maskCursor(cursor));
     if (row == null) {
       throw PitonException.invalidRequest(
-          "cursor=" + cursor + " does not continue a list of drafts");
+          "cursor="
+              + cursor
+              + " does not continue a list of drafts, or predates a restore; start again");
     }
     return row.number();
   }
