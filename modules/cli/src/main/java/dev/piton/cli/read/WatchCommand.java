@@ -1,17 +1,16 @@
 package dev.piton.cli.read;
 
+import dev.piton.api.Repository;
 import dev.piton.api.Revision;
-import dev.piton.cli.framework.CommandException;
-import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Output;
 import dev.piton.cli.framework.Subcommand;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,13 +20,13 @@ import picocli.CommandLine.Parameters;
     name = "watch",
     description = "Print each changeset that lands, in order, until interrupted.",
     footer =
-        "%nEach line has the id, the sequence number and the first line of the message, or with --json one object. To resume after a failure, pass the last sequence number to --after.")
+        "%nEach line has the id, the sequence number and the first line of the message, or with --json one object. To resume after a failure, pass the last id to --after. A restore reuses sequence numbers, but no id.")
 public final class WatchCommand implements Subcommand {
   @Option(
       names = "--after",
-      paramLabel = "SEQUENCE",
-      description = "Start after this sequence number. Default: main's tip.")
-  @Nullable Long afterSequence;
+      paramLabel = "REV",
+      description = "Start after this changeset id or sequence number. Default: main's tip.")
+  Revision after = Revision.main();
 
   @Parameters(
       paramLabel = "PATH",
@@ -38,12 +37,8 @@ public final class WatchCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) {
-    if (afterSequence != null && afterSequence < 0) {
-      throw new CommandException(ExitCode.USAGE, "--after=" + afterSequence + " is negative");
-    }
     Output output = invocation.getStdout();
-    long startSequence =
-        afterSequence != null ? afterSequence : invocation.getRepository().readMain().sequence();
+    long startSequence = resolveStart(invocation.getRepository());
     warnOfAbsentPaths(invocation);
     invocation
         .getQueries()
@@ -58,6 +53,21 @@ public final class WatchCommand implements Subcommand {
               }
               output.flush();
             });
+  }
+
+  private long resolveStart(Repository repository) {
+    return switch (after) {
+      case Revision.Main _ -> repository.readMain().sequence();
+      case Revision.Sequence(long sequence) -> sequence;
+      case Revision.Id _, Revision.GitCommit _ -> {
+        ChangesetId id = after.resolveId(repository);
+        Long sequence = repository.readChangeset(id).sequence();
+        if (sequence == null || !repository.resolveSequence(sequence).equals(id)) {
+          throw PitonException.notFound("--after=" + id + " is not on main");
+        }
+        yield sequence;
+      }
+    };
   }
 
   private void warnOfAbsentPaths(Invocation invocation) {

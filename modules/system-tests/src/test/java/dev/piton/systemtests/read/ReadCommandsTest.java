@@ -131,6 +131,11 @@ class ReadCommandsTest {
       Polling.waitUntil("the new changeset", () -> watch.readStdout().contains(latest));
       assertThat(watch.readStdout()).isEqualTo(past + " 4 Past\n" + latest + " 5 New\n");
     }
+    try (RunningCommand watch = CLUSTER.createCommand("watch", "--after", past).start()) {
+      Polling.waitUntil("the later changeset", () -> watch.readStdout().contains(" 5 New"));
+      assertThat(watch.readStdout()).doesNotContain(past);
+    }
+    CLUSTER.createCommand("watch", "--after", "1".repeat(64)).run().assertExitCode(1);
   }
 
   @ParameterizedTest
