@@ -7,9 +7,14 @@
 **Cause.** The stored key covered the base.
 
 **Fix.** A revert onto main uses a key with a reserved prefix, whose stored form covers only the key, the subject and the author. The
-command takes that change's open draft, or derives the next key if it has none. A prefix needs no new field on every tier. A search by the
-client was rejected, because it misses an attempt in flight.
+command takes that change's open draft, or derives the next key if it has none. A prefix needs no new field on every tier.
 
-**Cost.** One read of the draft, and on a rerun one of the index. A leader of an earlier release keeps the old behavior.
+**Failed and rejected attempts.** A search by the client misses an attempt in flight. A review of the first fix, which passed the script,
+found three defects. With `--merge`, a conflict still used the old key and listed a second change. An open draft that had been rebased onto
+another draft was returned with that stack. And a draft whose files main had touched was returned on every run, so a loop of `revert` and
+`land --draft` never ended.
 
-**Tests.** `WorkspaceCommandsTest.repeatedRevertKeepsOneOpenDraft`.
+**Cost.** One read of the index, and two of changesets. A rerun that must rebase lists that rebase in the same change. A leader of 0.2.0
+keeps the old behavior.
+
+**Tests.** `WorkspaceCommandsTest.repeatedRevertKeepsOneOpenDraft`, and the three `repeatedRevert` tests of `RepeatedDraftTest`.

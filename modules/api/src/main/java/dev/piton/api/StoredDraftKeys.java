@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -82,22 +81,10 @@ public final class StoredDraftKeys {
   }
 
   /**
-   * Calls {@code creator} with the first key derived from that of {@code caller} that names no
-   * abandoned draft. Only a command with a fixed key may do so: a retry would list a withdrawn
-   * change again.
+   * Returns the draft that {@code error} names if it is a {@link #createAbandonedError}, or null.
    */
-  public static <T> T skipAbandonedKeys(Caller caller, Function<Caller, T> creator) {
-    Caller keyed = caller;
-    while (true) {
-      try {
-        return creator.apply(keyed);
-      } catch (PitonException e) {
-        Matcher matcher = ABANDONED_PATTERN.matcher(String.valueOf(e.getMessage()));
-        if (!matcher.matches()) {
-          throw e;
-        }
-        keyed = keyed.deriveDraftKey(ChangesetId.parse(matcher.group(1)));
-      }
-    }
+  public static @Nullable ChangesetId findAbandonedDraft(PitonException error) {
+    Matcher matcher = ABANDONED_PATTERN.matcher(String.valueOf(error.getMessage()));
+    return matcher.matches() ? ChangesetId.parse(matcher.group(1)) : null;
   }
 }

@@ -16,12 +16,10 @@ import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Scope;
-import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class DraftKeyTest extends ClusterTestBase {
@@ -87,10 +85,11 @@ class DraftKeyTest extends ClusterTestBase {
     assertFailsWith(ErrorCode.INVALID_REQUEST, () -> store.createDraft(keyed, change));
     assertThat(listIds(DraftState.OPEN)).isEmpty();
 
-    Supplier<ChangesetId> command =
-        () -> StoredDraftKeys.skipAbandonedKeys(keyed, caller -> store.createDraft(caller, change));
-    ChangesetId draft = command.get();
-    assertThat(command.get()).isEqualTo(draft);
+    Caller derived = keyed.deriveDraftKey(abandoned);
+    ChangesetId draft = store.createDraft(derived, change);
+    waitForNextMillisecond();
+    assertThat(store.createDraft(derived, change)).isEqualTo(draft);
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> store.createDraft(keyed, change));
     assertThat(listIds(DraftState.OPEN)).containsExactly(draft);
   }
 

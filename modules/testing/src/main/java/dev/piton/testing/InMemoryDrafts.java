@@ -209,6 +209,7 @@ final class InMemoryDrafts implements DraftService {
     }
     covered.stream()
         .filter(entry -> entry.state() != DraftState.LANDED)
+        .filter(entry -> entry.equals(draft) || !hasLandedAfterBase(entry.changeset()))
         .forEach(entry -> setState(entry.changeset(), DraftState.ABANDONED, null));
   }
 

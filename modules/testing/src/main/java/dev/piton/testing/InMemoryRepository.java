@@ -294,7 +294,7 @@ public class InMemoryRepository implements Repository, FeedSource {
 
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
-    ChangesetId id = storeDraft(caller, change);
+    ChangesetId id = drafts.stageDraft(caller, change);
     drafts.addDraft(id, id);
     return id;
   }

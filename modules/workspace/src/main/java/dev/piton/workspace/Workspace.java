@@ -362,6 +362,11 @@ public final class Workspace implements AutoCloseable {
     return result;
   }
 
+  /** Follows a failed update, which may have recorded its intent. Finishes it, or throws. */
+  public void reloadState() {
+    state = recoverState(locked);
+  }
+
   public void writeState(WorkspaceState newState) {
     locked.writeState(newState);
     state = newState;

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
+import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Scope;
+import dev.piton.api.Tip;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -14,11 +17,18 @@ import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.WorkspaceLander;
+import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.SystemCalls;
+import dev.piton.workspace.state.LandRecord;
 import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +65,25 @@ class PendingLandTest extends WorkspaceFixture {
   }
 
   @Test
+  void otherCommandReportsThePendingLandBeforeItsOwnFailure() {
+    loseResponse(createRequest("token", "a"));
+    List<LandResult> reported = new ArrayList<>();
+
+    assertThatThrownBy(() ->
+            runCommand(workspace ->
+                WorkspaceLander.landChanges(
+                    workspace,
+                    createRequest("token", "absent"),
+                    earlier -> {
+                      assertThat(workspace.getState().pendingLand()).isNotNull();
+                      reported.add(earlier);
+                    },
+                    _ -> {})))
+        .hasMessageContaining("absent");
+    assertThat(reported).containsExactly(createReplay());
+  }
+
+  @Test
   void rerunDoesNotReportAChangesetThatMainHasLost() {
     land(createCommit("m"));
 
@@ -75,6 +104,7 @@ class PendingLandTest extends WorkspaceFixture {
                 WorkspaceLander.landChanges(
                     workspace,
                     createCommit("m"),
+                    _ -> {},
                     _ -> {
                       throw new IllegalStateException("killed");
                     })))
@@ -142,6 +172,87 @@ class PendingLandTest extends WorkspaceFixture {
 
     assertThat(repository.land(InMemoryRepository.ADMIN, WorkspaceLander.createDraftRequest(draft)))
         .isInstanceOf(LandResult.Conflict.class);
+  }
+
+  @Test
+  void localFailureOfTheUpdateSettlesTheLand() throws IOException {
+    repository.landFiles(FileEdit.writeText("b", "main"));
+    AtomicBoolean hasLanded = new AtomicBoolean();
+    repository.interceptNextLand(land -> {
+      hasLanded.set(true);
+      return land.get();
+    });
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) ->
+            hasLanded.get() && call == SystemCalls.Call.MKDIRAT
+                ? -Errno.EACCES
+                : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+
+    assertThat(
+            runCommand(
+                    calls, workspace -> WorkspaceLander.landChanges(workspace, createCommit("m")))
+                .warning())
+        .contains("stays at its base");
+    assertThat(hasPendingLand()).isFalse();
+    assertThat(land(createCommit("m")).result())
+        .isEqualTo(new LandResult.Landed(repository.readMain().changeset(), 3, true));
+    assertThat(readFiles()).isEqualTo(readMainFiles());
+  }
+
+  @Test
+  void failureOfAnyCallAfterTheLandLeavesNoFalseChange() throws IOException {
+    AtomicInteger remainingCallCount = new AtomicInteger(-1);
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) ->
+            Set.of(SystemCalls.Call.MKDIRAT, SystemCalls.Call.RENAMEAT2, SystemCalls.Call.UNLINKAT)
+                        .contains(call)
+                    && remainingCallCount.getAndDecrement() == 0
+                ? -Errno.EACCES
+                : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+    for (int index = 0; remainingCallCount.get() < 0; index++) {
+      int callIndex = index;
+      repository.landFiles(FileEdit.writeText("b", "main " + index));
+      writeFile("a", "local " + index);
+      repository.interceptNextLand(land -> {
+        remainingCallCount.set(callIndex);
+        return land.get();
+      });
+      CommitRequest request = createCommit("m" + index);
+      runCommand(calls, workspace -> WorkspaceLander.landChanges(workspace, request));
+      Tip tip = repository.readMain();
+
+      assertThat(land(request).result())
+          .isEqualTo(new LandResult.Landed(tip.changeset(), tip.sequence(), true));
+      assertThat(listChanges()).isEmpty();
+      assertThat(readFiles()).isEqualTo(readMainFiles());
+    }
+  }
+
+  @Test
+  void pendingLandWithOnlyAMessageIsNoRerunOfOtherPaths() throws IOException {
+    loseResponse(createRequest("token", "a"));
+    runCommand(workspace -> {
+      LandRecord record =
+          new LandRecord(Objects.requireNonNull(workspace.getState().pendingLand()).request(), "m");
+      workspace.writeState(workspace.getState().withPendingLand(record));
+      return record;
+    });
+    writeFile("b", "2");
+
+    land(createRequest("token", "b"));
+    assertThat(readMainFiles()).containsEntry("a", "file:2").containsEntry("b", "file:2");
+  }
+
+  @Test
+  void guardedLandFindsItsResultUnderTheKeyWithoutGuards() {
+    ChangesetId draft = runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
+    Caller caller = InMemoryRepository.ADMIN;
+    repository.land(caller, new LandRequest.OfDraft("draft-" + draft, draft, toPaths("b")));
+
+    assertThat(WorkspaceLander.findLegacyReplay(repository, caller, draft, toPaths("b")))
+        .isEqualTo(createReplay());
+    assertThat(WorkspaceLander.findLegacyReplay(repository, caller, draft, toPaths(".gitignore")))
+        .isNull();
   }
 
   private boolean hasPendingLand() {

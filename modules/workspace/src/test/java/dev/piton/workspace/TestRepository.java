@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
+import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** A repository whose main is described as in {@link TestFiles}, and whose recent tip can lag. */
 class TestRepository extends InMemoryRepository {
   private final AtomicReference<Function<Supplier<LandResult>, LandResult>> landInterceptor =
+      new AtomicReference<>(Supplier::get);
+  private final AtomicReference<Function<Supplier<ChangesetId>, ChangesetId>> draftInterceptor =
       new AtomicReference<>(Supplier::get);
   private Map<String, String> files = Map.of();
   private volatile @Nullable Tip recentTip;
@@ -101,6 +104,16 @@ class TestRepository extends InMemoryRepository {
   @Override
   public synchronized LandResult land(Caller caller, LandRequest request) {
     return landInterceptor.getAndSet(Supplier::get).apply(() -> super.land(caller, request));
+  }
+
+  /** As {@link #interceptNextLand}. */
+  void interceptNextDraft(Function<Supplier<ChangesetId>, ChangesetId> interceptor) {
+    draftInterceptor.set(interceptor);
+  }
+
+  @Override
+  public ChangesetId createDraft(Caller caller, Change change) {
+    return draftInterceptor.getAndSet(Supplier::get).apply(() -> super.createDraft(caller, change));
   }
 
   Map<String, String> readFiles(ChangesetId changeset) {

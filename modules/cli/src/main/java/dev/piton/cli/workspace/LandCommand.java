@@ -2,6 +2,7 @@ package dev.piton.cli.workspace;
 
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
+import dev.piton.api.Repository;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
@@ -60,6 +61,9 @@ public final class LandCommand implements Subcommand {
           WorkspaceLander.landChanges(
               workspace,
               request,
+              earlier ->
+                  invocation.printWarning(
+                      "an earlier command's change landed as " + earlier.changeset()),
               reported ->
                   printResult(
                       invocation, reported.result(), base.isDraft() ? base.changeset() : null));
@@ -67,20 +71,29 @@ public final class LandCommand implements Subcommand {
         invocation.printWarning(outcome.warning());
       }
       Workspaces.reportNewFiles(invocation, workspace);
+      Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
       Workspaces.warnOfSavedFiles(invocation, workspace);
     }
   }
 
   private void landDraft(Invocation invocation, ChangesetId id) {
     LandRequest request = WorkspaceLander.createDraftRequest(id, options.getRequireUnchanged());
-    LandResult result = invocation.getRepository().land(invocation.getCaller(), request);
+    Repository repository = invocation.getRepository();
+    LandResult result = repository.land(invocation.getCaller(), request);
+    LandResult.Landed earlier =
+        result instanceof LandResult.Conflict ? EarlierLands.findLand(repository, request) : null;
+    LandResult replay =
+        earlier == null
+            ? null
+            : WorkspaceLander.findLegacyReplay(
+                repository, invocation.getCaller(), id, options.getRequireUnchanged());
+    if (replay != null) {
+      printResult(invocation, replay, id);
+      return;
+    }
     try {
       printResult(invocation, result, id);
     } catch (CommandException e) {
-      LandResult.Landed earlier =
-          result instanceof LandResult.Conflict
-              ? EarlierLands.findLand(invocation.getRepository(), request)
-              : null;
       throw earlier == null
           ? e
           : new CommandException(

@@ -1,20 +1,16 @@
 package dev.piton.cli.workspace;
 
-import dev.piton.api.Caller;
-import dev.piton.api.Repository;
 import dev.piton.api.Revision;
-import dev.piton.api.StoredDraftKeys;
 import dev.piton.api.query.ConflictException;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
-import dev.piton.model.ChangesetId;
-import dev.piton.query.merge.DraftRewriter;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.RevertDrafts;
 import dev.piton.workspace.state.Base;
-import dev.piton.workspace.update.UpdateRequest;
+import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.update.UpdateResult;
-import java.util.List;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,8 +24,6 @@ import picocli.CommandLine.Parameters;
       "A workspace moves to the draft, so that piton land lands it."
     })
 public final class RevertCommand implements Subcommand {
-  /** The stored key also covers the base and the change, so a rerun finds the earlier draft. */
-  private static final String DRAFT_KEY = "revert";
 
   @Parameters(paramLabel = "ID", description = "A changeset id, a sequence number or git:COMMIT.")
   private Revision reverted;
@@ -50,100 +44,43 @@ public final class RevertCommand implements Subcommand {
 
   @Override
   public void run(Invocation invocation) {
-    if (!keepsConflicts && Workspace.findRoot(invocation.getWorkingDirectory()) == null) {
-      Workspaces.printChangeset(
-          invocation,
-          json,
-          new Base(
-              findOrCreateRevert(invocation, invocation.getRepository().readMain().changeset()),
-              null));
+    Path root = Workspace.findRoot(invocation.getWorkingDirectory());
+    if (!keepsConflicts && root == null) {
+      RevertDrafts revert = createRevert(invocation, findStateDirectory(invocation));
+      Workspaces.printChangeset(invocation, json, new Base(revert.revertOnMain(), null));
+      invocation.getStdout().flush();
+      revert.confirmResult();
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
-      workspace.checkNoPendingLand();
-      workspace.checkNoPendingRebase();
-      Workspaces.printUpdate(invocation, json, workspace, moveToRevert(invocation, workspace));
+      RevertDrafts revert =
+          createRevert(invocation, root == null ? null : root.resolve(Layout.METADATA));
+      UpdateResult result = revert.moveToRevert(workspace, keepsConflicts);
+      revert.confirmResult();
+      Workspaces.printUpdate(invocation, json, workspace, result);
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the revert", e);
     }
   }
 
-  private UpdateResult moveToRevert(Invocation invocation, Workspace workspace) {
-    Base base = workspace.getState().base();
-    Revision onto = base.isDraft() ? new Revision.Id(base.changeset()) : Revision.main();
-    if (!keepsConflicts) {
-      Repository repository = invocation.getRepository();
-      reverted = new Revision.Id(reverted.resolveId(repository));
-      ChangesetId ontoId = onto.resolveId(repository);
-      return Workspaces.createRebases(invocation, workspace)
-          .moveToNewDraft(
-              new DraftRewriter(repository)
-                  .previewRevert(invocation.getCaller(), reverted.resolveId(repository), ontoId),
-              () -> createWorkspaceRevert(invocation, base, ontoId));
-    }
-    ChangesetId draft;
-    try {
-      draft = createWorkspaceRevert(invocation, base, onto.resolveId(invocation.getRepository()));
-    } catch (ConflictException e) {
-      // A revert onto the changeset itself cannot conflict, and its rebase takes resolutions.
-      return Workspaces.createRebases(invocation, workspace)
-          .rebaseDraft(createRevert(invocation, reverted), new Revision.Id(e.getOnto()), true);
-    }
-    return workspace.update(UpdateRequest.of(new Revision.Id(draft), keepsConflicts));
+  private RevertDrafts createRevert(Invocation invocation, @Nullable Path recordDirectory) {
+    return new RevertDrafts(
+        invocation.getRepository(),
+        invocation.getQueries(),
+        invocation.getCaller(),
+        reverted.resolveId(invocation.getRepository()),
+        Workspaces.findAuthor(invocation, author).orElse(null),
+        recordDirectory);
   }
 
-  /** Returns a revert whose parent is {@code onto}, which is {@code base} or the tip of main. */
-  private ChangesetId createWorkspaceRevert(Invocation invocation, Base base, ChangesetId onto) {
-    if (base.isDraft()) {
-      return createRevert(invocation, new Revision.Id(onto));
-    }
-    ChangesetId draft = findOrCreateRevert(invocation, onto);
-    return onto.equals(invocation.getRepository().readChangeset(draft).parent())
-        ? draft
-        : invocation.getQueries().rebaseDraft(invocation.getCaller(), draft, new Revision.Id(onto));
-  }
-
-  /**
-   * Returns the open draft of this subject's earlier revert onto main, or a new one onto {@code
-   * tip}.
-   */
-  private ChangesetId findOrCreateRevert(Invocation invocation, ChangesetId tip) {
-    Repository repository = invocation.getRepository();
-    Caller caller =
-        invocation
-            .getCaller()
-            .withDraftKey(
-                StoredDraftKeys.BASE_INDEPENDENT_PREFIX
-                    + DRAFT_KEY
-                    + reverted.resolveId(repository));
-    while (true) {
-      ChangesetId draft = createRevert(invocation, caller, new Revision.Id(tip));
-      if (tip.equals(repository.readChangeset(draft).parent())) {
-        return draft;
-      }
-      ChangesetId openDraft =
-          repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft();
-      if (openDraft != null) {
-        return openDraft;
-      }
-      caller = caller.deriveDraftKey(draft);
-    }
-  }
-
-  private ChangesetId createRevert(Invocation invocation, Revision onto) {
-    return createRevert(invocation, invocation.getCaller().withDraftKey(DRAFT_KEY), onto);
-  }
-
-  private ChangesetId createRevert(Invocation invocation, Caller caller, Revision onto) {
-    return StoredDraftKeys.skipAbandonedKeys(
-        caller,
-        keyed ->
-            invocation
-                .getQueries()
-                .revertChangeset(
-                    keyed,
-                    reverted.resolveId(invocation.getRepository()),
-                    onto,
-                    Workspaces.findAuthor(invocation, author).orElse(null)));
+  private static @Nullable Path findStateDirectory(Invocation invocation) {
+    return invocation
+        .getVariable("XDG_STATE_HOME")
+        .map(Path::of)
+        .filter(Path::isAbsolute)
+        .or(() -> invocation.getVariable("HOME").map(home -> Path.of(home, ".local/state")))
+        .filter(Path::isAbsolute)
+        .map(directory -> directory.resolve("piton"))
+        .orElse(null);
   }
 }

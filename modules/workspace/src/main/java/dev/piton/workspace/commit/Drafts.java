@@ -10,6 +10,7 @@ import dev.piton.model.BlobRef;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.Workspace;
@@ -43,9 +44,17 @@ public final class Drafts {
     // The generation changes with the base, so a command that is run again finds its draft.
     Caller caller =
         request.caller().withDraftKey(Long.toHexString(workspace.getState().generation()));
-    ChangesetId draft =
-        StoredDraftKeys.skipAbandonedKeys(
-            caller, keyed -> workspace.getRepository().createDraft(keyed, change));
+    ChangesetId draft;
+    try {
+      draft = workspace.getRepository().createDraft(caller, change);
+    } catch (PitonException e) {
+      ChangesetId abandoned = StoredDraftKeys.findAbandonedDraft(e);
+      throw abandoned == null
+          ? e
+          : new WorkspaceException(
+              "draft=%s of an earlier attempt of this command was abandoned, so no draft was created; to propose the change again, use another message"
+                  .formatted(abandoned));
+    }
     PathSelection selection = PathSelection.of(request.paths());
     workspace.moveBase(
         new UpdateRequest(

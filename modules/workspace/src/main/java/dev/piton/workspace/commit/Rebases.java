@@ -18,6 +18,7 @@ import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.merge.PathValues;
 import dev.piton.query.read.Snapshot;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
@@ -66,7 +67,9 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
     } catch (ConflictException e) {
       return previewConflicts(draft, e);
     }
-    return workspace.update(UpdateRequest.of(new Revision.Id(result), true));
+    return result.equals(ontoId)
+        ? workspace.update(UpdateRequest.of(new Revision.Id(result), true))
+        : moveToListedDraft(result, true);
   }
 
   /**
@@ -75,10 +78,14 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
    */
   public UpdateResult moveToNewDraft(ChangesetId preview, Supplier<ChangesetId> creator) {
     workspace.update(UpdateRequest.ofDryRun(new Revision.Id(preview)));
-    ChangesetId draft = creator.get();
+    return moveToListedDraft(creator.get(), false);
+  }
+
+  /** Any failure names {@code draft}, which stays open. */
+  UpdateResult moveToListedDraft(ChangesetId draft, boolean keepsConflicts) {
     try {
-      return workspace.update(UpdateRequest.of(new Revision.Id(draft), false));
-    } catch (PitonException | WorkspaceException e) {
+      return workspace.update(UpdateRequest.of(new Revision.Id(draft), keepsConflicts));
+    } catch (PitonException | SystemCallException | WorkspaceException e) {
       boolean isConflict =
           e instanceof PitonException error && error.getCode() == ErrorCode.CONFLICT;
       throw new WorkspaceException(

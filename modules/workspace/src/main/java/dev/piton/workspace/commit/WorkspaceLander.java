@@ -3,6 +3,7 @@ package dev.piton.workspace.commit;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Blobs;
+import dev.piton.api.Caller;
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRejections;
@@ -63,14 +64,20 @@ public final class WorkspaceLander {
 
   /** Throws only if nothing of {@code request} landed. */
   public static LandOutcome landChanges(Workspace workspace, CommitRequest request) {
-    return landChanges(workspace, request, _ -> {});
+    return landChanges(workspace, request, _ -> {}, _ -> {});
   }
 
-  /** Unless {@code reporter} returns, the next run of the command has the same result. */
+  /**
+   * Unless {@code reporter} returns, the next run of the command has the same result. {@code
+   * earlierReporter} first receives the pending land of another command, if that has landed.
+   */
   public static LandOutcome landChanges(
-      Workspace workspace, CommitRequest request, Consumer<LandOutcome> reporter) {
+      Workspace workspace,
+      CommitRequest request,
+      Consumer<LandResult.Landed> earlierReporter,
+      Consumer<LandOutcome> reporter) {
     WorkspaceLander lander = new WorkspaceLander(workspace, request);
-    LandOutcome outcome = lander.land();
+    LandOutcome outcome = lander.land(earlierReporter);
     reporter.accept(outcome);
     if (lander.isComplete) {
       try {
@@ -104,13 +111,36 @@ public final class WorkspaceLander {
         requireUnchanged);
   }
 
-  private LandOutcome land() {
+  /**
+   * Returns the result of the same command of release 0.2.0, whose key omitted the required paths,
+   * or null. {@code draft} has landed, so this request cannot land it.
+   */
+  public static LandResult.@Nullable Landed findLegacyReplay(
+      Repository repository,
+      Caller caller,
+      ChangesetId draft,
+      List<RepositoryPath> requireUnchanged) {
+    LandRequest request =
+        new LandRequest.OfDraft(
+            createDraftRequest(draft).idempotencyKey(), draft, requireUnchanged);
+    try {
+      return !requireUnchanged.isEmpty()
+              && repository.land(caller, request) instanceof LandResult.Landed landed
+          ? landed
+          : null;
+    } catch (PitonException _) {
+      return null; // The key names a request with other paths.
+    }
+  }
+
+  private LandOutcome land(Consumer<LandResult.Landed> earlierReporter) {
     workspace.checkNoPendingRebase();
     LandRecord pending = workspace.getState().pendingLand();
     if (pending == null) {
       return landRequest();
     }
-    if (isRerunOf(pending.command()) || (request.message() == null && !request.isPartial())) {
+    if ((isRerunOf(pending.command()) && selectsAllPaths(pending))
+        || (request.message() == null && !request.isPartial())) {
       LandOutcome outcome = sendRecord(pending, true);
       if (outcome.result() instanceof LandResult.Landed && outcome.warning() != null) {
         return new LandOutcome(
@@ -122,21 +152,13 @@ public final class WorkspaceLander {
           ? new LandOutcome(outcome.result(), "edits made since the first attempt are not landed")
           : outcome;
     }
-    LandResult earlier = settleEarlierLand(pending);
-    if (earlier instanceof LandResult.Unknown) {
-      return new LandOutcome(earlier, null);
-    }
-    if (!(earlier instanceof LandResult.Landed landed)) {
-      return landRequest();
-    }
-    String notice = "an earlier command's change landed as " + landed.changeset();
-    try {
-      LandOutcome outcome = landRequest();
-      return new LandOutcome(
-          outcome.result(), outcome.warning() == null ? notice : notice + "; " + outcome.warning());
-    } catch (WorkspaceException e) {
-      throw new WorkspaceException(e.getMessage() + "; " + notice);
-    }
+    LandResult earlier = settleEarlierLand(pending, earlierReporter);
+    return earlier instanceof LandResult.Unknown ? new LandOutcome(earlier, null) : landRequest();
+  }
+
+  private boolean selectsAllPaths(LandRecord record) {
+    return collectPaths(record.request()).stream()
+        .allMatch(PathSelection.of(request.paths())::contains);
   }
 
   /** Before release 0.3.0, only a command's message was recorded. */
@@ -152,7 +174,8 @@ public final class WorkspaceLander {
    * Drops the record of another command, unless its outcome is unknown. Returns null if it was
    * rejected.
    */
-  private @Nullable LandResult settleEarlierLand(LandRecord pending) {
+  private @Nullable LandResult settleEarlierLand(
+      LandRecord pending, Consumer<LandResult.Landed> reporter) {
     LandOutcome outcome;
     try {
       outcome = sendRecord(pending, true);
@@ -160,6 +183,7 @@ public final class WorkspaceLander {
       return null;
     }
     if (outcome.result() instanceof LandResult.Landed landed) {
+      reporter.accept(landed);
       if (isComplete) {
         dropRecord();
       }
@@ -344,7 +368,7 @@ public final class WorkspaceLander {
   /** Returns a warning, or null. The land stands whatever happens here. */
   private @Nullable String moveToLanded(LandRecord record, LandResult.Landed landed) {
     isComplete = true;
-    if (workspace.getState().base().changeset().equals(landed.changeset())) {
+    if (isAtChangeset(landed)) {
       return null;
     }
     Set<RepositoryPath> landedPaths = collectPaths(record.request());
@@ -367,13 +391,15 @@ public final class WorkspaceLander {
           : "local edits conflict with main at "
               + WorkspaceException.describePaths(update.conflictPaths());
     } catch (PitonException | SystemCallException | WorkspaceException e) {
-      isComplete =
+      boolean isPermanent =
           e instanceof PitonException failure
-              && (failure.getCode() == ErrorCode.TOO_LARGE
-                  || failure.getCode() == ErrorCode.NOT_FOUND);
-      if (isComplete) {
-        workspace.writeState(
-            workspace.getState().withLandedMessage(UNMOVED_PREFIX + record.command()));
+              ? failure.getCode() == ErrorCode.TOO_LARGE || failure.getCode() == ErrorCode.NOT_FOUND
+              : !Thread.currentThread().isInterrupted();
+      isComplete = isPermanent && tryRecordFailedMove(record, landed);
+      if (isComplete && isAtChangeset(landed)) {
+        return "the workspace moved to it after an error ("
+            + e.getMessage()
+            + "); check piton status";
       }
       return "the workspace was not moved to it ("
           + e.getMessage()
@@ -382,5 +408,23 @@ public final class WorkspaceLander {
               ? "it stays at its base, and still has the landed edits"
               : "run piton land again");
     }
+  }
+
+  /** Returns false if the update is half done, or the state cannot be written. */
+  private boolean tryRecordFailedMove(LandRecord record, LandResult.Landed landed) {
+    try {
+      workspace.reloadState();
+      if (!isAtChangeset(landed)) {
+        workspace.writeState(
+            workspace.getState().withLandedMessage(UNMOVED_PREFIX + record.command()));
+      }
+      return true;
+    } catch (SystemCallException | WorkspaceException _) {
+      return false;
+    }
+  }
+
+  private boolean isAtChangeset(LandResult.Landed landed) {
+    return workspace.getState().base().changeset().equals(landed.changeset());
   }
 }

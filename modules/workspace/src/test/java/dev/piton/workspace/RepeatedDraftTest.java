@@ -1,0 +1,213 @@
+package dev.piton.workspace;
+
+import static dev.piton.testing.InMemoryRepository.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftState;
+import dev.piton.api.DraftUpdate;
+import dev.piton.api.FileEdit;
+import dev.piton.api.LandResult;
+import dev.piton.api.Revision;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
+import dev.piton.query.RepositoryQueries;
+import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.commit.Rebases;
+import dev.piton.workspace.commit.RevertDrafts;
+import dev.piton.workspace.commit.WorkspaceLander;
+import dev.piton.workspace.files.Errno;
+import dev.piton.workspace.files.SystemCalls;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a commit or a revert lists when it runs again. */
+class RepeatedDraftTest extends WorkspaceFixture {
+  private final RepositoryQueries queries = new RepositoryQueries(repository, "epoch");
+
+  @BeforeEach
+  void landRevertedChangeset() {
+    repository.replaceFiles(Map.of("a", "file:1"));
+    checkOut(Map.of("a", "file:2"));
+  }
+
+  @Test
+  void rerunOfCommitDoesNotReopenAbandonedDraft() throws IOException {
+    writeFile("a", "3");
+    loseResponse(() -> commitChanges("m"));
+    ChangesetId draft = abandonOpenDraft();
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertThatThrownBy(() -> commitChanges("m"))
+          .hasMessageContainingAll(draft.toString(), "abandoned");
+    }
+    assertThat(listOpenDrafts()).isEmpty();
+    assertThat(List.of(commitChanges("another message"))).isEqualTo(listOpenDrafts());
+  }
+
+  @Test
+  void rerunOfLandDoesNotLandAbandonedDraft() throws IOException {
+    writeFile("b", "1");
+    commitChanges("lower");
+    writeFile("a", "3");
+    loseResponse(() -> land(createCommit("m")));
+    abandonOpenDraft();
+
+    assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining("abandoned");
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "file:2"));
+  }
+
+  @Test
+  void rerunOfRevertDoesNotReopenAbandonedDraft() {
+    loseResponse(this::revertOnMain);
+    ChangesetId draft = abandonOpenDraft();
+    repository.replaceFiles(Map.of("a", "file:2", "b", "file:1"));
+
+    assertThatThrownBy(this::revertOnMain).hasMessageContainingAll(draft.toString(), "abandoned");
+    assertThat(listOpenDrafts()).isEmpty();
+    assertThat(List.of(revertOnMain())).isEqualTo(listOpenDrafts());
+  }
+
+  @Test
+  void retryWithinOneRevertDoesNotReopenAbandonedDraft() {
+    repository.interceptNextDraft(creator -> {
+      var _ = creator.get();
+      abandonOpenDraft();
+      return creator.get();
+    });
+
+    assertThatThrownBy(this::revertOnMain).hasMessageContaining("abandoned");
+    assertThat(listOpenDrafts()).isEmpty();
+  }
+
+  @Test
+  void reportedRevertCanBeRequestedAgainAfterAbandonOrLand() {
+    revertOnMain();
+    abandonOpenDraft();
+    landDraft(revertOnMain());
+    repository.landFiles(FileEdit.writeText("a", "2"));
+
+    assertThat(List.of(revertOnMain())).isEqualTo(listOpenDrafts());
+    assertThat(parent.resolve("state")).isEmptyDirectory();
+  }
+
+  @Test
+  void revertThatLandsAtOnceSucceeds() {
+    repository.interceptNextDraft(creator -> landDraft(creator.get()));
+
+    assertThat(repository.readFiles(revertOnMain())).isEqualTo(readMainFiles());
+    assertThat(listOpenDrafts()).isEmpty();
+  }
+
+  @Test
+  void repeatedRevertReturnsItsDraftUnlessThatCannotLand() {
+    ChangesetId first = revertOnMain();
+    repository.replaceFiles(Map.of("a", "file:2", "b", "file:1"));
+    assertThat(revertOnMain()).isEqualTo(first);
+
+    repository.replaceFiles(Map.of("a", "executable:2"));
+    ChangesetId second = revertOnMain();
+    assertThat(listOpenDrafts()).containsExactly(second);
+    landDraft(second);
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "executable:1"));
+  }
+
+  @Test
+  void repeatedRevertWithConflictsKeepsOneOpenDraft() {
+    ChangesetId first = revertOnMain();
+    repository.replaceFiles(Map.of("a", "file:3"));
+
+    assertThat(
+            runCommand(workspace -> createRevert().moveToRevert(workspace, true)).conflictPaths())
+        .isEqualTo(toPaths("a"));
+    assertThat(listOpenDrafts()).containsExactly(first);
+  }
+
+  @Test
+  void secondRevertWithConflictsIsNotTheLandedOne() throws IOException {
+    for (String content : List.of("3", "4")) {
+      repository.landFiles(FileEdit.writeText("a", content));
+      RevertDrafts revert = createRevert();
+      assertThat(runCommand(workspace -> revert.moveToRevert(workspace, true)).conflictPaths())
+          .isEqualTo(toPaths("a"));
+      revert.confirmResult();
+      writeFile("a", "resolved");
+      runCommand(
+          workspace -> new Rebases(workspace, queries, ADMIN).finishRebase(createResolution()));
+      land(createResolution());
+      assertThat(readMainFiles()).isEqualTo(Map.of("a", "file:resolved"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertWhoseUpdateFailsNamesItsDraft(boolean keepsConflicts) {
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) ->
+            call == SystemCalls.Call.MKDIRAT && !listOpenDrafts().isEmpty()
+                ? -Errno.ENOSPC
+                : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+
+    assertThatThrownBy(() ->
+            runCommand(calls, workspace -> createRevert().moveToRevert(workspace, keepsConflicts)))
+        .hasMessageContaining("draft=" + listOpenDrafts().getFirst() + " was created");
+  }
+
+  @Test
+  void repeatedRevertOmitsTheStackOntoWhichItWasRebased() throws IOException {
+    writeFile("b", "unreviewed");
+    queries.rebaseDraft(ADMIN, revertOnMain(), new Revision.Id(commitChanges("lower")));
+    repository.replaceFiles(Map.of("a", "file:2", "c", "file:1"));
+
+    landDraft(revertOnMain());
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "file:1", "c", "file:1"));
+  }
+
+  private void loseResponse(Runnable command) {
+    repository.interceptNextDraft(creator -> {
+      throw PitonException.unavailable("lost " + creator.get());
+    });
+    assertThatThrownBy(command::run).hasMessageStartingWith("lost");
+  }
+
+  private ChangesetId commitChanges(String message) {
+    return runCommand(workspace -> Drafts.commitChanges(workspace, createCommit(message)));
+  }
+
+  private RevertDrafts createRevert() {
+    return new RevertDrafts(
+        repository, queries, ADMIN, repository.resolveSequence(2), null, parent.resolve("state"));
+  }
+
+  private ChangesetId revertOnMain() {
+    RevertDrafts revert = createRevert();
+    ChangesetId draft = revert.revertOnMain();
+    revert.confirmResult();
+    return draft;
+  }
+
+  private ChangesetId landDraft(ChangesetId draft) {
+    assertThat(repository.land(ADMIN, WorkspaceLander.createDraftRequest(draft)))
+        .isInstanceOf(LandResult.Landed.class);
+    return draft;
+  }
+
+  private ChangesetId abandonOpenDraft() {
+    ChangesetId draft = listOpenDrafts().getFirst();
+    repository.getDrafts().updateDrafts(ADMIN, new DraftUpdate.Abandon(draft));
+    return draft;
+  }
+
+  private List<ChangesetId> listOpenDrafts() {
+    return repository.getDrafts().listDrafts(DraftQuery.of(DraftState.OPEN)).drafts().stream()
+        .map(DraftEntry::changeset)
+        .toList();
+  }
+}
