@@ -12,15 +12,25 @@ An epoch counted as new if it differed from the backup's. The only record that i
 `UsedEpochs` records the epoch beside the node's keys before the restore's final rename, and rejects a recorded one. It also asks the configured
 stores, and rejects the epoch if one of them has had an election.
 
-One variant remains: no store of the epoch runs, and this machine has no record, because it was reinstalled or the epoch began without a restore. A
-store cannot write the record itself, since its unit makes `/etc` read-only. A complete fix needs an id that the first leader commits and that caches,
-tokens and cursors check, which is a new log entry and protocol. It has not been attempted.
+That left one variant: no store of the epoch runs, and this machine has no record, because it was reinstalled or the epoch began without a restore. Its
+input equals that of a correct restore, so it cannot be rejected. It is now made correct instead, with the history id of [S23](bug-s23-empty-store-new-history.md):
+
+- The first leader after a restore commits a random id with its time. The store is not ready before that.
+- `Piton-Epoch` is a hash of the configured epoch and that id, so every restore has its own.
+- A cache that meets a later restore deletes its state and opens a new backend behind the same listeners.
+
+Tokens stay valid in this variant, since the keys are the same; a token states nothing about a history. A cursor pins a changeset id, so it continues
+correctly or gets a 404.
+
+Rejected: refusing the second history, as for S23, since a restore that exits 0 must give a working cluster. Following any new id would let a cache
+alternate between old stores that still run and the restored ones. A first version reopened the whole server, and the script's request lost its connection.
 
 ## Cost
 
 The node's directory must be writable during a restore. A restore that is killed between the record and the rename needs a new deployment. Stores that
-do not respond delay a restore by up to 5 s.
+do not respond delay a restore by up to 5 s. In a restored cluster `Piton-Epoch` differs from `epoch` in node.toml. If the stores' clocks at the
+second restore are before the first, caches reject the stores until they are emptied.
 
 ## Test
 
-`BackupTest.restoresChangesetsDraftsAndIdempotencyKeysUnderANewEpoch`.
+`BackupTest.restoresChangesetsDraftsAndIdempotencyKeysUnderANewEpoch`, `HistoryIdentityTest.everyRestoreHasItsOwnEpochAndEmptiesTheCaches`.

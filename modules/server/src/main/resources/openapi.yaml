@@ -965,6 +965,8 @@ components:
           enum: [store, central, region, host]
         region: {type: integer}
         epoch: {type: string}
+        configured_epoch: {type: string, description: The epoch in the node's configuration.}
+        history: {type: [string, 'null'], description: The id of the history that the node holds.}
         ready: {type: boolean}
         leader: {type: boolean}
         below_disk_reserve: {type: boolean, description: Whether a store would reject writes as the leader.}

@@ -2,6 +2,7 @@ package dev.piton.client;
 
 import dev.piton.client.routing.Router;
 import dev.piton.client.transport.Endpoint;
+import dev.piton.client.transport.HistoryTracker;
 import dev.piton.client.transport.HttpClients;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ public final class HttpTransport implements AutoCloseable {
 
   private final HttpClients clients;
   private volatile Consumer<Instant> timeListener = _ -> {};
+  private volatile @Nullable HistoryTracker historyTracker;
 
   /** {@code sslContext} may be null for the JDK's default trust and no client certificate. */
   public HttpTransport(@Nullable SSLContext sslContext) {
@@ -41,6 +43,11 @@ public final class HttpTransport implements AutoCloseable {
     timeListener = listener;
   }
 
+  /** For a cache: clients created later accept only responses of the history of {@code tracker}. */
+  public void setHistoryTracker(HistoryTracker tracker) {
+    historyTracker = tracker;
+  }
+
   Router createRouter(ClientOptions options) {
     Endpoint.Options endpointOptions =
         new Endpoint.Options(
@@ -51,6 +58,7 @@ public final class HttpTransport implements AutoCloseable {
         url -> {
           Endpoint endpoint = new Endpoint(url, endpointOptions, clients);
           endpoint.setTimeListener(timeListener);
+          endpoint.setHistoryTracker(historyTracker);
           return endpoint;
         });
   }

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * The observed state of a local cluster or a deployment.
@@ -83,6 +84,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
               .toList();
       observations = probes.stream().map(CompletableFuture::join).toList();
     }
+    compareHistories(observations);
     List<NodeStatus> nodes = observations.stream().map(Observation::toStatus).toList();
     if (nodes.stream().allMatch(node -> node.state().equals("stopped"))) {
       return new ClusterStatus(nodes, List.of("every node is stopped; run `piton cluster up`"));
@@ -96,6 +98,24 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       node.problems().forEach(problem -> problems.add(node.name() + ": " + problem));
     }
     return new ClusterStatus(nodes, problems);
+  }
+
+  /** A node of an earlier release has no {@code history}, and an empty node has null. */
+  private static void compareHistories(List<Observation> observations) {
+    JsonNode expected =
+        observations.stream()
+            .filter(node -> node.isLeader)
+            .map(Observation::getHistory)
+            .findFirst()
+            .orElse(MissingNode.getInstance());
+    for (Observation node : observations) {
+      JsonNode actual = node.getHistory();
+      if (!expected.isMissingNode() && actual.isString() && !actual.equals(expected)) {
+        node.problems.add(
+            "has history=%s, but the leader has history=%s; follow \"Stores that lost their data\" in docs/operations.md"
+                .formatted(actual, expected));
+      }
+    }
   }
 
   private static List<String> listStoreProblems(List<Observation> stores) {
@@ -138,7 +158,12 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     Observation observation = new Observation(node, null);
     observation.probeNode(node.url(), null, sockets, "its log");
     String actualEpoch =
-        observation.status == null ? epoch : observation.status.path("epoch").asString();
+        observation.status == null
+            ? epoch
+            : observation
+                .status
+                .path("configured_epoch")
+                .asString(observation.status.path("epoch").asString());
     if (!actualEpoch.equals(epoch)) {
       observation.problems.add(
           "runs with epoch=%s, but the deployment has epoch=%s; copy its directory"
@@ -228,6 +253,10 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       if (expiry != null && isNearExpiry(expiry)) {
         problems.add("its certificate expires at " + expiry + "; `piton deploy` renews it");
       }
+    }
+
+    JsonNode getHistory() {
+      return status == null ? MissingNode.getInstance() : status.path("history");
     }
 
     NodeStatus toStatus() {

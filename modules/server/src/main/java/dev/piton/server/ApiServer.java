@@ -16,16 +16,19 @@ import dev.piton.server.endpoint.WriteEndpoints;
 import dev.piton.server.http.ApiHandler;
 import dev.piton.server.http.Authenticator;
 import dev.piton.server.http.ConnectionBudget;
+import dev.piton.server.http.HistoryGuard;
 import dev.piton.server.http.HttpServer;
 import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import dev.piton.server.observability.NodeMetrics;
 import dev.piton.server.observability.RequestObserver;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
@@ -35,21 +38,28 @@ final class ApiServer implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Meters meters = new Meters(registry);
   private final AdmissionController admission;
-  private final List<Route> routes;
+  private final NodeConfig config;
+  private final HostRoutes hostRoutes;
   private final ApiHandler handler;
   private final HttpServer http;
+  private volatile Backend backend;
+  private List<Route> routes;
+  private List<Meter> backendMeters = List.of();
+
+  /** Keeps the sources of the backend's counters reachable, until that backend is replaced. */
+  private Meters backendSources = meters;
 
   /** Serves from the moment that it returns. */
   ApiServer(
       NodeConfig config,
       SSLContext tlsContext,
-      Backend backend,
+      Backend firstBackend,
       AdmissionLimits limits,
       HostRoutes hostRoutes)
       throws IOException {
-    Authenticator authenticator =
-        new Authenticator(
-            new TokenVerifier(config.keys().tokenKeys(), backend::findTime), config.epoch());
+    this.config = config;
+    this.hostRoutes = hostRoutes;
+    this.backend = firstBackend;
     registry
         .config()
         .commonTags(
@@ -59,14 +69,15 @@ final class ApiServer implements AutoCloseable {
             config.role().getWireName(),
             "region",
             Integer.toString(config.region()));
-    routes = createRoutes(config, backend, hostRoutes);
+    Authenticator authenticator = createAuthenticator();
+    routes = createRoutes();
     admission = AdmissionController.start(limits);
     NodeMetrics.addProcessMetrics(registry, meters);
-    NodeMetrics.addNodeMetrics(meters, config, backend::getStatus);
+    NodeMetrics.addNodeMetrics(meters, config, () -> backend.getStatus());
     ConnectionBudget connections =
         new ConnectionBudget(limits.getConnectionMemoryBytes(), admission.getConnectionMemory());
     NodeMetrics.addAdmissionMetrics(meters, admission, connections);
-    backend.addMetrics(meters);
+    addBackendMetrics();
     handler =
         new ApiHandler(
             routes,
@@ -88,7 +99,31 @@ final class ApiServer implements AutoCloseable {
     }
   }
 
-  private List<Route> createRoutes(NodeConfig config, Backend backend, HostRoutes hostRoutes) {
+  /** Serves later requests from {@code newBackend}, without closing a connection. */
+  void replaceBackend(Backend newBackend) {
+    backend = newBackend;
+    routes = createRoutes();
+    handler.replaceRoutes(routes, createAuthenticator());
+    backendMeters.forEach(registry::remove);
+    addBackendMetrics();
+  }
+
+  private void addBackendMetrics() {
+    Set<Meter> nodeMeters = Set.copyOf(registry.getMeters());
+    backendSources = new Meters(registry);
+    backend.addMetrics(backendSources);
+    backendMeters =
+        registry.getMeters().stream().filter(meter -> !nodeMeters.contains(meter)).toList();
+  }
+
+  private Authenticator createAuthenticator() {
+    return new Authenticator(
+        new TokenVerifier(config.keys().tokenKeys(), backend::findTime),
+        config.epoch(),
+        new HistoryGuard(config.epoch(), backend.getHistory(), backend.getRepository()::readMain));
+  }
+
+  private List<Route> createRoutes() {
     Repository repository = backend.getRepository();
     Queries queries = new RepositoryQueries(repository, config.epoch());
     return Stream.of(
@@ -96,7 +131,7 @@ final class ApiServer implements AutoCloseable {
             new QueryEndpoints(repository, queries).getRoutes(),
             new WriteEndpoints(repository, queries).getRoutes(),
             new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
-            new NodeEndpoints(backend::getStatus, registry).getRoutes(),
+            new NodeEndpoints(backend::getStatus, backend.getHistory(), registry).getRoutes(),
             hostRoutes.createRoutes(repository, queries),
             backend.getRoutes())
         .flatMap(List::stream)

@@ -1,10 +1,12 @@
 package dev.piton.server;
 
 import dev.piton.api.FeedSource;
+import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
 import dev.piton.config.NodeConfig;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
+import dev.piton.server.http.ServedHistory;
 import dev.piton.server.observability.Meters;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +18,10 @@ interface Backend extends AutoCloseable {
 
   default FeedSource getFeedSource() {
     return FeedSource.NONE;
+  }
+
+  default ServedHistory getHistory() {
+    return () -> HistoryId.LEGACY;
   }
 
   /** Contacts no other node. */

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** A cache of any tier over the upstream nodes. */
 final class CacheBackend implements Backend {
   private final ClusterClock clock;
+  private final CacheHistory history;
 
   private final NodeConfig config;
   private final PitonClient upstream;
@@ -41,8 +42,10 @@ final class CacheBackend implements Backend {
       PitonClient upstream,
       CacheRepository cache,
       ClusterClock clock,
+      CacheHistory history,
       BooleanSupplier isWarmingUp) {
     this.clock = clock;
+    this.history = history;
     this.config = config;
     this.upstream = upstream;
     this.cache = cache;
@@ -52,6 +55,7 @@ final class CacheBackend implements Backend {
   static CacheBackend open(
       NodeConfig config,
       @Nullable Path stateDirectory,
+      CacheHistory history,
       HttpTransport transport,
       BooleanSupplier isWarmingUp) {
     CacheOptions options =
@@ -62,6 +66,7 @@ final class CacheBackend implements Backend {
             config.region());
     ClusterClock clock = new ClusterClock();
     transport.setTimeListener(clock::recordTime);
+    transport.setHistoryTracker(history);
     PitonClient upstream = new PitonClient(createUpstreamOptions(config), transport);
     CacheRepository cache =
         switch (config.role()) {
@@ -69,7 +74,7 @@ final class CacheBackend implements Backend {
           case REGION -> SharedCache.openRegion(upstream, upstream, options);
           default -> HostCache.open(upstream, options);
         };
-    return new CacheBackend(config, upstream, cache, clock, isWarmingUp);
+    return new CacheBackend(config, upstream, cache, clock, history, isWarmingUp);
   }
 
   private static ClientOptions createUpstreamOptions(NodeConfig config) {
@@ -104,11 +109,16 @@ final class CacheBackend implements Backend {
   }
 
   @Override
+  public CacheHistory getHistory() {
+    return history;
+  }
+
+  @Override
   public NodeStatus getStatus() {
     CacheStatus status = cache.getStatus();
     return NodeStatus.of(
         config,
-        status.isReady() && !isWarmingUp.getAsBoolean(),
+        status.isReady() && !isWarmingUp.getAsBoolean() && history.findRejectionReason().isEmpty(),
         false,
         false,
         status.sequence(),

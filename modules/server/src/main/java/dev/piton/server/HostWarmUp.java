@@ -3,6 +3,7 @@ package dev.piton.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
 import dev.piton.api.Scope;
 import dev.piton.client.ClientOptions;
@@ -144,6 +145,7 @@ final class HostWarmUp implements AutoCloseable {
             CacheBackend.open(
                 hostConfig,
                 Files.createDirectory(directory.resolve("cache")),
+                CacheHistory.createInMemory(HistoryId.NONE),
                 transport,
                 () -> false);
         ApiServer _ = new ApiServer(hostConfig, tlsContext, cache, limits, hostRoutes);

@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.api.HistoryId;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.ConfigException;
 import dev.piton.config.DataDirectory;
@@ -102,18 +103,42 @@ public final class Node {
 
   private void runCache(Path launcher) throws IOException, InterruptedException {
     try (DataDirectory directory = openCacheDirectory();
-        HostWarmUp warmUp = new HostWarmUp(config, hostRoutes, launcher);
-        Backend backend =
-            CacheBackend.open(
-                config,
-                directory == null ? null : directory.getStateDirectory(),
-                transport,
-                warmUp::isRunning)) {
+        HostWarmUp warmUp = new HostWarmUp(config, hostRoutes, launcher)) {
+      CacheBackend backend = openCache(directory, HistoryId.NONE, warmUp);
       if (directory != null) {
         warmUp.start();
       }
-      serveUntilStopped(backend, new CompletableFuture<>());
+      try (ApiServer server = startServer(backend)) {
+        CacheHistory history = backend.getHistory();
+        while (serveUntilStopped(backend, server, history.getReplacement())) {
+          HistoryId restoredId = history.getReplacement().join();
+          LOG.warn("dropping the cache, since the stores were restored as history={}", restoredId);
+          backend.evictMemory();
+          backend.close();
+          history.awaitRecord();
+          backend = openCache(directory, restoredId, warmUp);
+          history = backend.getHistory();
+          server.replaceBackend(backend);
+        }
+      } finally {
+        backend.close();
+      }
     }
+  }
+
+  private CacheBackend openCache(
+      @Nullable DataDirectory directory, HistoryId replacementId, HostWarmUp warmUp) {
+    CacheHistory history = CacheHistory.createInMemory(replacementId);
+    Path stateDirectory = null;
+    try {
+      if (directory != null) {
+        history = CacheHistory.open(directory.getStateDirectory(), config.epoch(), replacementId);
+        stateDirectory = directory.getStateDirectory();
+      }
+    } catch (IOException | UncheckedIOException e) {
+      logUnusableDisk(e);
+    }
+    return CacheBackend.open(config, stateDirectory, history, transport, warmUp::isRunning);
   }
 
   /** Returns null if the disk is unusable, since a cache can serve from memory alone. */
@@ -121,12 +146,16 @@ public final class Node {
     try {
       return DataDirectory.open(config);
     } catch (IOException | UncheckedIOException e) {
-      LOG.error(
-          "cannot open data_directory={}; caching in memory only until the next start: {}",
-          config.dataDirectory(),
-          e.toString());
+      logUnusableDisk(e);
       return null;
     }
+  }
+
+  private void logUnusableDisk(Exception cause) {
+    LOG.error(
+        "cannot open data_directory={}; caching in memory only until the next start: {}",
+        config.dataDirectory(),
+        cause.toString());
   }
 
   private void runStore(Path stateDirectory) throws IOException, InterruptedException {
@@ -134,9 +163,16 @@ public final class Node {
     while (true) {
       CompletableFuture<Throwable> failure = new CompletableFuture<>();
       try (Backend backend =
-          StoreBackend.open(config, stateDirectory, transport, failure::complete)) {
-        serveUntilStopped(backend, failure);
-        return;
+              StoreBackend.open(config, stateDirectory, transport, failure::complete);
+          ApiServer server = startServer(backend)) {
+        if (!serveUntilStopped(backend, server, failure)) {
+          return;
+        }
+        Throwable cause = failure.join();
+        LOG.error("the store cannot continue", cause);
+        throw cause instanceof CorruptLogException corruption
+            ? corruption
+            : new IOException("the store cannot continue: " + cause.getMessage(), cause);
       } catch (CorruptLogException e) {
         if (lastRecovery.plus(MIN_RECOVERY_INTERVAL).isAfter(Instant.now())) {
           throw e;
@@ -151,38 +187,38 @@ public final class Node {
     }
   }
 
-  private void serveUntilStopped(Backend backend, CompletableFuture<Throwable> failure)
+  private ApiServer startServer(Backend backend) throws IOException {
+    ApiServer server =
+        new ApiServer(config, tlsContext, backend, AdmissionLimits.ofThisMachine(), hostRoutes);
+    LOG.info("serving role={} {}", config.role().getWireName(), config.listeners());
+    return server;
+  }
+
+  /** Returns true once {@code failure} is done, or false after an interrupt and a drain. */
+  private boolean serveUntilStopped(Backend backend, ApiServer server, CompletableFuture<?> failure)
       throws IOException, InterruptedException {
-    try (ApiServer server =
-        new ApiServer(config, tlsContext, backend, AdmissionLimits.ofThisMachine(), hostRoutes)) {
-      LOG.info("serving role={} {}", config.role().getWireName(), config.listeners());
-      Throwable cause;
-      try {
-        cause = waitForFailure(backend, server, failure);
-      } catch (ExecutionException e) {
-        cause = e;
-      } catch (InterruptedException e) {
-        LOG.info("draining");
-        backend.prepareShutdown();
-        server.drainRequests(DRAIN_TIMEOUT);
-        return;
-      }
-      LOG.error("the store cannot continue", cause);
-      throw cause instanceof CorruptLogException corruption
-          ? corruption
-          : new IOException("the store cannot continue: " + cause.getMessage(), cause);
+    try {
+      waitForFailure(backend, server, failure);
+      return true;
+    } catch (ExecutionException e) {
+      throw new IOException("the node cannot continue", e);
+    } catch (InterruptedException e) {
+      LOG.info("draining");
+      backend.prepareShutdown();
+      server.drainRequests(DRAIN_TIMEOUT);
+      return false;
     }
   }
 
-  private Throwable waitForFailure(
-      Backend backend, ApiServer server, CompletableFuture<Throwable> failure)
+  private void waitForFailure(Backend backend, ApiServer server, CompletableFuture<?> failure)
       throws ExecutionException, InterruptedException {
     if (isJvmShuttingDown()) {
       throw new InterruptedException("a library consumed the interrupt while the node started");
     }
     while (true) {
       try {
-        return failure.get(RELOAD_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        failure.get(RELOAD_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        return;
       } catch (TimeoutException _) {
         if (backend.isDiskStalled()) {
           server.abortOverdueRequests();

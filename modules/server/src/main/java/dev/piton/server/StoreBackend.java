@@ -19,6 +19,7 @@ import dev.piton.server.observability.NodeMetrics;
 import dev.piton.server.store.LeadershipHandover;
 import dev.piton.server.store.MembershipEndpoints;
 import dev.piton.server.store.SpaceRecovery;
+import dev.piton.server.store.StoreHistory;
 import dev.piton.server.store.StorePeers;
 import dev.piton.server.store.StoreSettings;
 import dev.piton.server.store.StoreStatusReader;
@@ -45,6 +46,7 @@ final class StoreBackend implements Backend {
   private final Store store;
   private final StorePeers peers;
   private final Path checkpointsDirectory;
+  private final StoreHistory history;
   private final StoreStatusReader status;
   private final LeadershipHandover handover;
   private final SpaceRecovery spaceRecovery;
@@ -60,7 +62,8 @@ final class StoreBackend implements Backend {
     this.store = store;
     this.peers = peers;
     this.spaceRecovery = spaceRecovery;
-    status = new StoreStatusReader(config, store);
+    history = new StoreHistory(store);
+    status = new StoreStatusReader(config, store, history);
     handover = new LeadershipHandover(store.getLog(), peers, status::readNodeStatus);
   }
 
@@ -108,6 +111,11 @@ final class StoreBackend implements Backend {
   @Override
   public FeedSource getFeedSource() {
     return store;
+  }
+
+  @Override
+  public StoreHistory getHistory() {
+    return history;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.piton.api.Deadline;
 import dev.piton.api.DraftService;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.HistoryEntry;
+import dev.piton.api.HistoryId;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -69,6 +70,7 @@ final class ReplicatedStore implements Store {
   private final StoreDrafts drafts;
   private final ReplicaLander lander;
   private final ReadOnlyReplica replica;
+  private final Thread historyIdThread;
   private final QueryLimiter historyLimiter;
   private final QueryLimiter blameLimiter;
   private final BlameFollower blameFollower;
@@ -104,6 +106,25 @@ final class ReplicatedStore implements Store {
     blameFollower = new BlameFollower(storage, machine.getTips(), replica.getBlameService());
     uploadCollector = new UploadCollector(storage, machine, logClient, admission);
     draftRepair = new StaleDraftRepair(storage, logClient);
+    historyIdThread = Thread.ofVirtual().name("piton-history-id").start(this::awaitHistoryId);
+  }
+
+  private void awaitHistoryId() {
+    try {
+      logClient.awaitHistoryId();
+    } catch (InterruptedException _) {
+      // The store is closed.
+    }
+  }
+
+  @Override
+  public HistoryId getHistoryId() {
+    return machine.getHistoryId();
+  }
+
+  @Override
+  public boolean isHistoryIdPending() {
+    return logClient.isHistoryIdPending();
   }
 
   UploadCollector getUploadCollector() {
@@ -328,6 +349,7 @@ final class ReplicatedStore implements Store {
 
   @Override
   public void close() {
+    historyIdThread.interrupt();
     visibleMain.close();
     uploadCollector.close();
     draftRepair.close();

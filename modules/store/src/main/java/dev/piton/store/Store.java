@@ -1,6 +1,7 @@
 package dev.piton.store;
 
 import dev.piton.api.FeedSource;
+import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.VisibilityPolicy;
@@ -11,6 +12,7 @@ import dev.piton.consensus.jraft.Replica;
 import dev.piton.store.replication.StoreCounters;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.Storage;
+import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +51,10 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
       StoreStateMachine machine =
           new StoreStateMachine(storage, new StoreCounters(), fatalErrorHandler);
       machine.loadSnapshot(checkpoint);
+      WriteBuffer buffer = storage.createBuffer();
+      storage.getMain().recordRestore(buffer);
+      buffer.writeRecords();
+      storage.flushWrites();
       if (machine.getAppliedIndex() > 0) {
         Replica.bootstrap(logOptions, machine);
       }
@@ -67,6 +73,12 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
 
   /** Commits an entry without effect, which shows whether each follower can write. Leader only. */
   void commitEmptyEntry();
+
+  /** Returns the id of the history that this replica has applied. It never blocks. */
+  HistoryId getHistoryId();
+
+  /** Returns whether this store was restored, and a leader has yet to commit the history's id. */
+  boolean isHistoryIdPending();
 
   StoreStatus getStatus();
 

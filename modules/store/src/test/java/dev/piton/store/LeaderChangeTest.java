@@ -30,9 +30,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LeaderChangeTest extends ClusterTestBase {
+  /** The history's id takes an entry of its own, before the first write. */
+  @BeforeEach
+  void beginHistory() {
+    store.commitEmptyEntry();
+  }
+
   @Test
   void checksAbortedBatchAgainFromOriginalBases() {
     CompletableFuture<LandResult> aborted =
@@ -115,11 +122,11 @@ class LeaderChangeTest extends ClusterTestBase {
     cluster
         .getMachine(1)
         .applyEntries(
-            List.of(new CommittedEntry(2, cluster.getCommittedEntries().getFirst(), null)));
+            List.of(new CommittedEntry(4, cluster.getCommittedEntries().getLast(), null)));
 
     assertThat(cluster.getStore(1).readRecentTip().changeset()).isEqualTo(tip);
     assertThat(cluster.getStore(1).getStatus().compareAndSwapCount()).isEqualTo(2);
-    assertThat(cluster.getMachine(1).getAppliedIndex()).isEqualTo(2);
+    assertThat(cluster.getMachine(1).getAppliedIndex()).isEqualTo(4);
   }
 
   @Test

@@ -117,7 +117,7 @@ class UploadCollectionTest extends ClusterTestBase {
         new ByteArrayInputStream(content) {
           @Override
           public byte[] readNBytes(int length) throws IOException {
-            if (available() == 0 && cluster.getCommittedEntries().size() < 3) {
+            if (available() == 0 && cluster.getCommittedEntries().size() < 4) {
               assertThat(collectUploads(store, advanceClock())).isPositive();
             }
             return super.readNBytes(length);

@@ -38,5 +38,8 @@ public final class Headers {
   /** On a probe's response to a node: the stores' time, in milliseconds since the Unix epoch. */
   public static final String TIME = "Piton-Time";
 
+  /** Between nodes: the {@link dev.piton.api.HistoryId} of the sender of a request or response. */
+  public static final String HISTORY = "Piton-History";
+
   private Headers() {}
 }

@@ -2,6 +2,7 @@ package dev.piton.client.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.HistoryId;
 import dev.piton.api.RequestContext;
 import dev.piton.client.protocol.Headers;
 import dev.piton.client.protocol.Rpc;
@@ -24,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.client.OutputStreamRequestContent;
 import org.eclipse.jetty.client.Request;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ public final class Attempt extends InputStream {
   private volatile boolean hasBegun;
   private volatile int status;
   private volatile long contentLength;
+  private volatile @Nullable HistoryId foreignHistory;
   private volatile Content.@Nullable Source source;
   private volatile @Nullable Throwable failure;
   private Content.Chunk chunk = Content.Chunk.EMPTY;
@@ -104,6 +107,7 @@ public final class Attempt extends InputStream {
         .onResponseContentSource((response, contentSource) -> {
           status = response.getStatus();
           contentLength = response.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
+          foreignHistory = endpoint.findForeignHistory(response.getHeaders());
           source = contentSource;
           pool.recordData();
           reportOnce(completions);
@@ -190,6 +194,10 @@ public final class Attempt extends InputStream {
   public int getStatus() throws IOException {
     if (source == null) {
       throw toIoException(failure);
+    }
+    // A 503 states nothing about a history, and may explain the difference.
+    if (foreignHistory != null && status != HttpStatus.SERVICE_UNAVAILABLE_503) {
+      throw new IOException("the response belongs to another history=" + foreignHistory);
     }
     return status;
   }

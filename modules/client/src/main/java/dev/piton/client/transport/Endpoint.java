@@ -2,6 +2,7 @@ package dev.piton.client.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.HistoryId;
 import dev.piton.client.protocol.Headers;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -67,6 +68,7 @@ public final class Endpoint {
 
   private volatile boolean hasLostConnection;
   private volatile Consumer<Instant> timeListener = _ -> {};
+  private volatile @Nullable HistoryTracker historyTracker;
 
   public Endpoint(String url, Options options, HttpClients clients) {
     this.dataPools =
@@ -136,6 +138,10 @@ public final class Endpoint {
     if (options.epoch() != null) {
       headers.put(Headers.EPOCH, options.epoch());
     }
+    HistoryTracker tracker = historyTracker;
+    if (tracker != null) {
+      headers.put(Headers.HISTORY, tracker.getHistoryId().toString());
+    }
     if (Headers.CURRENT_REQUEST_ID.isBound()) {
       headers.put(Headers.REQUEST_ID, Headers.CURRENT_REQUEST_ID.get());
     }
@@ -158,6 +164,21 @@ public final class Endpoint {
   /** {@code listener} gets the time that each prompt probe reports. It must not block. */
   public void setTimeListener(Consumer<Instant> listener) {
     timeListener = listener;
+  }
+
+  public void setHistoryTracker(@Nullable HistoryTracker tracker) {
+    historyTracker = tracker;
+  }
+
+  /** Returns the history of a response if the tracker has another. Earlier releases report none. */
+  @Nullable HistoryId findForeignHistory(HttpFields responseHeaders) {
+    HistoryTracker tracker = historyTracker;
+    HistoryId reported = HistoryId.tryParse(responseHeaders.get(Headers.HISTORY));
+    if (tracker == null || reported == null) {
+      return null;
+    }
+    tracker.observeHistoryId(reported);
+    return reported.equals(tracker.getHistoryId()) ? null : reported;
   }
 
   /** {@code listener} may run on a thread of the transport, and must not block. */
@@ -185,14 +206,16 @@ public final class Endpoint {
         });
   }
 
-  private static ProbeResult parseProbe(Result result) {
+  private ProbeResult parseProbe(Result result) {
     if (!result.isSucceeded()) {
       return ProbeResult.NO_RESPONSE;
     }
-    if (result.getResponse().getStatus() != 200) {
+    HttpFields headers = result.getResponse().getHeaders();
+    HistoryId foreignHistory = findForeignHistory(headers);
+    if (result.getResponse().getStatus() != 200
+        || (foreignHistory != null && !foreignHistory.isNone())) {
       return ProbeResult.UNREADY;
     }
-    HttpFields headers = result.getResponse().getHeaders();
     if (headers.contains(Headers.ISOLATED)) {
       return ProbeResult.ISOLATED;
     }

@@ -3,11 +3,14 @@ package dev.piton.server.endpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.HistoryId;
 import dev.piton.api.RequestContext;
+import dev.piton.client.protocol.Json;
 import dev.piton.model.PitonException;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
+import dev.piton.server.http.ServedHistory;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,27 +18,42 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What a node says about itself. None of it contacts another node. */
 public final class NodeEndpoints {
   private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private final Supplier<NodeStatus> status;
+  private final ServedHistory history;
   private final PrometheusMeterRegistry registry;
 
   /** Bounds the threads and the snapshots of concurrent scrapes. */
   private final Semaphore scrapePermits = new Semaphore(2, true);
 
-  public NodeEndpoints(Supplier<NodeStatus> status, PrometheusMeterRegistry registry) {
+  public NodeEndpoints(
+      Supplier<NodeStatus> status, ServedHistory history, PrometheusMeterRegistry registry) {
+    this.history = history;
     this.status = status;
     this.registry = registry;
   }
 
   public List<Route> getRoutes() {
     return List.of(
-        Route.ofGet("/v1/status", RequestClass.READ, exchange -> exchange.sendJson(status.get())),
+        Route.ofGet("/v1/status", RequestClass.READ, this::serveStatus),
         Route.ofGet("/metrics", RequestClass.READ, this::serveMetrics),
         Route.ofGet("/v1/openapi.yaml", RequestClass.READ, NodeEndpoints::serveOpenApi));
+  }
+
+  private void serveStatus(Exchange exchange) throws IOException {
+    NodeStatus current = status.get();
+    HistoryId historyId = history.getHistoryId();
+    exchange.sendJson(
+        Json.MAPPER
+            .<ObjectNode>valueToTree(current)
+            .put("epoch", historyId.deriveEpoch(current.epoch()))
+            .put("configured_epoch", current.epoch())
+            .put("history", historyId.isNone() ? null : historyId.toString()));
   }
 
   private void serveMetrics(Exchange exchange) throws IOException {

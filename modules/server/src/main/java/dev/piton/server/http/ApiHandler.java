@@ -56,8 +56,10 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   public record Health(
       boolean isReady, boolean isLeader, boolean isIsolated, Optional<Instant> clusterTime) {}
 
-  private final RouteTable router;
-  private final Authenticator authenticator;
+  /** What belongs to one history. A request keeps the instance with which it began. */
+  private record Service(RouteTable router, Authenticator authenticator) {}
+
+  private volatile Service service;
   private final AdmissionController admission;
   private final ConnectionBudget connections;
   private final Supplier<Health> health;
@@ -74,8 +76,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       ConnectionBudget connections,
       Supplier<Health> health,
       Consumer<RequestRecord> observer) {
-    this.router = new RouteTable(routes);
-    this.authenticator = authenticator;
+    this.service = new Service(new RouteTable(routes), authenticator);
     this.admission = admission;
     this.connections = connections;
     this.health = health;
@@ -110,6 +111,11 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     return true;
   }
 
+  /** Applies to the requests that arrive later. */
+  public void replaceRoutes(List<Route> routes, Authenticator authenticator) {
+    service = new Service(new RouteTable(routes), authenticator);
+  }
+
   ConnectionBudget getConnectionBudget() {
     return connections;
   }
@@ -121,6 +127,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
           .clusterTime()
           .ifPresent(time -> response.getHeaders().put(Headers.TIME, time.toEpochMilli()));
     }
+    service.authenticator().getHistoryGuard().setHistoryHeader(request, response);
     if (current.isReady()) {
       if (current.isLeader() && Authenticator.findCertificate(request) != null) {
         response.getHeaders().put(Headers.LEADER, "true");
@@ -180,6 +187,9 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
   /** One request. Admission control orders the handover between the threads that touch it. */
   private final class Call implements AdmissionRequest {
+    private final RouteTable router;
+    private final Authenticator authenticator;
+    private final HistoryGuard historyGuard;
     private final Request request;
     private final Response response;
     private final Callback callback;
@@ -195,11 +205,17 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private boolean delaysDrain;
 
     Call(Request request, Response response, Callback callback, ConnectionAccount account) {
+      Service current = service;
+      this.router = current.router();
+      this.authenticator = current.authenticator();
+      this.historyGuard = authenticator.getHistoryGuard();
       this.request = request;
       this.response = response;
       this.callback = callback;
       this.account = account;
-      this.channel = new ClientChannel(request, response, account);
+      this.channel =
+          new ClientChannel(
+              request, response, account, () -> historyGuard.setHeaders(request, response, false));
       this.requestId = chooseRequestId(request);
       this.endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
     }
@@ -274,6 +290,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       PitonException conflict = null;
       try {
         channel.checkIsOpen();
+        historyGuard.resolveEpoch(request);
         exchange =
             new Exchange(
                 request,
@@ -319,6 +336,9 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       try {
         response.reset();
         setCommonHeaders();
+        if (caller != null) {
+          historyGuard.setHeaders(request, response, error.getCode().isTransient());
+        }
       } catch (IllegalStateException e) {
         // The connection was closed while the request was queued.
         completeRequest(RequestRecord.ABORTED, e);
@@ -341,9 +361,6 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private void setCommonHeaders() {
       HttpFields.Mutable headers = response.getHeaders();
       headers.put(Headers.REQUEST_ID, requestId).put("X-Content-Type-Options", "nosniff");
-      if (caller != null) {
-        headers.put(Headers.EPOCH, authenticator.getEpoch());
-      }
     }
 
     private void abortConnection(Throwable failure) {

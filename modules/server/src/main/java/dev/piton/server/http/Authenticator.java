@@ -2,7 +2,6 @@ package dev.piton.server.http;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Scope;
-import dev.piton.client.protocol.Headers;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.security.NodeIdentity;
@@ -19,8 +18,10 @@ public final class Authenticator {
 
   private final TokenVerifier verifier;
   private final String epoch;
+  private final HistoryGuard historyGuard;
 
-  public Authenticator(TokenVerifier verifier, String epoch) {
+  public Authenticator(TokenVerifier verifier, String epoch, HistoryGuard historyGuard) {
+    this.historyGuard = historyGuard;
     this.verifier = verifier;
     this.epoch = epoch;
   }
@@ -28,17 +29,12 @@ public final class Authenticator {
   /** A token decides if there is one. Otherwise a node's certificate permits reads only. */
   Caller authenticate(Request request) {
     Caller caller = identifyCaller(request);
-    String requestEpoch = request.getHeaders().get(Headers.EPOCH);
-    if (requestEpoch != null && !requestEpoch.equals(epoch)) {
-      throw PitonException.unavailable(
-          "epoch=%s belongs to another cluster; this node has epoch=%s"
-              .formatted(PitonException.quoteValue(requestEpoch), epoch));
-    }
+    historyGuard.checkRequest(request);
     return caller;
   }
 
-  String getEpoch() {
-    return epoch;
+  HistoryGuard getHistoryGuard() {
+    return historyGuard;
   }
 
   private Caller identifyCaller(Request request) {

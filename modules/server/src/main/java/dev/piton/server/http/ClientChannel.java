@@ -36,12 +36,15 @@ final class ClientChannel {
   private final Request request;
   private final Response response;
   private final ConnectionAccount account;
+  private final Runnable beforeCommit;
   private volatile @Nullable Wait wait;
   private volatile @Nullable Throwable failure;
   private long stalledNanos;
   private long movedBytes;
 
-  ClientChannel(Request request, Response response, ConnectionAccount account) {
+  ClientChannel(
+      Request request, Response response, ConnectionAccount account, Runnable beforeCommit) {
+    this.beforeCommit = beforeCommit;
     this.account = account;
     this.request = request;
     this.response = response;
@@ -68,8 +71,11 @@ final class ClientChannel {
 
   void writeBytes(ByteBuffer bytes, boolean isLast) throws ClientException {
     checkIsOpen();
-    if (!isLast && !response.isCommitted()) {
-      requireFraming();
+    if (!response.isCommitted()) {
+      beforeCommit.run();
+      if (!isLast) {
+        requireFraming();
+      }
     }
     // The buffer, and as much of the response as a request may hold without a reservation.
     long heldBytes = bytes.capacity() > SMALL_WRITE_BYTES ? 2L * PROGRESS_BYTES : 0;

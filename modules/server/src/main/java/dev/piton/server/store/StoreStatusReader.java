@@ -57,10 +57,12 @@ public final class StoreStatusReader {
 
   private final NodeConfig config;
   private final Store store;
+  private final StoreHistory history;
   private final Sampler<Statuses> statuses;
   private final Sampler<Long> freeBytes;
 
-  public StoreStatusReader(NodeConfig config, Store store) {
+  public StoreStatusReader(NodeConfig config, Store store, StoreHistory history) {
+    this.history = history;
     this.config = config;
     this.store = store;
     statuses = new Sampler<>(() -> new Statuses(store.getStatus(), store.getLog().getStatus()));
@@ -85,6 +87,7 @@ public final class StoreStatusReader {
         status.isReady()
             && sample.isCurrent()
             && space.isCurrent()
+            && history.findRejectionReason().isEmpty()
             && store.getReadStallTime().compareTo(HandoverReason.MAX_LEADER_LAG) < 0,
         status.isLeader() && sample.isCurrent(),
         space.value() < config.getDiskReserveBytes(),

@@ -1,6 +1,7 @@
 package dev.piton.store.replication;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.HistoryId;
 import dev.piton.api.Tip;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.LogStatus;
@@ -30,6 +31,7 @@ public final class LogClient {
   /** A leader without a quorum steps down much sooner, so this only bounds a stalled disk. */
   public static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(8);
 
+  private static final int HISTORY_ID_RELEASE = 4;
   private static final int CHANGE_RULES_RELEASE = 3;
 
   /** What became of a proposal. */
@@ -135,6 +137,44 @@ public final class LogClient {
 
   /** Rejects the entry unless this store still leads {@code term}. */
   CompletableFuture<Outcome> proposeEntry(
+      OptionalLong term, StoreCommand entry, @Nullable DerivedTrees trees) {
+    if (canBeginHistory()) {
+      var _ = appendEntry(term, createHistoryEntry(), null);
+    }
+    return appendEntry(term, entry, trees);
+  }
+
+  private boolean canBeginHistory() {
+    return machine.getHistoryId().isNone()
+        && log.listVotersBeforeRelease(HISTORY_ID_RELEASE).isEmpty();
+  }
+
+  private StoreCommand createHistoryEntry() {
+    OptionalLong restoredIndex = machine.getRestoredIndex();
+    return new StoreCommand.BeginHistory(
+        restoredIndex.orElse(0),
+        HistoryId.create(restoredIndex.isEmpty() ? 0 : readTime().toInstant().toEpochMilli()));
+  }
+
+  /** Returns whether this store was restored, and a leader has yet to commit the history's id. */
+  public boolean isHistoryIdPending() {
+    return machine.getRestoredIndex().isPresent() && canBeginHistory();
+  }
+
+  /**
+   * Returns once the history has an id. A restored cluster cannot wait for its first write, because
+   * its epoch derives from that id.
+   */
+  public void awaitHistoryId() throws InterruptedException {
+    while (machine.getHistoryId().isNone()) {
+      if (isLeader() && isHistoryIdPending()) {
+        appendEntry(getLeaderTerm(), createHistoryEntry(), null).join();
+      }
+      Thread.sleep(RETRY_INTERVAL);
+    }
+  }
+
+  private CompletableFuture<Outcome> appendEntry(
       OptionalLong term, StoreCommand entry, @Nullable DerivedTrees trees) {
     if (term.isEmpty()) {
       return CompletableFuture.completedFuture(Outcome.REJECTED);

@@ -1,6 +1,7 @@
 package dev.piton.store.replication;
 
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.HistoryId;
 import dev.piton.api.visibility.PolicyRecord;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.CorruptDataException;
@@ -77,6 +78,9 @@ public sealed interface StoreCommand {
   /** Replaces the policy of local reads if {@code policy} has the next version. */
   record SetVisibility(PolicyRecord policy) implements StoreCommand {}
 
+  /** Sets the history's id if the last applied entry is {@code expectedIndex}. */
+  record BeginHistory(long expectedIndex, HistoryId id) implements StoreCommand {}
+
   /** Deletes uploads if the last applied entry is {@code expectedIndex}, and otherwise nothing. */
   record Collect(long expectedIndex, List<ObjectId> uploads) implements StoreCommand {}
 
@@ -145,6 +149,8 @@ public sealed interface StoreCommand {
       case SupersedeDrafts(List<ChangesetId> drafts) ->
           encoder.writeByte(13).writeList(drafts, (id, output) -> output.writeDigest(id.digest()));
       case SetVisibility(PolicyRecord policy) -> policy.writeTo(encoder.writeByte(8));
+      case BeginHistory(long expectedIndex, HistoryId id) ->
+          id.writeTo(encoder.writeByte(16).writeVarint(expectedIndex));
       case Collect collect ->
           encoder
               .writeByte(4)
@@ -181,6 +187,7 @@ public sealed interface StoreCommand {
             case 7, 12 -> new UpdateDrafts(DraftUpdate.readFrom(decoder), type == 12);
             case 8 -> new SetVisibility(PolicyRecord.readFrom(decoder));
             case 13 -> new SupersedeDrafts(decoder.readList(Decoder::readChangesetId));
+            case 16 -> new BeginHistory(decoder.readVarint(), HistoryId.readFrom(decoder));
             default -> throw new CorruptDataException("log entry type=" + type + " is unknown");
           };
         });

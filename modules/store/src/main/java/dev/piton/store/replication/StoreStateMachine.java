@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
+import dev.piton.api.HistoryId;
 import dev.piton.api.Tip;
 import dev.piton.api.VisibilityPolicy;
 import dev.piton.api.visibility.PolicyRecord;
@@ -55,6 +56,9 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   /** Published only after a collection's deletions are visible. */
   private volatile long collectionCount;
 
+  private volatile HistoryId historyId = HistoryId.NONE;
+  private volatile OptionalLong restoredIndex = OptionalLong.empty();
+
   public StoreStateMachine(
       Storage storage, StoreCounters counters, Consumer<Throwable> fatalErrorHandler) {
     this.storage = storage;
@@ -66,7 +70,22 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     this.batches = new BatchPipeline(storage, visibility, counters);
     history.resetState(
         storage.getMain().readAppliedIndex(), formatFingerprint(storage.getMain().readTip()));
+    loadHistoryId();
     storage.startIndexing();
+  }
+
+  private void loadHistoryId() {
+    restoredIndex = storage.getMain().findRestoredIndex();
+    historyId = storage.getMain().readHistoryId();
+  }
+
+  /** It is published before any effect of the history's first write, and never blocks. */
+  public HistoryId getHistoryId() {
+    return historyId;
+  }
+
+  OptionalLong getRestoredIndex() {
+    return restoredIndex;
   }
 
   /** A changeset's id covers its ancestors. Stores of different releases compare this text. */
@@ -155,6 +174,9 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
         committed.attachment() instanceof Proposal own
             ? own
             : new Proposal(StoreCommand.decode(committed.data()), null);
+    if (historyId.isNone() && !(proposal.getEntry() instanceof StoreCommand.BeginHistory)) {
+      historyId = HistoryId.LEGACY;
+    }
     boolean isRejected =
         proposal.getEntry() instanceof StoreCommand.Advance advance && landsAbandonedDraft(advance);
     if (proposal.getEntry() instanceof StoreCommand.Advance advance
@@ -234,10 +256,19 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       }
       case StoreCommand.SetVisibility(PolicyRecord policy) ->
           storage.getMain().setVisibilityPolicy(buffer, policy);
+      case StoreCommand.BeginHistory begin -> {
+        storage.getMain().setHistoryId(buffer, begin.id());
+        if (begin.id().restoreTimeMillis() != 0) {
+          storage.getDrafts().recordRestore(buffer, committed.index(), begin.id().toString());
+        }
+      }
       case StoreCommand.Advance _ -> {} // Its expected tip is stale.
     }
     storage.getMain().setAppliedIndex(buffer, committed.index());
     buffer.writeRecords();
+    if (proposal.getEntry() instanceof StoreCommand.BeginHistory begin) {
+      historyId = begin.id();
+    }
     if (proposal.getEntry() instanceof StoreCommand.Collect) {
       collectionCount = storage.getUploads().readCollectionCount();
     }
@@ -266,6 +297,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       case StoreCommand.Upload upload -> !storage.getUploads().hasAllChunks(upload.objects());
       case StoreCommand.Draft draft -> draft.collectionCount() != collectionCount;
       case StoreCommand.Advance advance -> advance.collectionCount() != collectionCount;
+      case StoreCommand.BeginHistory begin -> begin.expectedIndex() != getAppliedIndex();
       case StoreCommand.Collect collect -> collect.expectedIndex() != getAppliedIndex();
       case StoreCommand.UpdateDrafts _, StoreCommand.SupersedeDrafts _ -> false;
       case StoreCommand.SetVisibility(PolicyRecord policy) ->
@@ -330,6 +362,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
     applyLock.lock();
     try {
       storage.loadSnapshot(directory);
+      loadHistoryId();
       collectionCount = storage.getUploads().readCollectionCount();
       history.resetState(getAppliedIndex(), formatFingerprint(storage.getMain().readTip()));
     } finally {

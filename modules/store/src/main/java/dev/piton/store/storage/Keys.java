@@ -17,6 +17,8 @@ final class Keys {
   static final byte[] COLLECTION_COUNT = {'g'};
   static final byte[] HAS_DRAFT_UPDATES = {'p'};
   static final byte[] HAS_CHANGE_RULES = {'r'};
+  static final byte[] HISTORY_ID = {'h'};
+  static final byte[] RESTORED_INDEX = {'i'};
   static final byte[] VISIBILITY_POLICY = {'l'};
   static final byte[] DRAFT_PREFIX = {'d'};
   static final byte[] BACKLOG_PREFIX = {'b'};

@@ -1,5 +1,6 @@
 package dev.piton.store.storage;
 
+import dev.piton.api.HistoryId;
 import dev.piton.api.Tip;
 import dev.piton.api.visibility.PolicyRecord;
 import dev.piton.model.ChangesetId;
@@ -8,6 +9,7 @@ import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.model.PitonException;
 import java.util.HexFormat;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Main's tip, its sequence table, the idempotency keys and the applied index. Thread-safe. */
@@ -60,6 +62,35 @@ public final class MainTable {
 
   public void recordChangeRules(WriteBuffer buffer) {
     buffer.addRecord(Column.MAIN, Keys.HAS_CHANGE_RULES, new byte[0]);
+  }
+
+  public HistoryId readHistoryId() {
+    if (readAppliedIndex() == findRestoredIndex().orElse(0)) {
+      return HistoryId.NONE;
+    }
+    byte[] value = database.readValue(Column.MAIN, Keys.HISTORY_ID);
+    return value == null ? HistoryId.LEGACY : Decoder.decodeAll(value, HistoryId::readFrom);
+  }
+
+  public void setHistoryId(WriteBuffer buffer, HistoryId id) {
+    Encoder value = new Encoder();
+    id.writeTo(value);
+    buffer.addRecord(Column.MAIN, Keys.HISTORY_ID, value.toByteArray());
+  }
+
+  /** Returns the applied index of the backup from which this state was last restored. */
+  public OptionalLong findRestoredIndex() {
+    byte[] value = database.readValue(Column.MAIN, Keys.RESTORED_INDEX);
+    return value == null ? OptionalLong.empty() : OptionalLong.of(new Decoder(value).readVarint());
+  }
+
+  /** Ends the history of the backup that has just been loaded. */
+  public void recordRestore(WriteBuffer buffer) {
+    setHistoryId(buffer, HistoryId.LEGACY);
+    buffer.addRecord(
+        Column.MAIN,
+        Keys.RESTORED_INDEX,
+        new Encoder().writeVarint(readAppliedIndex()).toByteArray());
   }
 
   public PolicyRecord readVisibilityPolicy() {

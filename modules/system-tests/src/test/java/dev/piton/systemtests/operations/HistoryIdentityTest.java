@@ -1,0 +1,134 @@
+package dev.piton.systemtests.operations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.cluster.LocalCluster;
+import dev.piton.io.FileOperations;
+import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
+import dev.piton.systemtests.harness.Signal;
+import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Stores that begin another history under the same node files, beside the first one's caches. */
+class HistoryIdentityTest {
+  @Test
+  void emptiedStoreServesNothingUntilItsDiskReturns() throws IOException {
+    try (TestCluster cluster = startCluster(1)) {
+      String tip = cluster.getApi().landFiles("first", Map.of("a", "first"));
+      expectStatus(cluster.getApi(), "/v1/file?path=a&rev=" + tip, 200);
+      TestNode store = cluster.getNodes("store").getFirst();
+      Path disk = cluster.allocatePath();
+      // Only the host's record remains, so the new caches must pass it upstream.
+      cluster.runClusterCommand("down");
+      Files.move(store.dataDirectory(), disk);
+      for (String role : List.of("central", "region")) {
+        FileOperations.deleteRecursively(cluster.getNodes(role).getFirst().dataDirectory());
+      }
+      cluster.runClusterCommand("up");
+
+      expectStatus(cluster.getApi(), "/v1/main", 503);
+      assertThat(expectStatus(cluster.getApi(store), "/v1/main", 503)).contains("store is empty");
+      expectStatus(cluster.getApi(store), "/healthz", 503);
+      expectStatus(cluster.getApi(), "/v1/file?path=a&rev=" + tip, 200);
+      assertThat(cluster.runClusterCommand("status").getStdout())
+          .contains("but the leader has history=null");
+
+      // A history that begins out of the caches' reach is rejected too.
+      TestNode central = cluster.getNodes("central").getFirst();
+      cluster.stopNode(central, Signal.KILL);
+      cluster.stopNode(store, Signal.KILL);
+      cluster.startNode(store);
+      cluster.waitUntilReady(store);
+      String foreignTip = cluster.getApi(store).landFiles("second", Map.of("a", "second"));
+      cluster.startNode(central);
+      cluster.waitUntilReady(central);
+      Stream.of("/v1/main", "/v1/file?path=a&rev=" + foreignTip)
+          .parallel()
+          .forEach(target -> expectStatus(cluster.getApi(), target, 503));
+
+      cluster.stopNode(central, Signal.KILL);
+      cluster.stopNode(store, Signal.KILL);
+      FileOperations.deleteRecursively(central.dataDirectory());
+      FileOperations.deleteRecursively(store.dataDirectory());
+      Files.move(disk, store.dataDirectory());
+      cluster.runClusterCommand("up");
+      assertThat(cluster.getApi().readTip()).isEqualTo(tip);
+    }
+  }
+
+  @Test
+  void everyRestoreHasItsOwnEpochAndEmptiesTheCaches() throws IOException {
+    try (TestCluster cluster = startCluster(2)) {
+      Path backup = cluster.allocatePath();
+      String backupTip;
+      try (TestCluster source = startCluster(1)) {
+        backupTip = source.getApi().landFiles("kept", Map.of("a", "kept"));
+        source.createCommand("backup", backup).runSuccessfully();
+      }
+      HttpApi api = cluster.getApi();
+      api.landFiles("lost", Map.of("a", "lost"));
+      Set<String> epochs = new HashSet<>(Set.of(readEpoch(api)));
+      for (boolean isHostRestarted : List.of(false, true)) {
+        String content = "lost " + isHostRestarted;
+        String lostTip = api.landFiles("lost", Map.of("a", content));
+        assertThat(expectStatus(api, "/v1/file?path=a&rev=2", 200)).isEqualTo(content);
+        if (isHostRestarted) {
+          cluster.stopNode(cluster.getFirstHost(), Signal.TERM);
+        }
+        restoreStores(cluster, backup);
+
+        Polling.waitUntil(
+            "the host to serve main",
+            () -> api.sendRequest("GET", "/v1/main", new byte[0]).statusCode() == 200);
+        assertThat(api.readTip()).isEqualTo(backupTip);
+        expectStatus(api, "/v1/file?path=a&rev=2", 404);
+        expectStatus(api, "/v1/file?path=a&rev=" + lostTip, 404);
+        assertThat(epochs.add(readEpoch(api))).isTrue();
+        assertThat(cluster.getNodes("store"))
+            .allMatch(store -> readEpoch(cluster.getApi(store)).equals(readEpoch(api)));
+      }
+    }
+  }
+
+  private static TestCluster startCluster(int storeCount) {
+    return TestCluster.start("--stores", storeCount, "--regions", 1, "--hosts", 1);
+  }
+
+  private static void restoreStores(TestCluster cluster, Path backup) throws IOException {
+    cluster.getNodes("store").forEach(store -> cluster.stopNode(store, Signal.KILL));
+    for (TestNode store : cluster.getNodes("store")) {
+      Path configFile =
+          LocalCluster.open(cluster.getDirectory()).getNode(store.name()).configFile();
+      FileOperations.deleteRecursively(store.dataDirectory());
+      Files.deleteIfExists(configFile.resolveSibling("restored-epochs"));
+      cluster.createCommand("restore", backup, "--config", configFile).runSuccessfully();
+    }
+    cluster.runClusterCommand("up");
+  }
+
+  private static String readEpoch(HttpApi api) {
+    return api.sendRequest("GET", "/v1/main", new byte[0])
+        .headers()
+        .firstValue("Piton-Epoch")
+        .orElseThrow();
+  }
+
+  private static String expectStatus(HttpApi api, String target, int status) {
+    HttpResponse<byte[]> response = api.sendRequest("GET", target, new byte[0]);
+    String body = new String(response.body(), UTF_8);
+    assertThat(response.statusCode()).as(target + ": " + body).isEqualTo(status);
+    return body;
+  }
+}
