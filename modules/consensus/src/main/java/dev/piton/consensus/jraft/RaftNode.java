@@ -14,6 +14,7 @@ import dev.piton.consensus.jraft.workaround.CompactionBarrier;
 import dev.piton.consensus.jraft.workaround.Elections;
 import dev.piton.consensus.jraft.workaround.ForgedRequests;
 import dev.piton.consensus.jraft.workaround.NodeLock;
+import dev.piton.consensus.jraft.workaround.Priorities;
 import dev.piton.consensus.jraft.workaround.RaftTimers;
 import dev.piton.consensus.recovery.DivergenceDetector;
 import dev.piton.consensus.recovery.GatedReplica;
@@ -174,11 +175,11 @@ final class RaftNode implements GatedReplica {
 
   @Override
   public void allowCandidacy() {
-    node.getServerId().setPriority(ElectionPriority.Disabled);
+    Priorities.setPriority(node.getServerId(), ElectionPriority.Disabled);
   }
 
   void forbidCandidacy() {
-    node.getServerId().setPriority(ElectionPriority.NotElected);
+    Priorities.setPriority(node.getServerId(), ElectionPriority.NotElected);
   }
 
   boolean isDiverged() {

@@ -17,6 +17,16 @@ final class PrivateMembers {
     }
   }
 
+  static void writeField(Object owner, String name, Object value) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      field.set(owner, value);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot write field=" + name + " of " + owner.getClass(), e);
+    }
+  }
+
   static void callMethod(Object owner, String name, Class<?>[] types, Object... arguments) {
     try {
       Method method = owner.getClass().getDeclaredMethod(name, types);
