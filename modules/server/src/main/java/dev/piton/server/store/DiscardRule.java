@@ -34,6 +34,14 @@ final class DiscardRule {
   }
 
   /**
+   * Returns whether even an intact log may be discarded. Only ready peers count: one that has not
+   * passed its gate may have an old disk, and need this log.
+   */
+  static boolean allowsLogDiscard(List<NodeStatus> peers, Set<String> witnessNames) {
+    return allowsDiscard(peers.stream().filter(NodeStatus::ready).toList(), witnessNames);
+  }
+
+  /**
    * The witness {@code name} first passes its log on to a working leader. Witnesses take turns in
    * the order of their names.
    */
@@ -45,7 +53,7 @@ final class DiscardRule {
         && witnessNames.stream()
             .filter(findVoterNames(leaders)::contains)
             .allMatch(other -> other.compareTo(name) > 0)
-        && allowsDiscard(peers, witnessNames);
+        && allowsLogDiscard(peers, witnessNames);
   }
 
   /** Returns the voters of the most recent log. An empty store would report its configuration. */

@@ -91,7 +91,7 @@ public final class StoreRecovery {
         }
         ReplicatedLogOptions options = StoreSettings.createLogOptions(config, stateDirectory);
         List<NodeStatus> statuses = peers.readStatuses(peers.getNames());
-        if (DiscardRule.allowsDiscard(statuses, Set.of())) {
+        if (DiscardRule.allowsLogDiscard(statuses, Set.of())) {
           break;
         }
         if (probeCount % PROBES_PER_WARNING == 0) {
@@ -101,10 +101,10 @@ public final class StoreRecovery {
               damage.getMessage());
         }
         if (!statuses.isEmpty()) {
-          boolean isWitness = witness.keepRunning(options);
+          witness.keepRunning(options);
           Set<String> witnessNames = findWitnessNames(options);
           // The peers' gates await a store without a log, so it cannot wait for a leader.
-          if (isWitness
+          if (witness.hasIntactLog(options)
               ? DiscardRule.allowsWitnessDiscard(config.name(), statuses, witnessNames)
               : DiscardRule.allowsDiscard(statuses, witnessNames)) {
             break;

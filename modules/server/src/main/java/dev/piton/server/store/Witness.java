@@ -26,16 +26,20 @@ final class Witness implements AutoCloseable {
   private boolean isLogDamaged;
 
   /**
-   * Starts the log, again if it has failed, unless it is damaged or incomplete. Returns whether it
-   * runs.
+   * Returns true unless the log is incomplete or has proved damaged, even if it cannot start now.
    */
-  boolean keepRunning(ReplicatedLogOptions options) {
+  boolean hasIntactLog(ReplicatedLogOptions options) {
+    return !isLogDamaged && Replica.hasCompleteLog(options);
+  }
+
+  /** Starts an intact log, again if it has failed. */
+  void keepRunning(ReplicatedLogOptions options) {
     if (machine.hasFailed) {
       close();
     }
     if (log != null) {
       log.updateAddresses(options.voters());
-    } else if (!isLogDamaged && Replica.hasCompleteLog(options)) {
+    } else if (hasIntactLog(options)) {
       machine = new StatelessMachine();
       try {
         log = Replica.open(options, machine);
@@ -44,7 +48,6 @@ final class Witness implements AutoCloseable {
         LOG.warn("the damaged store cannot vote: {}", e.getMessage());
       }
     }
-    return log != null;
   }
 
   @Override

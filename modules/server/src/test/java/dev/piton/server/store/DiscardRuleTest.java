@@ -51,6 +51,17 @@ class DiscardRuleTest {
   }
 
   @Test
+  void intactLogCountsOnlyPeersThatHavePassedTheirGates() {
+    NodeStatus leader = createReadyStatus("b", 5);
+    List<NodeStatus> peers = List.of(leader, createStatus("c", "abc", true, false));
+
+    assertThat(DiscardRule.allowsLogDiscard(peers, Set.of())).isFalse();
+    assertThat(DiscardRule.allowsWitnessDiscard("a", peers, Set.of())).isFalse();
+    assertThat(DiscardRule.allowsLogDiscard(List.of(leader, createReadyStatus("c", 5)), Set.of()))
+        .isTrue();
+  }
+
+  @Test
   void needsOnePeerOfTwoVoters() {
     assertThat(allowsDiscard(createStatus("b", "ab", true, false))).isTrue();
   }

@@ -3,6 +3,7 @@ package dev.piton.systemtests.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.cluster.LocalCluster;
+import dev.piton.io.FileOperations;
 import dev.piton.model.Digest;
 import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Polling;
@@ -73,6 +74,49 @@ class NodeLifecycleTest {
     for (TestNode store : stores) {
       cluster.waitUntilReady(store);
     }
+    assertThat(stores)
+        .allSatisfy(store -> assertThat(cluster.getApi(store).readTip()).isEqualTo(tip));
+  }
+
+  @Test
+  void damagedStorePassesItsLogOnToPeerWithAnOldDisk() throws IOException {
+    List<TestNode> stores = cluster.getNodes("store");
+    TestNode damaged = stores.get(0);
+    TestNode rolledBack = stores.get(1);
+    cluster.getApi().landFiles("first", Map.of("first", "content"));
+    Polling.waitUntil(
+        "complete logs",
+        () ->
+            stores.stream()
+                .allMatch(store ->
+                    Files.notExists(store.dataDirectory().resolve("store/raft/incomplete"))));
+    cluster.stopNode(stores.get(2), Signal.TERM);
+    cluster.findLeader();
+    Path stateDirectory = rolledBack.dataDirectory().resolve("store");
+    Path oldState = cluster.allocatePath();
+    try (Stream<Path> paths = Files.walk(stateDirectory)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, oldState.resolve(stateDirectory.relativize(path)));
+      }
+    }
+    String tip = cluster.getApi().landFiles("second", Map.of("second", "content"));
+    cluster.stopNode(damaged, Signal.KILL);
+    cluster.stopNode(rolledBack, Signal.KILL);
+    FileOperations.deleteRecursively(stateDirectory);
+    Files.move(oldState, stateDirectory);
+    Files.writeString(findFile(damaged, "CURRENT"), "damaged");
+
+    for (TestNode store : stores.subList(1, 3)) {
+      cluster.startNode(store);
+      Polling.waitUntil(
+          store.name() + " to report its status",
+          () ->
+              cluster.getApi(store).sendRequest("GET", "/v1/status", new byte[0]).statusCode()
+                  == 200);
+    }
+    cluster.startNode(damaged);
+    stores.forEach(cluster::waitUntilReady);
+
     assertThat(stores)
         .allSatisfy(store -> assertThat(cluster.getApi(store).readTip()).isEqualTo(tip));
   }
