@@ -8,11 +8,17 @@
 
 **Fix:** A resolution belongs to a `TrackedFile`. A lower draft whose location for it conflicts takes the resolved path. While
 another file is in the way, it stays at a free path of its own. If it has none, the conflicting files in
-its way take their resolutions in that draft too. If a file that merged is in its way as well, the request is still a 400, which asks
-to rebase the lower draft first: 1 of 30,000 random stacks on 11 paths.
+its way take their resolutions in that draft too. If a file that merged is in its way as well, every conflicting file stays at its path
+in `onto` for that draft, and a later one moves it. That case, 3 of 120,000 random stacks on 11 paths, was at first a 400.
 
-**Rejected:** Leaving the file out of that draft would delete main's file if the draft landed alone.
+**No fix exists** if the lower draft has files that merged at main's path of the file, at the resolved one, and at each that the stack gave it.
+Any tree for that draft would drop a file, invent a path, or take over a later draft's edit of a file without a conflict. The 400 asks to rebase
+that draft first, where its author chooses the path.
+
+**Rejected:** Leaving the file out of that draft would delete main's file if the draft landed alone. Trying the file's paths of later drafts
+fixed only one of the three stacks.
 
 **Cost:** None.
 
-**Tests:** `StackResolutionTest.lowerDraftTakesTheResolvedPath`.
+**Tests:** `StackResolutionTest.lowerDraftTakesTheResolvedPath` and `lowerDraftWithoutAnyPathForAFileIsResolvedSeparately`, and
+`StackRebasePropertyTest.fileStaysAtItsPathUntilTheResolvedOneIsFree`.

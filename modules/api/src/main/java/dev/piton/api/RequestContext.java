@@ -111,6 +111,14 @@ public interface RequestContext {
   }
 
   /**
+   * Raises the open reservation of {@link #reserveMergeMemory} to {@code sizeBytes}. Returns false
+   * if that needs a wait, and throws as {@link #checkFitsAlone} does.
+   */
+  default boolean tryGrowMergeMemory(long sizeBytes) {
+    return true;
+  }
+
+  /**
    * Throws TOO_LARGE if the node's heap cannot hold {@code sizeBytes} beside the compared contents,
    * one copy of them, and the reservation of {@link #reserveMergeMemory}.
    */

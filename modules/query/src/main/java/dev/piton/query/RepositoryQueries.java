@@ -127,23 +127,27 @@ public final class RepositoryQueries implements Queries {
     if (!resolutions.isEmpty()) {
       Queries.checkPinned(onto);
     }
-    try (var _ = MergeMemory.reserveForRebase(repository, draft)) {
-      return drafts.rebaseDraft(
-          caller, draft, Snapshot.resolveRevision(repository, onto), resolutions);
-    }
+    return MergeMemory.runRebase(
+        repository,
+        draft,
+        () ->
+            drafts.rebaseDraft(
+                caller, draft, Snapshot.resolveRevision(repository, onto), resolutions));
   }
 
   @Override
   public ChangesetId revertChangeset(
       Caller caller, ChangesetId changeset, Revision onto, @Nullable String author) {
     caller.checkCanWrite();
-    try (var _ = MergeMemory.reserveForRevert(repository, changeset)) {
-      return drafts.revertChangeset(
-          caller,
-          changeset,
-          Snapshot.resolveRevision(repository, onto),
-          author == null ? caller.subject() : author);
-    }
+    return MergeMemory.runRevert(
+        repository,
+        changeset,
+        () ->
+            drafts.revertChangeset(
+                caller,
+                changeset,
+                Snapshot.resolveRevision(repository, onto),
+                author == null ? caller.subject() : author));
   }
 
   private static List<RepositoryPath> selectPaths(List<RepositoryPath> paths) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftStatus;
 import dev.piton.api.Repository;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.query.merge.Ancestry.Step;
@@ -32,7 +33,8 @@ final class Counterparts {
 
   /**
    * Throws INVALID_REQUEST unless {@code onto} has the changeset {@code id}, or a draft or land of
-   * the same change. Elsewhere a revert would silently skip the files that lack the change.
+   * the same change with the same edits. Elsewhere a revert would silently skip the files that lack
+   * the change.
    */
   static void checkRevertible(Repository repository, ChangesetId id, ChangesetId onto) {
     Ancestry source = Ancestry.readAncestry(repository, id);
@@ -51,8 +53,17 @@ final class Counterparts {
 
   private static boolean containsTop(Ancestry stack, Ancestry onto) {
     long position = stack.getTop().position();
-    return stack.findCommonPosition(onto) == position
-        || readPositions(stack, onto).containsKey(position);
+    if (stack.findCommonPosition(onto) == position) {
+      return true;
+    }
+    Long ontoPosition = readPositions(stack, onto).get(position);
+    if (ontoPosition == null) {
+      return false;
+    }
+    Changeset counterpart = onto.readStep(ontoPosition).changeset();
+    return stack.getTop().id().equals(counterpart.description().draft())
+        || SupersededDrafts.isCleanRebase(
+            onto.repository(), counterpart, stack.getTop().changeset());
   }
 
   /** Returns the status of each listed draft of both stacks. */

@@ -2,9 +2,13 @@ package dev.piton.query.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.model.BlobRef;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeValue;
 import dev.piton.query.merge.TrackedFile.Version;
+import dev.piton.query.text.TextMerge;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,6 +72,10 @@ final class DeferredFiles {
     return ourAdditions;
   }
 
+  boolean hasOurFile(RepositoryPath path) {
+    return ourPaths.contains(path);
+  }
+
   boolean hasOurFileBelow(RepositoryPath directory) {
     RepositoryPath next = ourPaths.higher(directory);
     return next != null && next.isBelow(directory);
@@ -118,6 +126,46 @@ final class DeferredFiles {
         Stream.ofNullable(candidates.remove(file.ours.path())).forEach(queue::add);
       }
     }
+  }
+
+  /**
+   * Adds what both sides have done alike to the base of each conflicting file at {@code
+   * theirPaths}. From the old base, a draft that undoes such an edit, mode or rename would have no
+   * effect.
+   */
+  void applyCommonChanges(MergeContent content, Set<RepositoryPath> theirPaths) {
+    for (TrackedFile file : conflicts.keySet()) {
+      Version base = file.base;
+      Version ours = file.ours;
+      Version theirs = file.theirs;
+      if (base != null && ours != null && theirs != null && theirPaths.contains(theirs.path())) {
+        file.base =
+            new Version(
+                ours.path().equals(theirs.path()) ? ours.path() : base.path(),
+                computeCommonValue(
+                    content, base.value(), ours.value(), theirs.value(), file.hasBinaryConflict));
+      }
+    }
+  }
+
+  private static TreeValue computeCommonValue(
+      MergeContent content, TreeValue base, TreeValue ours, TreeValue theirs, boolean isBinary) {
+    if (FileMerge.isSame(ours, theirs)) {
+      return theirs;
+    }
+    if (!Stream.of(base, ours, theirs).allMatch(FileMerger::isRegular)) {
+      return base;
+    }
+    BlobRef blob =
+        isBinary
+            ? null
+            : FileMerger.mergeTexts(
+                content,
+                Arrays.asList(base, ours, theirs),
+                texts -> TextMerge.applyCommonEdits(texts.get(0), texts.get(1), texts.get(2)));
+    return new TreeValue.File(
+        ours.mode() == theirs.mode() ? ours.mode() : base.mode(),
+        blob != null ? blob : ((TreeValue.File) base).blob());
   }
 
   /** Moves the base of each file that has not conflicted, so that it merges draft by draft. */

@@ -62,9 +62,12 @@ final class DirectoryRenames {
     int remainingCount = TreeMerge.MAX_FILE_COUNT;
     for (RepositoryPath directory : additions.keySet()) {
       List<Difference> files =
-          TreeScanner.listRoot(
-                  repository, base.getRoot(), List.of(directory), RepositoryPath.ROOT, true)
-              .readDifferences(remainingCount + 1);
+          MergeMemory.getCurrent()
+              .readDifferences(
+                  TreeScanner.listRoot(
+                      repository, base.getRoot(), List.of(directory), RepositoryPath.ROOT, true),
+                  remainingCount + 1,
+                  true);
       if (files.size() > remainingCount) {
         break;
       }
@@ -122,7 +125,8 @@ final class DirectoryRenames {
     if (directories.isEmpty()) {
       return;
     }
-    List<Difference> differences = finder.readDifferences(base, ours, List.copyOf(directories));
+    List<Difference> differences =
+        finder.readDifferences(base, ours, List.copyOf(directories), true);
     Limits.checkLimit(
         "changed files count in moved directories", differences.size(), TreeMerge.MAX_FILE_COUNT);
     Map<RepositoryPath, TreeValue> addedFiles = new TreeMap<>();

@@ -25,6 +25,7 @@ record DraftMerge(
    * @param copyFrom its copy source in {@code ours}, if that is not deferred
    */
   record DeferredState(
+      @Nullable Version base,
       @Nullable Version theirs,
       List<Output> outputs,
       boolean hasConflicted,
@@ -63,7 +64,8 @@ record DraftMerge(
       if (deferred.getFiles().contains(file)) {
         states.put(
             file,
-            new DeferredState(file.theirs, outputs, deferred.hasConflicted(file), file.copyFrom));
+            new DeferredState(
+                file.base, file.theirs, outputs, deferred.hasConflicted(file), file.copyFrom));
       } else {
         outputs.forEach(output -> cleanFiles.put(output.getPath(), output.merged()));
       }

@@ -83,7 +83,10 @@ public final class DraftRewriter {
               + draft
               + EMPTY_REBASE_TEXT
               + onto.changeset()
-              + " already contains it; such a draft does not stay open");
+              + " already contains it"
+              + (StackRebase.closesEmptyStack(repository.readChangeset(top), resolutions)
+                  ? "; such a draft does not stay open"
+                  : "; its state is unchanged, since onto is a draft"));
     }
     return top;
   }

@@ -11,6 +11,7 @@ import dev.piton.query.read.Interruptions;
 import dev.piton.query.text.ComparisonMemory;
 import dev.piton.query.text.Lines;
 import dev.piton.query.text.TextMerge;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -57,6 +58,29 @@ final class FileMerger {
         base == null
             ? ConflictReason.ADD_ADD
             : isSameType ? ConflictReason.CONTENT : ConflictReason.MODE);
+  }
+
+  /** Returns null unless all {@code values} can be merged by lines. */
+  static @Nullable BlobRef mergeTexts(
+      MergeContent content,
+      List<@Nullable TreeValue> values,
+      Function<List<byte[]>, byte[]> merger) {
+    List<BlobRef> blobs = new ArrayList<>();
+    for (TreeValue value : values) {
+      if (!(value instanceof TreeValue.File file)
+          || !FileMerger.isRegular(file)
+          || file.sizeBytes() > Limits.MAX_BLAME_BYTES) {
+        return null;
+      }
+      blobs.add(file.blob());
+    }
+    byte[] text;
+    try (var _ =
+        ComparisonMemory.reserveForContent(blobs.stream().mapToLong(BlobRef::sizeBytes).sum())) {
+      List<byte[]> texts = blobs.stream().map(content.openReader(values.stream())).toList();
+      text = texts.stream().allMatch(Lines::isDiffable) ? merger.apply(texts) : null;
+    }
+    return text == null ? null : content.storeContent(text);
   }
 
   private static long sumComparedBytes(FileMerge merge) {

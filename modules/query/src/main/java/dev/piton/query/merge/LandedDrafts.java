@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,6 +29,9 @@ final class LandedDrafts {
 
   private static final int PAGE_CHANGESET_COUNT = 256;
 
+  /** A delta takes about this fraction of the memory of its merge. */
+  private static final int DELTA_SIZE_DIVISOR = 3;
+
   private final Ancestry onto;
   private final ScratchContent content;
   private final List<Land> lands = new ArrayList<>();
@@ -35,6 +39,15 @@ final class LandedDrafts {
   private LandedDrafts(Ancestry onto, Map<Long, Long> counterparts) {
     this.onto = onto;
     content = new ScratchContent(onto.repository());
+    LongSummaryStatistics sizes =
+        counterparts.values().stream()
+            .map(position -> onto.readStep(position).changeset().files())
+            .mapToLong(files -> MergeMemory.estimateListBytes(onto.repository(), files))
+            .summaryStatistics();
+    long largestBytes = Math.max(0, sizes.getMax());
+    MergeMemory memory = MergeMemory.getCurrent();
+    memory.retainBytes((sizes.getSum() - largestBytes) / DELTA_SIZE_DIVISOR);
+    memory.beginMerge(largestBytes);
     new TreeMap<>(counterparts)
         .forEach((draftPosition, position) ->
             lands.add(

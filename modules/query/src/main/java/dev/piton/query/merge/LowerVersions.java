@@ -4,14 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.model.BlobRef;
 import dev.piton.model.FileMode;
-import dev.piton.model.Limits;
 import dev.piton.model.TreeValue;
 import dev.piton.query.merge.TrackedFile.Version;
-import dev.piton.query.text.ComparisonMemory;
-import dev.piton.query.text.Lines;
 import dev.piton.query.text.LowerTextMerge;
 import dev.piton.query.text.TextMerge;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -24,18 +20,21 @@ final class LowerVersions {
   private final @Nullable TreeValue base;
   private final @Nullable TreeValue ours;
   private final @Nullable TreeValue lower;
+  private final @Nullable TreeValue upperBase;
   private final @Nullable TreeValue upper;
 
   /**
    * A side that lacks the file counts as leaving its content unchanged.
    *
    * @param file the file as of the top draft
-   * @param theirs its value in the original lower draft
+   * @param state the file as of the lower draft
    */
-  LowerVersions(MergeContent content, TrackedFile file, @Nullable TreeValue theirs) {
+  LowerVersions(MergeContent content, TrackedFile file, DraftMerge.DeferredState state) {
     this.content = content;
     isBinary = file.hasBinaryConflict;
-    base = file.ours == null ? theirs : Version.getValue(file.base);
+    TreeValue theirs = Version.getValue(state.theirs());
+    upperBase = file.ours == null ? theirs : Version.getValue(file.base);
+    base = file.ours == null || state.base() == null ? upperBase : state.base().value();
     ours = file.ours == null ? theirs : file.ours.value();
     lower = theirs == null ? base : theirs;
     upper = file.theirs == null ? lower : file.theirs.value();
@@ -43,7 +42,7 @@ final class LowerVersions {
 
   /** Returns {@code resolution} without the changes that only later drafts make. */
   TreeValue applyResolution(TreeValue resolution) {
-    if (FileMerge.isSame(lower, upper)) {
+    if (FileMerge.isSame(lower, upper) && FileMerge.isSame(base, upperBase)) {
       return resolution;
     }
     if (lower != null && FileMerge.isSame(base, ours) && FileMerge.isSame(resolution, upper)) {
@@ -51,15 +50,23 @@ final class LowerVersions {
     }
     BlobRef blob =
         mergeTexts(
-            Arrays.asList(base, ours, lower, upper, resolution),
+            Arrays.asList(base, ours, lower, upperBase, upper, resolution),
             texts ->
                 LowerTextMerge.applyResolution(
-                    texts.get(0), texts.get(1), texts.get(2), texts.get(3), texts.get(4)));
+                    texts.get(0),
+                    texts.get(1),
+                    texts.get(2),
+                    texts.get(3),
+                    texts.get(4),
+                    texts.get(5)));
     if (blob == null) {
       return resolution;
     }
     return new TreeValue.File(
-        resolution.mode() == mergeMode(upper) ? mergeMode(lower) : resolution.mode(), blob);
+        resolution.mode() == mergeMode(upperBase, upper)
+            ? mergeMode(base, lower)
+            : resolution.mode(),
+        blob);
   }
 
   /** Returns the value of a file of our side that no resolution describes. */
@@ -73,32 +80,15 @@ final class LowerVersions {
             texts ->
                 requireNonNull(
                     TextMerge.mergePreferringTheirs(texts.get(0), texts.get(1), texts.get(2))));
-    return blob == null ? requireNonNull(ours) : new TreeValue.File(mergeMode(lower), blob);
+    return blob == null ? requireNonNull(ours) : new TreeValue.File(mergeMode(base, lower), blob);
   }
 
-  private FileMode mergeMode(@Nullable TreeValue theirs) {
-    return FileMerger.mergeMode(base, requireNonNull(ours), requireNonNull(theirs));
+  private FileMode mergeMode(@Nullable TreeValue mergeBase, @Nullable TreeValue theirs) {
+    return FileMerger.mergeMode(mergeBase, requireNonNull(ours), requireNonNull(theirs));
   }
 
-  /** Returns null unless all {@code values} can be merged by lines. */
   private @Nullable BlobRef mergeTexts(
       List<@Nullable TreeValue> values, Function<List<byte[]>, byte[]> merger) {
-    List<BlobRef> blobs = new ArrayList<>();
-    for (TreeValue value : values) {
-      if (isBinary
-          || !(value instanceof TreeValue.File file)
-          || !FileMerger.isRegular(file)
-          || file.sizeBytes() > Limits.MAX_BLAME_BYTES) {
-        return null;
-      }
-      blobs.add(file.blob());
-    }
-    byte[] text;
-    try (var _ =
-        ComparisonMemory.reserveForContent(blobs.stream().mapToLong(BlobRef::sizeBytes).sum())) {
-      List<byte[]> texts = blobs.stream().map(content.openReader(values.stream())).toList();
-      text = texts.stream().allMatch(Lines::isDiffable) ? merger.apply(texts) : null;
-    }
-    return text == null ? null : content.storeContent(text);
+    return isBinary ? null : FileMerger.mergeTexts(content, values, merger);
   }
 }

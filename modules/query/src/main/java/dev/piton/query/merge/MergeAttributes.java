@@ -47,6 +47,7 @@ final class MergeAttributes {
     return merges.stream()
         .filter(FileMerge::hasDivergentContent)
         .flatMap(merge -> listAttributePaths(merge.path()).stream())
+        .distinct()
         .toList();
   }
 

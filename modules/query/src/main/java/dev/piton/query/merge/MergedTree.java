@@ -86,8 +86,12 @@ final class MergedTree {
       return List.of();
     }
     List<RepositoryPath> paths = new ArrayList<>();
-    TreeScanner.listRoot(repository, ours.getRoot(), directories, RepositoryPath.ROOT, true)
-        .readDifferences(TreeMerge.MAX_FILE_COUNT + 1)
+    MergeMemory.getCurrent()
+        .readDifferences(
+            TreeScanner.listRoot(
+                repository, ours.getRoot(), directories, RepositoryPath.ROOT, true),
+            TreeMerge.MAX_FILE_COUNT + 1,
+            true)
         .forEach(file -> paths.add(file.path()));
     Limits.checkLimit("replaced files count", paths.size(), TreeMerge.MAX_FILE_COUNT);
     ours.loadPaths(paths);

@@ -3,6 +3,7 @@ package dev.piton.query.merge;
 import dev.piton.api.Repository;
 import dev.piton.api.Walker;
 import dev.piton.api.Want;
+import dev.piton.model.HeapSizes;
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
@@ -22,10 +23,14 @@ import org.jspecify.annotations.Nullable;
 public final class PathValues {
   private static final int BATCH_PATH_COUNT = 4096;
 
+  /** A loaded value and its entries, without their paths. */
+  private static final int ENTRY_BYTES = 128;
+
   private final Repository repository;
   private final TreeId root;
   private final Set<RepositoryPath> loadedPaths = new HashSet<>(Set.of(RepositoryPath.ROOT));
   private final Map<RepositoryPath, TreeValue> values = new HashMap<>();
+  private long heapBytes;
 
   public PathValues(Repository repository, TreeId root) {
     this.repository = repository;
@@ -33,18 +38,25 @@ public final class PathValues {
     values.put(RepositoryPath.ROOT, new TreeValue.Directory(root, 0, 0));
   }
 
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
   TreeId getRoot() {
     return root;
   }
 
   public void loadPaths(Collection<RepositoryPath> paths) {
+    MergeMemory memory = MergeMemory.getCurrent();
     List<RepositoryPath> newPaths = new ArrayList<>();
     for (RepositoryPath path : paths) {
       for (RepositoryPath ancestor = path;
           loadedPaths.add(ancestor);
           ancestor = ancestor.getParent()) {
         newPaths.add(ancestor);
+        heapBytes += ENTRY_BYTES + 2 * HeapSizes.estimatePathBytes(ancestor);
       }
+      memory.holdTreeBytes(heapBytes);
     }
     for (int start = 0; start < newPaths.size(); start += BATCH_PATH_COUNT) {
       List<RepositoryPath> batch =

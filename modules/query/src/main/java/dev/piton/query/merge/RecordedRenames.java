@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -73,10 +74,14 @@ record RecordedRenames(
       Repository repository, Changeset changeset, Predicate<RepositoryPath> isSource) {
     RecordedRenames records =
         new RecordedRenames(new HashMap<>(), new HashMap<>(), new HashSet<>(), new HashSet<>());
+    // Two copies make a source ambiguous, so further ones are not held.
+    Map<RepositoryPath, Integer> copyCounts = new HashMap<>();
     Predicate<FileChange> isRelevant =
         file ->
             isSource.test(file.path())
-                || (file.copySource() != null && isSource.test(file.copySource().path()));
+                || (file.copySource() != null
+                    && isSource.test(file.copySource().path())
+                    && copyCounts.merge(file.copySource().path(), 1, Integer::sum) <= 2);
     boolean isRevert = RevertMessages.isRevert(repository, changeset);
     Set<RepositoryPath> vacatedPaths = new HashSet<>();
     for (FileChange file : selectFiles(repository, changeset, isRelevant)) {
@@ -115,30 +120,42 @@ record RecordedRenames(
     if (names.isEmpty()) {
       return;
     }
-    List<RepositoryPath> candidates =
-        selectFiles(
-                repository,
-                changeset,
-                file -> file.isDeletion() && names.contains(file.path().getName()))
-            .stream()
-            .map(FileChange::path)
-            .toList();
-    if (candidates.isEmpty()) {
-      return;
-    }
+    Set<String> idsAndNames = new HashSet<>();
+    Set<String> suspectIdsAndNames = new HashSet<>();
     PathValues parent = new PathValues(repository, Delta.readParentRoot(repository, changeset));
-    parent.loadPaths(Stream.concat(candidates.stream(), suspects.keySet().stream()).toList());
-    Set<String> idsAndNames =
-        candidates.stream()
-            .map(path -> FileMerge.formatId(parent.getFile(path)) + path.getName())
-            .collect(Collectors.toSet());
+    visitPages(
+        repository,
+        changeset,
+        page -> {
+          List<RepositoryPath> candidates =
+              page.stream()
+                  .filter(file -> file.isDeletion() && names.contains(file.path().getName()))
+                  .map(FileChange::path)
+                  .toList();
+          if (!candidates.isEmpty() && suspectIdsAndNames.isEmpty()) {
+            parent.loadPaths(suspects.keySet());
+            suspects.forEach((source, target) ->
+                suspectIdsAndNames.add(formatIdAndName(parent, source, target)));
+          }
+          PathValues tree = new PathValues(repository, parent.getRoot());
+          tree.loadPaths(candidates);
+          candidates.stream()
+              .map(path -> formatIdAndName(tree, path, path))
+              .filter(suspectIdsAndNames::contains)
+              .forEach(idsAndNames::add);
+        });
     suspects.forEach((source, target) -> {
-      if (idsAndNames.contains(FileMerge.formatId(parent.getFile(source)) + target.getName())) {
+      if (!idsAndNames.isEmpty() && idsAndNames.contains(formatIdAndName(parent, source, target))) {
         renames.remove(source);
         copySources.remove(target);
         ambiguousPaths.add(source);
       }
     });
+  }
+
+  private static String formatIdAndName(
+      PathValues tree, RepositoryPath source, RepositoryPath target) {
+    return FileMerge.formatId(tree.getFile(source)) + target.getName();
   }
 
   /** Returns the path that was renamed to {@code target}, or null. */
@@ -162,13 +179,18 @@ record RecordedRenames(
   static List<FileChange> selectFiles(
       Repository repository, Changeset changeset, Predicate<FileChange> isSelected) {
     List<FileChange> files = new ArrayList<>();
+    visitPages(repository, changeset, page -> page.stream().filter(isSelected).forEach(files::add));
+    return files;
+  }
+
+  private static void visitPages(
+      Repository repository, Changeset changeset, Consumer<List<FileChange>> visitor) {
     RepositoryPath after = RepositoryPath.ROOT;
     while (changeset.files().getFileCount() > 0 && !FileLists.endsWith(changeset.files(), after)) {
       List<FileChange> page =
           FileLists.readPage(repository, changeset.files(), after, PAGE_FILE_COUNT);
-      page.stream().filter(isSelected).forEach(files::add);
+      visitor.accept(page);
       after = page.getLast().path();
     }
-    return files;
   }
 }

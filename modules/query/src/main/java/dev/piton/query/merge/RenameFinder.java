@@ -95,14 +95,16 @@ record RenameFinder(
    * Returns up to one more than {@link TreeMerge#MAX_FILE_COUNT} differences under {@code paths}.
    */
   List<Difference> readDifferences(
-      PathValues baseTree, PathValues ours, List<RepositoryPath> paths) {
-    return TreeScanner.compareRevisions(
+      PathValues baseTree, PathValues ours, List<RepositoryPath> paths, boolean isTracked) {
+    TreeScanner scanner =
+        TreeScanner.compareRevisions(
             base.repository(),
             new Snapshot(base.getTop().id(), null, baseTree.getRoot()),
             new Snapshot(onto.getTop().id(), null, ours.getRoot()),
             paths,
-            RepositoryPath.ROOT)
-        .readDifferences(TreeMerge.MAX_FILE_COUNT + 1);
+            RepositoryPath.ROOT);
+    return MergeMemory.getCurrent()
+        .readDifferences(scanner, TreeMerge.MAX_FILE_COUNT + 1, isTracked);
   }
 
   private FileLocations compareTrees(
@@ -113,7 +115,7 @@ record RenameFinder(
       Map<RepositoryPath, TrackedFile> omittedFiles,
       MergeContent content) {
     List<Difference> differences =
-        new ArrayList<>(readDifferences(baseTree, ours, List.of(RepositoryPath.ROOT)));
+        new ArrayList<>(readDifferences(baseTree, ours, List.of(RepositoryPath.ROOT), false));
     if (differences.size() > TreeMerge.MAX_FILE_COUNT) {
       // In a partial comparison, the best candidate may be missing.
       return new FileLocations(Map.of(), sources);

@@ -173,10 +173,11 @@ final class RenameTrace {
     // The file that had replaced a restored one continues at its copy.
     paths.retainAll(files.keySet());
     if (!paths.isEmpty()) {
+      Set<RepositoryPath> uncopiedPaths = new HashSet<>(paths);
       RecordedRenames.selectFiles(
               repository,
               step.changeset(),
-              file -> file.copySource() != null && paths.contains(file.copySource().path()))
+              file -> file.copySource() != null && uncopiedPaths.remove(file.copySource().path()))
           .forEach(file -> moveFile(requireNonNull(file.copySource()).path(), file.path(), moved));
       paths.forEach(files::remove);
     }

@@ -2,6 +2,7 @@ package dev.piton.query.merge;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.piton.api.Repository;
 import dev.piton.model.RepositoryPath;
@@ -141,12 +142,25 @@ final class ResolvedStack {
   }
 
   ResolvedDraft resolveLowerDraft(DraftMerge merge) {
+    ResolvedDraft draft = requireNonNullElseGet(resolvePaths(merge), () -> keepOurPaths(merge));
+    merge
+        .deferredStates()
+        .forEach((file, state) -> {
+          for (Version added : additions.getOrDefault(file, List.of())) {
+            if (state.hasConflicted() && draft.tree.isFree(added.path())) {
+              draft.tree.replaceFiles(
+                  Map.of(added.path(), requireNonNull(resolved.get(added.path()))));
+            }
+          }
+        });
+    return draft;
+  }
+
+  /** Returns the draft without the files that have conflicted. */
+  private ResolvedDraft createCleanDraft(DraftMerge merge) {
     ResolvedDraft draft =
         new ResolvedDraft(
             new MergedTree(repository, merge.ours(), merge.cleanFiles()), new HashMap<>());
-    Map<TrackedFile, DeferredState> unplaced = new LinkedHashMap<>();
-    Set<RepositoryPath> sharedPaths = new HashSet<>();
-    // The paths that a file has in this draft come before those that another only has at the top.
     merge
         .deferredStates()
         .forEach((file, state) -> {
@@ -155,7 +169,66 @@ final class ResolvedStack {
                 .outputs()
                 .forEach(output ->
                     draft.putFile(file, output.getPath(), requireNonNull(output.merged().value())));
-          } else if (!resolveCollision(file, state, draft, sharedPaths)) {
+          }
+        });
+    return draft;
+  }
+
+  /**
+   * Leaves each conflicting file at our path, so that a later draft moves it. Throws
+   * INVALID_REQUEST if this draft has other files at every path of a file of our side.
+   */
+  private ResolvedDraft keepOurPaths(DraftMerge merge) {
+    ResolvedDraft draft = createCleanDraft(merge);
+    Map<TrackedFile, DeferredState> unplaced = new LinkedHashMap<>();
+    merge
+        .deferredStates()
+        .forEach((file, state) -> {
+          if (state.hasConflicted()
+              && file.ours != null
+              && !putAtFirstFreePath(file, state, draft, Stream.of(file.ours.path()))) {
+            unplaced.put(file, state);
+          }
+        });
+    unplaced.forEach((file, state) -> {
+      List<RepositoryPath> paths = listCandidatePaths(file);
+      if (!putAtFirstFreePath(file, state, draft, paths.stream())) {
+        throw Resolutions.createError(
+            paths.getFirst(), "holds another file in a lower draft; rebase that draft first");
+      }
+    });
+    merge
+        .deferredStates()
+        .forEach((file, state) -> {
+          if (state.hasConflicted()
+              && file.ours == null
+              && state.theirs() != null
+              && versions.containsKey(file)) {
+            putAtFirstFreePath(file, state, draft, listCandidatePaths(file).stream());
+          }
+        });
+    return draft;
+  }
+
+  /** Returns the resolved paths of {@code file}, and then those that either side gave it. */
+  private List<RepositoryPath> listCandidatePaths(TrackedFile file) {
+    List<RepositoryPath> paths = new ArrayList<>();
+    versions.getOrDefault(file, List.of()).forEach(version -> paths.add(version.path()));
+    paths.addAll(file.theirPaths);
+    Stream.ofNullable(file.ours).forEach(version -> paths.add(version.path()));
+    return paths;
+  }
+
+  /** Returns null if a resolution would replace a file that merged. */
+  private @Nullable ResolvedDraft resolvePaths(DraftMerge merge) {
+    ResolvedDraft draft = createCleanDraft(merge);
+    Map<TrackedFile, DeferredState> unplaced = new LinkedHashMap<>();
+    Set<RepositoryPath> sharedPaths = new HashSet<>();
+    // The paths that a file has in this draft come before those that another only has at the top.
+    merge
+        .deferredStates()
+        .forEach((file, state) -> {
+          if (state.hasConflicted() && !resolveCollision(file, state, draft, sharedPaths)) {
             unplaced.put(file, state);
           }
         });
@@ -185,18 +258,7 @@ final class ResolvedStack {
     unplaced.entrySet().removeIf(entry -> putAtFreePath(entry.getKey(), entry.getValue(), draft));
     Deque<TrackedFile> blockedFiles = new ArrayDeque<>(unplaced.keySet());
     moveReplacedFiles(merge, draft, blockedFiles);
-    putAsInTopDraft(blockedFiles, merge, draft);
-    merge
-        .deferredStates()
-        .forEach((file, state) -> {
-          for (Version added : additions.getOrDefault(file, List.of())) {
-            if (state.hasConflicted() && draft.tree.isFree(added.path())) {
-              draft.tree.replaceFiles(
-                  Map.of(added.path(), requireNonNull(resolved.get(added.path()))));
-            }
-          }
-        });
-    return draft;
+    return putAsInTopDraft(blockedFiles, merge, draft) ? draft : null;
   }
 
   /**
@@ -247,9 +309,7 @@ final class ResolvedStack {
           && !merge.deferredStates().containsKey(file)) {
         TreeValue value = clean.getFile(file.ours.path());
         if (value != null && !FileMerge.isSame(value, draft.tree.getFile(file.ours.path()))) {
-          Stream.concat(
-                  versions.getOrDefault(file, List.of()).stream().map(Version::path),
-                  file.theirPaths.stream())
+          listCandidatePaths(file).stream()
               .filter(draft.tree::isFree)
               .findFirst()
               .ifPresentOrElse(
@@ -266,7 +326,9 @@ final class ResolvedStack {
     boolean movesLater =
         state.theirs() != null
             && file.theirs != null
-            && !state.theirs().path().equals(file.theirs.path());
+            && (!state.theirs().path().equals(file.theirs.path())
+                || (state.base() != null
+                    && !state.base().path().equals(requireNonNull(file.base).path())));
     if (path == null || !movesLater || resolutions.isEmpty() || !draft.tree.isFree(path)) {
       return false;
     }
@@ -296,14 +358,18 @@ final class ResolvedStack {
 
   /** Returns false if a file of our side has no free path. */
   private boolean putAtFreePath(TrackedFile file, DeferredState state, ResolvedDraft draft) {
-    Optional<RepositoryPath> path =
+    Stream<RepositoryPath> paths =
         Stream.concat(
-                Stream.ofNullable(state.findAgreedPath()),
-                Stream.of(file.ours, state.theirs(), file.base)
-                    .filter(Objects::nonNull)
-                    .map(Version::path))
-            .filter(draft.tree::isFree)
-            .findFirst();
+            Stream.ofNullable(state.findAgreedPath()),
+            Stream.of(file.ours, state.theirs(), file.base)
+                .filter(Objects::nonNull)
+                .map(Version::path));
+    return putAtFirstFreePath(file, state, draft, paths) || file.ours == null;
+  }
+
+  private boolean putAtFirstFreePath(
+      TrackedFile file, DeferredState state, ResolvedDraft draft, Stream<RepositoryPath> paths) {
+    Optional<RepositoryPath> path = paths.filter(draft.tree::isFree).findFirst();
     List<Version> resolutions = versions.get(file);
     if (path.isPresent()) {
       LowerVersions lower = createVersions(file, state);
@@ -314,14 +380,15 @@ final class ResolvedStack {
               ? lower.mergePreferringOurs()
               : lower.applyResolution(resolutions.getFirst().value()));
     }
-    return path.isPresent() || file.ours == null;
+    return path.isPresent();
   }
 
   /**
    * Gives each of {@code files} its paths and values of the top draft, and then each file that this
-   * replaces. That moves later edits down, but loses no line.
+   * replaces. That moves later edits down, but loses no line. Returns false if it replaced a file
+   * that merged.
    */
-  private void putAsInTopDraft(Deque<TrackedFile> files, DraftMerge merge, ResolvedDraft draft) {
+  private boolean putAsInTopDraft(Deque<TrackedFile> files, DraftMerge merge, ResolvedDraft draft) {
     Map<RepositoryPath, TrackedFile> occupants = new HashMap<>();
     for (TrackedFile file : top.deferredStates().keySet()) {
       if (file.ours != null && !merge.deferredStates().containsKey(file) && !files.contains(file)) {
@@ -344,12 +411,12 @@ final class ResolvedStack {
           if (occupant != null) {
             files.add(occupant);
           } else if (topTree.getFile(path) == null) {
-            throw Resolutions.createError(
-                version.path(), "holds another file in a lower draft; rebase that draft first");
+            return false;
           }
         }
       }
     }
+    return true;
   }
 
   /**
@@ -398,7 +465,7 @@ final class ResolvedStack {
   }
 
   private LowerVersions createVersions(TrackedFile file, DeferredState state) {
-    return new LowerVersions(content, file, Version.getValue(state.theirs()));
+    return new LowerVersions(content, file, state);
   }
 
   private DeferredState getTopState(TrackedFile file) {

@@ -2,8 +2,8 @@ package dev.piton.query.merge;
 
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
-import dev.piton.api.RequestContext;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.HeapSizes;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeId;
 import dev.piton.query.merge.Ancestry.Step;
@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Merges a stack draft by draft. A file that conflicts is deferred, so that every other file merges
@@ -28,6 +29,14 @@ final class StackMerge {
   interface DraftSink {
     /** Adds the rebase of {@code source} to the result, and returns its new top. */
     ChangesetId recreateDraft(Header source, MergedTree tree, Map<RepositoryPath, FileEdit> edits);
+
+    /**
+     * Reports the part of {@code source} that no resolution reviews.
+     *
+     * @param isClean whether none of its files conflicts
+     * @param hasCleanEdits whether it changes a file that does not conflict
+     */
+    void recordMerge(Header source, boolean isClean, boolean hasCleanEdits);
 
     /** Creates a draft that only serves as a tree for the next merge, and is never listed. */
     ChangesetId stageTemporaryDraft(ChangesetId parent, List<FileEdit> edits);
@@ -54,7 +63,6 @@ final class StackMerge {
   private final Map<RepositoryPath, RepositoryPath> knownPaths = new HashMap<>();
 
   private ChangesetId top;
-  private long pendingFileCount;
 
   StackMerge(
       DraftContent content,
@@ -112,6 +120,11 @@ final class StackMerge {
             deferredSources.put(target, file);
           }
         });
+    int deferredCount = deferred.getFiles().size();
+    boolean touchesDeferredFile =
+        delta.changes().keySet().stream().anyMatch(path -> deferred.findByTheirPath(path) != null);
+    deferred.applyCommonChanges(content, delta.changes().keySet());
+    content.flushBatch();
     RenameFinder finder =
         new RenameFinder(stack.truncateAt(position - 1), onto, counterparts, knownPaths);
     MergeResult result =
@@ -124,11 +137,13 @@ final class StackMerge {
     DraftMerge merge = DraftMerge.of(result, deferred);
     MergedTree tree = new MergedTree(repository, merge.ours(), merge.cleanFiles());
     Map<RepositoryPath, FileEdit> edits = tree.listEdits();
+    boolean isClean = !touchesDeferredFile && deferred.getFiles().size() == deferredCount;
+    sink.recordMerge(draft, isClean, !edits.keySet().stream().allMatch(deferred::hasOurFile));
+    long retainedBytes = edits.isEmpty() ? estimateEntryBytes(delta.changes().keySet()) : 0;
     if (deferred.getFiles().isEmpty()) {
       top = sink.recreateDraft(draft, tree, edits);
     } else {
-      pendingFileCount += result.getTrackedFiles().size();
-      RequestContext.getCurrent().holdMemory(FILE_BYTES * pendingFileCount);
+      retainedBytes += FILE_BYTES * result.getTrackedFiles().size() + merge.ours().getHeapBytes();
       pendingDrafts.add(new PendingDraft(draft, merge, deferredSources));
       content.flushBatch();
       if (!isTop && !edits.isEmpty()) {
@@ -136,8 +151,17 @@ final class StackMerge {
       }
       deferred.advanceBases(result);
     }
-    updateKnownPaths(delta, result);
+    if (!isTop) {
+      retainedBytes -= estimateEntryBytes(knownPaths.keySet());
+      updateKnownPaths(delta, result);
+      MergeMemory.getCurrent().retainBytes(retainedBytes + estimateEntryBytes(knownPaths.keySet()));
+    }
     return result;
+  }
+
+  /** Returns the size of a map from each of {@code paths} to a similar path. */
+  private static long estimateEntryBytes(Set<RepositoryPath> paths) {
+    return 2 * paths.stream().mapToLong(HeapSizes::estimatePathBytes).sum();
   }
 
   private void updateKnownPaths(Delta delta, MergeResult result) {

@@ -10,6 +10,7 @@ import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
+import dev.piton.api.query.ConflictException;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
@@ -48,6 +49,9 @@ final class StackRebase implements StackMerge.DraftSink {
 
   private final List<DraftUpdate.DroppedDraft> droppedDrafts = new ArrayList<>();
 
+  private final List<Header> cleanDrafts = new ArrayList<>();
+  private final List<Header> draftsWithCleanEdits = new ArrayList<>();
+
   private boolean isPreview;
   private ChangesetId top;
   private @Nullable Change topChange;
@@ -75,7 +79,9 @@ final class StackRebase implements StackMerge.DraftSink {
    */
   @Nullable ChangesetId rebaseStack(List<RepositoryPath> requiredPaths) {
     ChangesetId result = stageStack(requiredPaths);
-    if (!replacements.isEmpty() || !droppedDrafts.isEmpty()) {
+    if (!replacements.isEmpty()
+        || (!droppedDrafts.isEmpty()
+            && closesEmptyStack(ontoStack.getTop().changeset(), resolutions))) {
       try {
         repository
             .getDrafts()
@@ -88,6 +94,14 @@ final class StackRebase implements StackMerge.DraftSink {
       }
     }
     return result;
+  }
+
+  /**
+   * Returns whether a rebase that leaves no draft supersedes its sources. A draft {@code onto} may
+   * never land, and nothing would then propose their edits.
+   */
+  static boolean closesEmptyStack(Changeset onto, List<FileEdit> resolutions) {
+    return !onto.isDraft() || !resolutions.isEmpty();
   }
 
   private void checkNotAbandoned() {
@@ -121,13 +135,14 @@ final class StackRebase implements StackMerge.DraftSink {
     if (!isPreview && requiredPaths.isEmpty()) {
       RequiredPaths.checkUnchanged(caller, drafts, stack, ontoStack, statuses);
     }
-    new StackMerge(content, stack, ontoStack, counterparts, this)
-        .mergeDrafts(drafts, resolutions, isPreview);
-    // Resolutions, or naming a superseded draft, ask for the old content explicitly.
-    DraftStatus topStatus = statuses.get(stack.getTop().id());
-    if (resolutions.isEmpty() && topStatus != null && topStatus.state() == DraftState.OPEN) {
-      SupersededDrafts.checkNotResolved(repository, drafts, statuses);
+    try {
+      new StackMerge(content, stack, ontoStack, counterparts, this)
+          .mergeDrafts(drafts, resolutions, isPreview);
+    } catch (ConflictException e) {
+      checkSupersededDrafts();
+      throw e;
     }
+    checkSupersededDrafts();
     orphanedPaths.addAll(requiredPaths);
     if (topChange != null && !orphanedPaths.isEmpty()) {
       orphanedPaths.addAll(topChange.requireUnchanged());
@@ -139,6 +154,26 @@ final class StackRebase implements StackMerge.DraftSink {
           topChange.files());
     }
     return top;
+  }
+
+  /** Naming a superseded draft asks for the old content explicitly. */
+  private void checkSupersededDrafts() {
+    DraftStatus topStatus = statuses.get(stack.getTop().id());
+    if (topStatus != null && topStatus.state() == DraftState.OPEN) {
+      SupersededDrafts.checkNotClosed(
+          draftsWithCleanEdits, statuses, stack.stack().getBaseSequence());
+      SupersededDrafts.checkNotResolved(repository, cleanDrafts, statuses);
+    }
+  }
+
+  @Override
+  public void recordMerge(Header source, boolean isClean, boolean hasCleanEdits) {
+    if (isClean) {
+      cleanDrafts.add(source);
+    }
+    if (hasCleanEdits) {
+      draftsWithCleanEdits.add(source);
+    }
   }
 
   @Override

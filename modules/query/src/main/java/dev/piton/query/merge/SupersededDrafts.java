@@ -13,9 +13,30 @@ import dev.piton.query.read.LogEntries.Header;
 import java.util.List;
 import java.util.Map;
 
-/** Keeps the rebase of an open draft from replacing a resolved lower draft with its old content. */
+/** Keeps the rebase of an open draft from restoring the old content of a resolved lower draft. */
 final class SupersededDrafts {
   private SupersededDrafts() {}
+
+  /**
+   * Throws CONFLICT if the change of one of {@code drafts} has neither an open draft nor a land
+   * after {@code baseSequence}: a rebase dropped it, or its rebase was abandoned.
+   */
+  static void checkNotClosed(
+      List<Header> drafts, Map<ChangesetId, DraftStatus> statuses, long baseSequence) {
+    for (Header draft : drafts) {
+      DraftStatus status = statuses.get(draft.id());
+      if (status != null
+          && status.openDraft() == null
+          && status.landings().stream().noneMatch(landing -> landing.sequence() > baseSequence)) {
+        throw new PitonException(
+            ErrorCode.CONFLICT,
+            "the lower draft="
+                + draft.id()
+                + " is closed, because a rebase dropped it or was abandoned, and this rebase would apply it again;"
+                + " to keep it, rebase it first; to omit it, first rebase onto the changeset at which it was dropped");
+      }
+    }
+  }
 
   /** Throws CONFLICT if the change of one of {@code drafts} is open with other content. */
   static void checkNotResolved(
@@ -34,7 +55,11 @@ final class SupersededDrafts {
     }
   }
 
-  private static boolean isCleanRebase(Repository repository, Changeset source, Changeset rebase) {
+  /**
+   * Returns whether {@code source}, applied to the parent of {@code rebase}, gives {@code rebase}.
+   */
+  static boolean isCleanRebase(Repository repository, Changeset source, Changeset rebase) {
+    MergeMemory.getCurrent().beginMerge(MergeMemory.estimateListBytes(repository, source.files()));
     Map<RepositoryPath, MergedFile> files =
         TreeMerge.mergeDelta(
                 new ScratchContent(repository).discardWrites(),
@@ -46,6 +71,7 @@ final class SupersededDrafts {
     tree.loadPaths(files.keySet());
     return files.values().stream()
             .allMatch(file -> FileMerge.isSame(file.value(), tree.getFile(file.inputs().path())))
+        && rebase.files().getFileCount() <= files.size()
         && Delta.readFiles(repository, rebase).stream()
             .allMatch(file -> files.containsKey(file.path()));
   }

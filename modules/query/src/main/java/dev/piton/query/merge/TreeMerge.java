@@ -102,6 +102,11 @@ public final class TreeMerge {
   }
 
   private MergeResult mergeFiles(boolean readsAttributes) {
+    MergeMemory.getCurrent()
+        .beginMerge(
+            MergeMemory.estimateMergeBytes(
+                Stream.concat(delta.changes().keySet().stream(), deferred.listPaths().stream())
+                    .distinct()));
     base.loadPaths(delta.changes().keySet());
     ours.loadPaths(
         Stream.concat(delta.changes().keySet().stream(), deferred.listPaths().stream()).toList());

@@ -11,12 +11,12 @@ public final class LowerTextMerge {
 
   /**
    * Returns the merge of {@code ours} and {@code lower} as {@code resolution}, which is a merge of
-   * {@code ours} and {@code upper}, decides it. It starts from our lines in each conflict, and
-   * takes every hunk of the resolution except those that touch a later draft's edit and no
-   * conflict. All arguments are {@link Lines#isDiffable}.
+   * {@code ours} and {@code upper} from {@code upperBase}, decides it. It starts from our lines in
+   * each conflict, and takes every hunk of the resolution except those that touch a later draft's
+   * edit and no conflict. All arguments are {@link Lines#isDiffable}.
    */
   public static byte[] applyResolution(
-      byte[] base, byte[] ours, byte[] lower, byte[] upper, byte[] resolution) {
+      byte[] base, byte[] ours, byte[] lower, byte[] upperBase, byte[] upper, byte[] resolution) {
     // Both sets hold offsets in the merged text. Ranges include their end, so adjacent ones touch.
     BitSet conflictOffsets = new BitSet();
     BitSet upperOffsets = new BitSet();
@@ -27,7 +27,7 @@ public final class LowerTextMerge {
         };
     Lines merged = new Lines(requireNonNull(TextMerge.mergeContent(base, ours, lower, writer)));
     Lines upperMerged =
-        new Lines(requireNonNull(TextMerge.mergePreferringTheirs(base, ours, upper)));
+        new Lines(requireNonNull(TextMerge.mergePreferringTheirs(upperBase, ours, upper)));
     for (Edit edit : TextDiff.findEdits(merged, upperMerged, false)) {
       upperOffsets.set(merged.getOffset(edit.oldStart()), merged.getOffset(edit.oldEnd()) + 1);
     }

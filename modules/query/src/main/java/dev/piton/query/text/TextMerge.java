@@ -50,6 +50,14 @@ public final class TextMerge {
         base, ours, theirs, (_, theirText, _, output) -> output.writeBytes(theirText));
   }
 
+  /**
+   * Returns {@code base} with only the edits that both sides made alike. All arguments are {@link
+   * Lines#isDiffable}.
+   */
+  public static byte[] applyCommonEdits(byte[] base, byte[] ours, byte[] theirs) {
+    return requireNonNull(mergeLines(base, ours, theirs, null, true)).toByteArray();
+  }
+
   @FunctionalInterface
   interface ConflictWriter {
     void writeConflict(
@@ -68,12 +76,16 @@ public final class TextMerge {
       return null;
     }
     // The lines and the edits are garbage by the time that the result is copied.
-    MergeOutput output = mergeLines(base, ours, theirs, writer);
+    MergeOutput output = mergeLines(base, ours, theirs, writer, false);
     return output == null ? null : output.toByteArray();
   }
 
   private static @Nullable MergeOutput mergeLines(
-      byte[] baseContent, byte[] ourContent, byte[] theirContent, @Nullable ConflictWriter writer) {
+      byte[] baseContent,
+      byte[] ourContent,
+      byte[] theirContent,
+      @Nullable ConflictWriter writer,
+      boolean isIntersection) {
     Lines base = new Lines(baseContent);
     Side ours = new Side(base, ourContent);
     Side theirs = new Side(base, theirContent);
@@ -88,7 +100,9 @@ public final class TextMerge {
       }
       byte[] ourText = ours.finishRegion(start, end);
       byte[] theirText = theirs.finishRegion(start, end);
-      if (ourText != null && theirText != null && !Arrays.equals(ourText, theirText)) {
+      if (isIntersection && !Arrays.equals(ourText, theirText)) {
+        base.copyLines(start, end, output);
+      } else if (ourText != null && theirText != null && !Arrays.equals(ourText, theirText)) {
         if (writer == null) {
           return null;
         }

@@ -144,6 +144,32 @@ class LandedDraftsTest extends MergeTestBase {
   }
 
   @Test
+  void revertRejectsAnOntoWithOtherEditsOfTheChange() {
+    landFiles(writeText("f", editText("2 main")));
+    ChangesetId landed =
+        landDraft(
+            rebaseDraft(
+                lower,
+                writeText("f", editText("2 main", "15 lower")),
+                writeText("added", "2 lower")));
+
+    assertFailure(
+        ErrorCode.INVALID_REQUEST,
+        "is not in onto=",
+        () -> queries.revertChangeset(ADMIN, landed, new Revision.Id(upper), null));
+  }
+
+  @Test
+  void revertsACleanRebaseOntoItsSourceStack() {
+    landFiles(writeText("f", editText("25 main")));
+    ChangesetId landed = landDraft(rebaseDraft(lower));
+
+    ChangesetId revert = queries.revertChangeset(ADMIN, landed, new Revision.Id(upper), null);
+
+    assertThat(readFiles(rebaseDraft(revert))).containsEntry("f", editText("25 main"));
+  }
+
+  @Test
   void revertsAChangesetOntoTheStackFromWhichItLanded() {
     assertThat(
             readFiles(

@@ -3,6 +3,7 @@ package dev.piton.query.merge;
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.query.Fixtures.createLines;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.FileEdit;
 import dev.piton.model.FileMode;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * therefore known without a diff or rename detection.
  */
 record ModelTree(Map<Integer, File> files) {
-  private static final int SLOT_COUNT = 4;
+  static final int SLOT_COUNT = 4;
   private static final List<String> PATHS =
       List.of("a", "b", "c", "g", "a/x", "d", "d/x", "d/y", "d/e/x", "f/x", "f/y");
 
@@ -65,10 +66,10 @@ record ModelTree(Map<Integer, File> files) {
   }
 
   /** Returns this tree after one random operation, which may leave two files at one path. */
-  ModelTree mutateTree(Random random, int uniqueNumber) {
+  ModelTree mutateTree(Random random, int uniqueNumber, boolean editsOnlyLines) {
     Map<Integer, File> result = new TreeMap<>(files);
     String path = PATHS.get(random.nextInt(PATHS.size()));
-    int operation = random.nextInt(16);
+    int operation = editsOnlyLines ? 7 + random.nextInt(6) : random.nextInt(16);
     if (files.size() < 3 || operation == 0) {
       result.put(
           uniqueNumber,
@@ -115,6 +116,10 @@ record ModelTree(Map<Integer, File> files) {
 
   List<String> listPaths(String prefix) {
     return files.values().stream().map(File::path).filter(path -> path.startsWith(prefix)).toList();
+  }
+
+  String getSlot(int id, int index) {
+    return requireNonNull(files.get(id)).slots.get(index);
   }
 
   Set<String> collectLines() {
@@ -186,7 +191,7 @@ record ModelTree(Map<Integer, File> files) {
         selectChanged(base.isExecutable, ours.isExecutable, theirs.isExecutable, onConflict));
   }
 
-  private static <T> T selectChanged(T base, T ours, T theirs, Runnable onConflict) {
+  static <T> T selectChanged(T base, T ours, T theirs, Runnable onConflict) {
     if (!base.equals(ours) && !base.equals(theirs) && !ours.equals(theirs)) {
       onConflict.run();
     }

@@ -18,22 +18,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Rebases random stacks with renames, lands, reverts and resolutions, and compares every draft of
  * the result with {@link ModelTree}. {@code -Dpiton.stack.seedCount} selects more cases.
  */
 class StackRebasePropertyTest {
-  @Test
-  void everyRebasedDraftHasTheEditsOfBothSides() {
+  @ParameterizedTest
+  @CsvSource({"false, 75", "true, 90"})
+  void everyRebasedDraftHasTheEditsOfBothSides(boolean editsOnlyLines, int maxConflictPercent) {
     int seedCount = Integer.getInteger("piton.stack.seedCount", 2000);
     List<String> failures = new ArrayList<>();
     int conflictCount = 0;
     for (int seed = 0; seed < seedCount; seed++) {
-      Scenario scenario = new Scenario(seed);
+      Scenario scenario = new Scenario(seed, editsOnlyLines);
       try {
         conflictCount += scenario.checkRebase() ? 1 : 0;
       } catch (AssertionError | RuntimeException e) {
@@ -43,7 +47,14 @@ class StackRebasePropertyTest {
     assertThat(failures.stream().min(Comparator.comparingInt(String::length)))
         .as("shortest of %d failures", failures.size())
         .isEmpty();
-    assertThat(conflictCount).isBetween(seedCount / 4, 3 * seedCount / 4);
+    assertThat(conflictCount).isBetween(seedCount / 4, maxConflictPercent * seedCount / 100);
+  }
+
+  /** In these cases, one resolution takes the only free path of another file in a lower draft. */
+  @ParameterizedTest
+  @ValueSource(ints = {26882, 69194, 75177})
+  void fileStaysAtItsPathUntilTheResolvedOneIsFree(int seed) {
+    assertThat(new Scenario(seed, false).checkRebase()).isTrue();
   }
 
   private static final class Scenario extends MergeTestBase {
@@ -61,10 +72,12 @@ class StackRebasePropertyTest {
     /** The indexes in {@link #stackTrees} of the drafts that the rebase must apply. */
     private final List<Integer> appliedIndexes = new ArrayList<>();
 
+    private final boolean editsOnlyLines;
     private final int sideChoice;
     private int uniqueNumber;
 
-    Scenario(int seed) {
+    Scenario(int seed, boolean editsOnlyLines) {
+      this.editsOnlyLines = editsOnlyLines;
       random = new Random(seed * 0x9e3779b97f4a7c15L);
       sideChoice = 1 + random.nextInt(3);
     }
@@ -131,8 +144,12 @@ class StackRebasePropertyTest {
       for (int index = 0; index < drafts.size(); index++) {
         checkMergedFiles(drafts.get(index), expectedTrees.get(index), reportedIds);
       }
-      checkPrefixes(
-          drafts, conflicts.stream().allMatch(conflict -> conflict.reason().equals("content")));
+      boolean hasOnlyContentConflicts =
+          conflicts.stream().allMatch(conflict -> conflict.reason().equals("content"));
+      checkPrefixes(drafts, hasOnlyContentConflicts);
+      if (hasOnlyContentConflicts) {
+        conflictIds.forEach(id -> checkMergedSlots(drafts, id));
+      }
       return !conflicts.isEmpty();
     }
 
@@ -188,8 +205,8 @@ class StackRebasePropertyTest {
     private FileEdit[] createChange(String label, List<ModelTree> history) {
       ModelTree parent = history.getLast();
       ModelTree tree = parent;
-      for (int count = 1 + random.nextInt(3); count > 0; count--) {
-        ModelTree next = tree.mutateTree(random, uniqueNumber++);
+      for (int count = 1 + random.nextInt(editsOnlyLines ? 8 : 3); count > 0; count--) {
+        ModelTree next = tree.mutateTree(random, uniqueNumber++, editsOnlyLines);
         tree = next.findCollisions().isEmpty() && !takesOverIdentity(next, history) ? next : tree;
       }
       history.add(tree);
@@ -302,6 +319,37 @@ class StackRebasePropertyTest {
                 .as("draft %d has line=%s", index, line)
                 .isEqualTo(newLines.contains(line));
           }
+        }
+      }
+    }
+
+    /** In a file that conflicts, each slot without a conflict merges draft by draft. */
+    private void checkMergedSlots(List<ChangesetId> drafts, int id) {
+      if (!Stream.concat(stackTrees.stream(), Stream.of(mainTrees.getLast()))
+          .allMatch(tree -> tree.files().containsKey(id))) {
+        return;
+      }
+      List<Set<String>> draftLines = drafts.stream().map(this::readLines).toList();
+      for (int slot = 0; slot < ModelTree.SLOT_COUNT; slot++) {
+        String prefix = id + " slot " + slot + " ";
+        AtomicBoolean hasConflict = new AtomicBoolean();
+        List<String> expectedLines = new ArrayList<>();
+        String value = mainTrees.getLast().getSlot(id, slot);
+        for (int index : appliedIndexes) {
+          value =
+              ModelTree.selectChanged(
+                  stackTrees.get(index - 1).getSlot(id, slot),
+                  value,
+                  stackTrees.get(index).getSlot(id, slot),
+                  () -> hasConflict.set(true));
+          expectedLines.add(prefix + value);
+        }
+        boolean isKept = draftLines.getLast().stream().anyMatch(line -> line.startsWith(prefix));
+        for (int index = 0; isKept && !hasConflict.get() && index < drafts.size(); index++) {
+          assertThat(draftLines.get(index))
+              .as("draft %d", index)
+              .filteredOn(line -> line.startsWith(prefix))
+              .containsExactly(expectedLines.get(index));
         }
       }
     }

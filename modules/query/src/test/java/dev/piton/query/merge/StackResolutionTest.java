@@ -7,7 +7,10 @@ import static dev.piton.query.Fixtures.copyFile;
 import static dev.piton.query.Fixtures.writeBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.piton.api.DraftState;
+import dev.piton.api.FileEdit;
 import dev.piton.api.query.ShowPage;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -122,6 +125,51 @@ class StackResolutionTest extends MergeTestBase {
         .containsEntry("f", TEXT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void conflictDoesNotHideTheRemovalOfACommonLine(boolean isWrittenLater) {
+    String common = editText("2 both", "8 lower");
+    ChangesetId draft =
+        createDraft(base, writeText("f", isWrittenLater ? editText("8 lower") : common));
+    draft = createDraft(draft, writeText("f", common), writeText("middle", ""));
+    draft = createDraft(draft, writeText("f", editText("8 lower")));
+    landFiles(writeText("f", editText("2 both", "8 main")));
+
+    assertThat(readBlob(readConflicts(draft).getFirst().merged())).doesNotContain("2 both");
+    ChangesetId middle = getParent(rebaseDraft(draft, writeText("f", editText("8 resolved"))));
+    assertThat(List.of(middle, getParent(middle)))
+        .extracting(id -> readFiles(id).get("f"))
+        .containsOnly(editText("2 both", "8 resolved"));
+  }
+
+  @Test
+  void conflictDoesNotHideTheReversalOfACommonRename() {
+    String text = editText("8 lower");
+    ChangesetId draft = createDraft(base, writeText("f", text));
+    draft = createDraft(draft, deleteFile("f"), copyFile("f", "g", text), writeText("middle", ""));
+    draft = createDraft(draft, deleteFile("g"), copyFile("g", "f", text));
+    landFiles(deleteFile("f"), copyFile("f", "g", editText("8 main")));
+
+    assertThat(listConflicts(draft)).containsExactly("f content");
+    ChangesetId top = rebaseDraft(draft, writeText("f", text));
+    assertThat(readCopySources(top)).isEqualTo(Map.of("f", "g"));
+    assertThat(readFiles(getParent(getParent(top)))).containsOnlyKeys("g", "notes");
+  }
+
+  @Test
+  void conflictDoesNotHideTheReversalOfACommonMode() {
+    byte[] text = editText("8 lower").getBytes(UTF_8);
+    ChangesetId lower = createDraft(base, writeBytes("f", text, FileMode.EXECUTABLE));
+    ChangesetId upper = createDraft(lower, writeBytes("f", text, FileMode.FILE));
+    landFiles(writeBytes("f", editText("8 main").getBytes(UTF_8), FileMode.EXECUTABLE));
+
+    ChangesetId top = rebaseDraft(upper, writeText("f", editText("8 resolved")));
+
+    assertThat(List.of(getParent(top), top))
+        .extracting(id -> showFiles(id).getFirst().mode())
+        .containsExactly(FileMode.EXECUTABLE, FileMode.FILE);
+  }
+
   @Test
   void renameOnBothSidesMergesTheContentAtBothPaths() {
     ChangesetId draft =
@@ -166,6 +214,24 @@ class StackResolutionTest extends MergeTestBase {
         .isEqualTo(Map.of("tools/f", editText("2 lower"), "notes", "base\n"));
   }
 
+  /** In the lower draft, main's f is at none of f, tools and notes unless it replaces a file. */
+  @Test
+  void lowerDraftWithoutAnyPathForAFileIsResolvedSeparately() {
+    ChangesetId lower =
+        createDraft(base, copyFile("f", "tools", TEXT), copyFile("notes", "f", "new\n"));
+    ChangesetId upper = createDraft(lower, deleteFile("tools"), copyFile("tools", "notes", TEXT));
+    String text = editText("20 main");
+    landFiles(writeText("f", text), writeText("tools/run", ""));
+
+    assertFailure(
+        ErrorCode.INVALID_REQUEST,
+        "rebase that draft first",
+        () -> rebaseDraft(upper, writeText("notes", text)));
+    ChangesetId resolved = rebaseDraft(lower, deleteFile("tools"), copyFile("tools", "g", text));
+    assertThat(readFiles(rebaseOnto(upper, resolved, deleteFile("g"), writeText("notes", text))))
+        .isEqualTo(Map.of("f", "new\n", "notes", text, "tools/run", ""));
+  }
+
   @Test
   void newFileAtTheOldPathOfAMovedFileIsAnotherFile() {
     ChangesetId draft = createDraft(base, deleteFile("f"), writeText("lower", ""));
@@ -189,6 +255,67 @@ class StackResolutionTest extends MergeTestBase {
 
     assertFailure(ErrorCode.CONFLICT, "superseded by draft=" + resolved, () -> rebaseDraft(upper));
     assertThat(getParent(rebaseOnto(upper, resolved))).isEqualTo(resolved);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"main, is closed", "both, superseded by draft="})
+  void conflictInAnUpperDraftDoesNotRestoreTheOldContentOfALowerOne(String line, String message) {
+    ChangesetId lower = createDraft(base, writeText("notes", "draft\n"));
+    ChangesetId upper = createDraft(lower, writeText("f", editText("2 upper")));
+    landFiles(writeText("notes", "main\n"));
+    Throwable emptyError =
+        catchThrowable(() -> rebaseDraft(lower, writeText("notes", line + "\n")));
+    assertThat(emptyError != null).isEqualTo(line.equals("main"));
+    landFiles(writeText("notes", "base\n"), writeText("f", editText("2 main")));
+
+    assertFailure(ErrorCode.CONFLICT, message, () -> rebaseDraft(upper, writeText("f", TEXT)));
+    assertFailure(ErrorCode.CONFLICT, message, () -> rebaseDraft(upper));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardedLowerDraftReturnsOnlyByItsOwnRebase(boolean isReopened) {
+    ChangesetId lower = createDraft(base, writeText("notes", "draft\n"));
+    ChangesetId upper = createDraft(lower, writeText("upper", ""));
+    ChangesetId third = createDraft(upper, writeText("third", ""));
+    ChangesetId conflicting = landFiles(writeText("notes", "main\n"));
+    landDraft(rebaseDraft(upper, writeText("notes", "main\n")));
+    assertThat(listConflicts(third)).containsExactly("notes content");
+    landFiles(writeText("notes", "base\n"));
+
+    assertFailure(ErrorCode.CONFLICT, "draft=" + lower + " is closed", () -> rebaseDraft(third));
+    ChangesetId top =
+        isReopened
+            ? rebaseOnto(third, rebaseDraft(lower))
+            : rebaseDraft(rebaseOnto(third, conflicting, writeText("notes", "main\n")));
+    assertThat(readFiles(top))
+        .containsEntry("notes", isReopened ? "draft\n" : "base\n")
+        .containsKey("third");
+  }
+
+  @Test
+  void lowerDraftThatIsStillEmptyDoesNotBlockAnUpperOne() {
+    ChangesetId lower = createDraft(base, writeText("notes", "both\n"));
+    ChangesetId upper = createDraft(lower, writeText("upper", ""));
+    landFiles(writeText("notes", "both\n"));
+    assertEmptyRebase(lower);
+
+    assertThat(getParent(rebaseDraft(upper))).isEqualTo(readTip());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, OPEN", "draft, SUPERSEDED"})
+  void emptyRebaseOntoADraftClosesItsSourceOnlyAfterAResolution(String line, DraftState expected) {
+    ChangesetId draft = createDraft(base, writeText("notes", line));
+    FileEdit edit = writeText("notes", "other");
+    ChangesetId onto = createDraft(base, edit);
+    FileEdit[] resolutions = line.equals("other") ? new FileEdit[0] : new FileEdit[] {edit};
+
+    assertFailure(
+        ErrorCode.INVALID_REQUEST, "changes nothing", () -> rebaseOnto(draft, onto, resolutions));
+
+    assertThat(repository.getDrafts().readStatuses(List.of(draft)).getFirst().state())
+        .isEqualTo(expected);
   }
 
   @Test

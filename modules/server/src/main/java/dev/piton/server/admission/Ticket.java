@@ -251,20 +251,34 @@ public final class Ticket implements RequestContext {
 
   @Override
   public Reservation reserveMergeMemory(long sizeBytes) {
-    if (sizeBytes <= FREE_COMPARISON_BYTES) {
-      return () -> {};
+    if (sizeBytes > FREE_COMPARISON_BYTES) {
+      beginWait();
+      controller.getComparisonMemory().reserveBytes(this, sizeBytes);
+      // The wait must not shorten the timeout of the merge's first write.
+      restartDeadline();
+      controller.evictCacheIfNeeded(sizeBytes);
+      mergeBytes = sizeBytes;
+      peakMergeBytes = sizeBytes;
     }
-    beginWait();
-    controller.getComparisonMemory().reserveBytes(this, sizeBytes);
-    // The wait must not shorten the timeout of the merge's first write.
-    restartDeadline();
-    controller.evictCacheIfNeeded(sizeBytes);
-    mergeBytes = sizeBytes;
-    peakMergeBytes = sizeBytes;
     return () -> {
       mergeBytes = 0;
+      peakMergeBytes = 0;
       controller.getComparisonMemory().releaseBytes(this);
     };
+  }
+
+  @Override
+  public boolean tryGrowMergeMemory(long sizeBytes) {
+    if (sizeBytes > Math.max(FREE_COMPARISON_BYTES, mergeBytes)) {
+      checkFitsAlone(sizeBytes - mergeBytes);
+      long peakBytes = Math.max(peakMergeBytes, sizeBytes);
+      if (!controller.getComparisonMemory().tryGrow(this, peakBytes)) {
+        return false;
+      }
+      mergeBytes = sizeBytes;
+      peakMergeBytes = peakBytes;
+    }
+    return true;
   }
 
   private void growMergeMemory(long sizeBytes) {

@@ -79,6 +79,28 @@ class HeldMemoryTest {
   }
 
   @Test
+  void mergeGrowsOnlyIntoFreeMemory() {
+    assertThat(submitRequest(BULK, ticket -> ticket.reserveMergeMemory(8 << 20)).workResult.join())
+        .isEmpty();
+    List<Boolean> results = new ArrayList<>();
+
+    FakeRequest merge =
+        submitRequest(
+            BULK,
+            ticket -> {
+              try (var _ = ticket.reserveMergeMemory(0)) {
+                for (long sizeMib : List.of(8L, 100L, 200L)) {
+                  results.add(ticket.tryGrowMergeMemory(sizeMib << 20));
+                }
+              }
+            });
+
+    assertThat(merge.workResult.join()).contains(ErrorCode.TOO_LARGE);
+    assertThat(results).containsExactly(true, false);
+    assertThat(controller.getComparisonMemory().getReservedBytes()).isEqualTo(8 << 20);
+  }
+
+  @Test
   void singleMergeMayExceedTheBudget() {
     assertThat(submitMerge(8 << 20, 16 << 20).workResult.join()).isEmpty();
     assertThat(submitMerge(150 << 20, 16 << 20).workResult.join()).isEmpty();

@@ -131,7 +131,23 @@ class StoreMemoryTest {
 
   @Test
   void concurrentRebasesAndRevertsOfManyFilesFitInHost() {
+    store.landFiles("first", Map.of("services/first", "x"));
+    List<?> moveEdits =
+        List.of(
+            Map.of("path", "services/first", "delete", true),
+            Map.of("path", "moved/first", "content", "x", "copy_from", "services/first"));
+    String move =
+        store
+            .postJson("/v1/drafts", Changes.createChange(store.readTip(), moveEdits))
+            .get("changeset")
+            .asString();
     writeManyFiles("/v1/land", "x");
+    // Each landed file is in the directory that the small draft moves.
+    byte[] smallRebase = JsonMapper.shared().writeValueAsBytes(Map.of("draft", move));
+    assertThat(sendConcurrently(2, _ -> host.startRequest("POST", "/v1/rebase", smallRebase)))
+        .contains(409)
+        .isSubsetOf(409, 429);
+
     String draft = writeManyFiles("/v1/drafts", "y");
     store.landFiles("unrelated", Map.of("unrelated", "x"));
     byte[] rebase = JsonMapper.shared().writeValueAsBytes(Map.of("draft", draft));

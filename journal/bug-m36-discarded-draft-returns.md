@@ -1,0 +1,20 @@
+# M36. A rebase applies a discarded lower draft again
+
+**Found by:** An independent tester of the fixes for merges (a model), as a lead.
+
+**Symptom:** The author resolved a lower draft to main's version, which dropped it. Main then restored the line, and the rebase of a third,
+open draft reopened the discarded edit with a 200. After a resolution with other content, a conflict in any other draft had the same effect.
+
+**Cause:** The check of D20 compared a lower draft only with its change's open draft, and a dropped change has none. It also skipped every
+request with resolutions, although these review only the files that conflict.
+
+**Fix:** `StackMerge` reports which drafts merge without review. If the top draft is open, such an edit of a change with neither an open draft
+nor a land is a 409. The check of D20 covers every draft without a conflict. Both precede the report of conflicts, so nobody resolves in vain.
+
+**Rejected:** Omitting the draft is a guess. The index does not say whether the author discarded it, main had the same edit for a time, or a
+queue abandoned its rebase.
+
+**Cost:** The last two cases are refused too, until the lower draft is rebased. A lower draft that conflicts again is not compared with its
+earlier resolution.
+
+**Tests:** `StackResolutionTest.discardedLowerDraftReturnsOnlyByItsOwnRebase` and `conflictInAnUpperDraftDoesNotRestoreTheOldContentOfALowerOne`.

@@ -1,0 +1,14 @@
+# M38. A revert onto another version of the change undoes only a part
+
+**Found by:** A review of the fix of M28 (by a model).
+
+**Symptom:** A draft landed with a resolution that added a file. The revert of that changeset onto the original draft was a 200, and did not
+delete the file.
+
+**Cause:** M28 accepted any draft of the same change in `onto`, whatever its edits.
+
+**Fix:** That draft, merged onto the changeset's parent, must give the changeset. Otherwise the revert is a 400.
+
+**Cost:** One more merge for a revert onto another version of the change.
+
+**Tests:** `LandedDraftsTest.revertRejectsAnOntoWithOtherEditsOfTheChange`. `revertsACleanRebaseOntoItsSourceStack` guards what worked before.
