@@ -1,6 +1,7 @@
 # G20. The import of a full export applies old lands again
 
-Found by the developer who fixed G18 (a model). A mirror began with a full export, and a restore lost every changeset after it. The import started at
+Found by the developer who fixed G18, and shown by an independent tester of the operator's tools (both models).
+A mirror began with a full export, and a restore lost every changeset after it. The import started at
 the first commit and brought a deleted file back.
 
 ## Cause

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Turns one Git commit into an {@link ImportedCommit} and queues its objects for upload. Commits
  * are independent of each other, so they convert in parallel. Thread-safe.
  *
+ * @param hasExportedBase whether main has the files of an exported commit, landed ones included
  * @param fileExecutor converts the files of a large commit; its tasks never wait for other tasks
  */
 record CommitConverter(
@@ -44,6 +45,7 @@ record CommitConverter(
     OmissionCounter omissions,
     MirrorCommits mirrorCommits,
     SubstitutedFiles substitutedFiles,
+    boolean hasExportedBase,
     ExecutorService fileExecutor) {
   /**
    * The files of one task. A task for each file costs more in thread wakeups than a small file's
@@ -80,6 +82,9 @@ record CommitConverter(
               : substitutedFiles.restorePaths(diff);
       FileListBuilder builder = new FileListBuilder(diff, appliedPaths);
       FileList files = builder.buildList(restored);
+      if (!hasExportedBase && mirrorCommits.isFirstMirrorCommit(commit)) {
+        addUnchangedLandedFiles(diff, builder.overlaps);
+      }
       Map<String, String> extensions = LongNames.createExtensions(longNames);
       if (restored != null) {
         extensions.put(ResumePoint.SUBSTITUTED_EXTENSION, "");
@@ -93,6 +98,22 @@ record CommitConverter(
           "commit %s: the Git repository lacks object %s; import from a complete clone"
               .formatted(id.name(), e.getObjectId().name()),
           e);
+    }
+  }
+
+  /**
+   * The first commit of a mirror has every landed file, but shows no difference where a lost land
+   * undid a surviving one.
+   */
+  private void addUnchangedLandedFiles(GitTreeDiff diff, List<Difference> overlaps)
+      throws IOException {
+    Set<RepositoryPath> changedPaths =
+        overlaps.stream().map(Difference::path).collect(Collectors.toSet());
+    for (RepositoryPath path : resumePoint.landedPaths()) {
+      if (!changedPaths.contains(path)) {
+        GitFile file = diff.findFile(diff.oldTree(), path);
+        overlaps.add(new Difference(path, file, file));
+      }
     }
   }
 

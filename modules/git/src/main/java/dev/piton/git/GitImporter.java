@@ -111,7 +111,7 @@ public final class GitImporter {
       commitCount = importedCount + commits.size();
       tip = resumePoint.tip().changeset();
       sequence = resumePoint.tip().sequence();
-      if (importCommits(base, commits, resumePoint)) {
+      if (importCommits(base, restoredCount > 0, commits, resumePoint)) {
         return getProgress();
       }
       failedAttemptCount = importedCount > previousCount ? 0 : failedAttemptCount + 1;
@@ -125,7 +125,10 @@ public final class GitImporter {
    * another writer moved main, or a commit has substituted names.
    */
   private boolean importCommits(
-      @Nullable ObjectId base, List<ObjectId> commits, ResumePoint resumePoint)
+      @Nullable ObjectId base,
+      boolean hasExportedBase,
+      List<ObjectId> commits,
+      ResumePoint resumePoint)
       throws IOException, InterruptedException {
     try (ObjectUploader uploader = new ObjectUploader(repository, caller);
         ExecutorService fileExecutor = Executors.newFixedThreadPool(THREAD_COUNT);
@@ -140,6 +143,7 @@ public final class GitImporter {
               omissions,
               mirrorCommits,
               new SubstitutedFiles(repository, resumePoint),
+              hasExportedBase,
               fileExecutor);
       ImportVerifier verifier =
           new ImportVerifier(

@@ -23,6 +23,13 @@ record MirrorCommits(GitSource git, Repository repository) {
     }
   }
 
+  /** Returns whether {@code commit} has a trailer, and its parent has none. */
+  boolean isFirstMirrorCommit(GitCommit commit) throws IOException {
+    return ChangesetTrailer.findChangeset(commit.message()) != null
+        && !commit.parents().isEmpty()
+        && git.readTrailer(commit.parents().getFirst()) == null;
+  }
+
   /**
    * After a restore, a mirror has commits whose changesets are still on main, and then commits
    * whose changesets were lost. Returns the number of commits before the latter; a full export's

@@ -86,4 +86,38 @@ class ImportAfterRestoreTest extends GitFixture {
     assertThat(importMain().importedCount()).isEqualTo(1);
     assertThat(readMainFiles()).isEqualTo(Map.of("a", "lost"));
   }
+
+  @Test
+  void stopsAtALandThatALostLandUndidBeforeTheMirrorBegan() throws Exception {
+    git.addCommits(formatFile("a", "1"));
+    importMain();
+    repository.landFiles(writeText("undone", "1"));
+    addLostCommit();
+
+    assertThatThrownBy(this::importMain).hasMessageContaining("path=\"undone\"");
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "1", "undone", "1"));
+
+    repository.landFiles(deleteFile("undone"));
+    importMain();
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "lost"));
+  }
+
+  @Test
+  void acceptsALostCommitThatCarriesSurvivingLands() throws Exception {
+    InMemoryRepository restored = new InMemoryRepository();
+    git.addCommits(formatFile("a", "1") + formatFile("b", "1"));
+    for (InMemoryRepository target : List.of(repository, restored)) {
+      importMain(target);
+      target.landFiles(
+          writeText("%git%x", "1"), writeText("d/e", "1"), writeText("b", "2"), deleteFile("a"));
+      target.landFiles(writeText("b", "1"));
+    }
+    git.addCommits(formatFile("c", "1"));
+    importMain();
+    exportToMirror();
+
+    importMain(restored);
+
+    assertThat(restored.readMain().root()).isEqualTo(readTip().root());
+  }
 }
