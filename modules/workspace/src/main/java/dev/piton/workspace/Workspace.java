@@ -2,6 +2,8 @@ package dev.piton.workspace;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
 import dev.piton.api.Repository;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
@@ -18,8 +20,10 @@ import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.BootId;
+import dev.piton.workspace.state.ExposedEntry;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.LandRecord;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
@@ -42,7 +46,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A complete workspace, locked until it is closed. Not thread-safe. */
@@ -95,6 +98,7 @@ public final class Workspace implements AutoCloseable {
         RootExchange.finishInterrupted(locked, requireNonNull(parent));
         Workspace workspace = new Workspace(locked, repository);
         workspace.verifyAfterReboot();
+        workspace.removeStaleForcedMarks();
         return workspace;
       } catch (RuntimeException | Error e) {
         locked.close();
@@ -127,7 +131,35 @@ public final class Workspace implements AutoCloseable {
     for (LocalChange change : WorkspaceScanner.scanChanges(locked, state, repository).changes()) {
       unresolvedPaths.add(change.path());
     }
+    // A lost edit is no change now, but becomes one when the base moves to the landed changeset.
+    listPendingEdits().forEach(edit -> unresolvedPaths.add(edit.path()));
     writeState(state.withUnresolvedPaths(unresolvedPaths));
+  }
+
+  private List<FileEdit> listPendingEdits() {
+    LandRecord land = state.pendingLand();
+    return land != null && land.request() instanceof LandRequest.OfChange request
+        ? request.change().files()
+        : List.of();
+  }
+
+  /**
+   * Follows the success of the pending land. A file that is no longer as it landed stays
+   * unresolved, since a power failure may have damaged it.
+   */
+  public void resolveLandedPaths() {
+    Set<RepositoryPath> unresolvedPaths = new TreeSet<>(state.unresolvedPaths());
+    try (LocalFiles files = openLocalFiles()) {
+      for (FileEdit edit : listPendingEdits()) {
+        if (unresolvedPaths.contains(edit.path())
+            && files.matchesEdit(edit, locked.getExecutableBit())) {
+          unresolvedPaths.remove(edit.path());
+        }
+      }
+    }
+    if (unresolvedPaths.size() < state.unresolvedPaths().size()) {
+      writeState(state.withUnresolvedPaths(unresolvedPaths));
+    }
   }
 
   /**
@@ -145,7 +177,8 @@ public final class Workspace implements AutoCloseable {
         locked.writeState(state);
       }
       PathMarks.UNTRACKED_CONFLICTS.removePaths(locked, path -> !files.hasFile(path));
-      narrowExposedPaths(scan);
+      PathMarks.FORCED.removePaths(locked, path -> !files.hasFile(path));
+      ExposedEntry.writeEntries(locked, scan.exposedEntries());
     } catch (SystemCallException _) {
       // On a read-only or full file system, the next scan derives the same marks again.
     }
@@ -153,22 +186,16 @@ public final class Workspace implements AutoCloseable {
   }
 
   /**
-   * A file that is a local change despite its mark keeps it, for a discard to leave it out again.
+   * A later file at the path of a deleted one was not added. The mark of an unresolved path stays
+   * until {@link #refreshMarks} has followed its file.
    */
-  private void narrowExposedPaths(ScanResult scan) {
-    List<RepositoryPath> recordedPaths = PathMarks.EXPOSED.readPaths(locked);
-    PathSelection recorded = PathSelection.of(recordedPaths);
-    List<RepositoryPath> paths =
-        Stream.concat(
-                scan.exposedPaths().stream(),
-                scan.changes().stream()
-                    .filter(change -> change.base() == null)
-                    .map(LocalChange::path)
-                    .filter(recorded::contains))
-            .sorted()
-            .toList();
-    if (!paths.equals(recordedPaths)) {
-      PathMarks.EXPOSED.writePaths(locked, paths);
+  private void removeStaleForcedMarks() {
+    Set<RepositoryPath> unresolvedPaths = Set.copyOf(state.unresolvedPaths());
+    try (LocalFiles files = openLocalFiles()) {
+      PathMarks.FORCED.removePaths(
+          locked, path -> !unresolvedPaths.contains(path) && !files.hasFile(path));
+    } catch (SystemCallException _) {
+      // On a read-only or full file system, the next command removes them.
     }
   }
 
@@ -199,11 +226,18 @@ public final class Workspace implements AutoCloseable {
     }
   }
 
-  /** Follows a command that may have marked every ignored file. Its outcome stands in any case. */
+  /**
+   * Follows a command that may have marked every ignored file, or made a marked directory a tracked
+   * one. Its outcome stands in any case.
+   */
   private void reviewExposedPaths(List<RepositoryPath> earlierPaths) {
     try {
-      if (!PathMarks.EXPOSED.readPaths(locked).equals(earlierPaths)) {
-        newlyExposedPaths = refreshMarks(_ -> false).exposedPaths();
+      List<RepositoryPath> markedPaths = PathMarks.EXPOSED.readPaths(locked);
+      if (!markedPaths.isEmpty()) {
+        ScanResult scan = refreshMarks(_ -> false);
+        if (!markedPaths.equals(earlierPaths)) {
+          newlyExposedPaths = scan.exposedPaths();
+        }
       }
     } catch (PitonException | SystemCallException | WorkspaceException _) {
       // The next full scan narrows the marks.
@@ -269,10 +303,18 @@ public final class Workspace implements AutoCloseable {
 
   /** With {@code isForced}, makes the ignored files under {@code paths} local changes. */
   public void addPaths(List<RepositoryPath> paths, boolean isForced) {
+    if (!PathMarks.EXPOSED.readPaths(locked).isEmpty()) {
+      refreshMarks(_ -> false);
+    }
     WorkspaceScanner.checkAddable(locked, state, repository, paths, isForced);
     if (isForced) {
       PathMarks.FORCED.addPaths(
           locked, WorkspaceScanner.listNewFiles(locked, state, repository, paths));
+      PathSelection selection = PathSelection.of(paths);
+      try (LocalFiles files = openLocalFiles()) {
+        PathMarks.EXPOSED.removePaths(
+            locked, path -> selection.contains(path) && !files.hasFile(path));
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -80,13 +81,96 @@ class ChangedIgnoreRulesTest extends WorkspaceFixture {
 
     update(false);
     discardPaths("");
-    writeFile("svc/build/source", "3");
+    writeFile("svc/source", "3");
 
-    assertThat(listChanges()).containsExactly("A svc/build/source");
+    assertThat(listChanges()).containsExactly("A svc/source");
     forcePath("svc/build/output");
     land(createResolution());
-    assertThat(readMainFiles()).containsOnlyKeys("svc/a", "svc/build/output", "svc/build/source");
+    assertThat(readMainFiles()).containsOnlyKeys("svc/a", "svc/build/output", "svc/source");
     assertThat(getRoot().resolve("svc/.env")).hasContent("private");
+  }
+
+  private void exposeFiles() throws IOException {
+    checkOut(FILES);
+    writeFile("svc/.env", "private");
+    writeFile("svc/build/deep/output", "private");
+    repository.replaceFiles(Map.of("svc/a", "file:1"));
+    update(false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"svc, moved", "svc/build, svc/old", "svc/build/deep, deep", "svc/.env, backup"})
+  void exposedFileStaysExposedWhenItMoves(String from, String to) throws IOException {
+    exposeFiles();
+    moveFile(from, to);
+    discardPaths("");
+    moveFile(to, "other/" + to);
+    writeFile("new", "2");
+
+    land(createCommit("m"));
+
+    assertThat(readMainFiles()).containsOnlyKeys("svc/a", "new");
+    assertThat(readFiles().values()).filteredOn("file:private"::equals).hasSize(2);
+  }
+
+  @Test
+  void exposedFileMayBeReplacedInItsRenamedDirectory() throws IOException {
+    exposeFiles();
+    moveFile("svc", "moved");
+    writeFile("moved/.env.tmp", "another password");
+    deleteFile("moved/.env");
+    moveFile("moved/.env.tmp", "moved/.env");
+    writeFile("moved/build/later", "private");
+
+    assertThat(listChanges()).containsExactly("A moved/a", "D svc/a");
+  }
+
+  @Test
+  void newFileInAnExposedDirectoryIsLeftOutUntilTheDirectoryIsAdded() throws IOException {
+    exposeFiles();
+    writeFile("svc/build/later", "2");
+    assertThat(listChanges()).isEmpty();
+
+    forcePath("svc/build");
+    writeFile("svc/build/deep/source", "3");
+    assertThat(listChanges()).hasSize(3);
+  }
+
+  @Test
+  void exposedDirectoryThatMainBeginsToTrackTakesNewFiles() throws IOException {
+    exposeFiles();
+    repository.landFiles(FileEdit.writeText("svc/build/tracked", "1"));
+    update(false);
+    writeFile("svc/build/source", "2");
+    writeFile("svc/build/deep/later", "private");
+
+    assertThat(listChanges()).containsExactly("A svc/build/source");
+  }
+
+  @Test
+  void newFileWithTheNameOfADeletedExposedFileIsAChange() throws IOException {
+    exposeFiles();
+    writeFile("src/output", "2");
+    deleteFile("svc/build");
+
+    assertThat(listChanges()).containsExactly("A src/output");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"status", "discard", "add"})
+  void anyCommandEndsTheForcedMarkOfADeletedFile(String command) throws IOException {
+    checkOut(FILES);
+    writeFile(".env", "example");
+    forcePath(".env");
+    deleteFile(".env");
+    switch (command) {
+      case "status" -> listChanges();
+      case "discard" -> discardPaths("svc");
+      default -> forcePath("svc");
+    }
+    writeFile(".env", "private");
+
+    assertThat(listChanges()).isEmpty();
   }
 
   @Test

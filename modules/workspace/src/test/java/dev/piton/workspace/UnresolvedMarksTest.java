@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.FileEdit;
+import dev.piton.api.LandResult;
 import dev.piton.api.Revision;
 import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
@@ -284,5 +285,45 @@ class UnresolvedMarksTest extends WorkspaceFixture {
                 .copySource())
         .extracting(FileChange.CopySource::path)
         .isEqualTo(RepositoryPath.of("a"));
+  }
+
+  /** Release 0.2.0 lists a conflicting file that the base lacks with the forced files. */
+  @Test
+  void markOfAnEarlierReleaseFollowsAFileThatMainDeleted() throws IOException {
+    checkOut(Map.of("a", "file:1", "kept", "file:2"));
+    writeFile("a", "edited");
+    repository.landFiles(FileEdit.deleteFile("a"));
+    update(true);
+    moveFile(".piton/untracked-conflicts", ".piton/forced");
+
+    moveFile("a", "b");
+
+    assertThat(listUnresolved()).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"truncated", "lost", "reverted", "revived"})
+  void fileThatIsDamagedWhileItsLandIsPendingNeedsReviewAfterTheRerun(String damagedPath)
+      throws IOException {
+    checkOut(Map.of("reverted", "file:old", "revived", "file:obsolete"));
+    for (String path : List.of("truncated", "lost", "reverted", "intact")) {
+      writeFile(path, "new");
+    }
+    deleteFile("revived");
+    repository.interceptNextLand(land -> new LandResult.Unknown("lost " + land.get()));
+    land(createCommit("m"));
+    switch (damagedPath) {
+      case "truncated" -> writeFile(damagedPath, "");
+      case "lost" -> deleteFile(damagedPath);
+      case "reverted" -> writeFile(damagedPath, "old");
+      default -> writeFile(damagedPath, "obsolete");
+    }
+
+    BootId.bindCurrent("next")
+        .call(() -> {
+          assertThat(land(createCommit("m")).result()).isInstanceOf(LandResult.Landed.class);
+          writeFile("intact", "edited");
+          return assertThat(listUnresolved()).containsExactly(damagedPath);
+        });
   }
 }

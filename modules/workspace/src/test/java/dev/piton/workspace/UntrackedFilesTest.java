@@ -132,6 +132,15 @@ class UntrackedFilesTest extends WorkspaceFixture {
     assertThat(listChanges()).isEmpty();
   }
 
+  @Test
+  void fileThatIsOnlyNamedLikeAStagingDirectoryIsAChange() throws IOException {
+    checkOut(Map.of("a", "file:1"));
+    writeFile(".piton-staging-notes.md", "2");
+    writeFile(".piton-staging-copy", "3");
+
+    assertThat(listChanges()).containsExactly("A .piton-staging-notes.md");
+  }
+
   private void addPath(String path, boolean isForced) {
     runCommand(workspace -> {
       workspace.addPaths(List.of(RepositoryPath.of(path)), isForced);

@@ -7,7 +7,9 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandResult;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -82,7 +84,7 @@ class WorkspacePropertyTest extends WorkspaceFixture {
     Map<String, String> main = readMainFiles();
     String localPath = chooseSource(random, local);
     String mainPath = chooseSource(random, main);
-    int operation = random.nextInt(14);
+    int operation = random.nextInt(15);
     steps.add("%d(%s %s %s)".formatted(operation, directory, localPath, mainPath));
     switch (operation) {
       case 0, 1, 2 -> {
@@ -106,7 +108,8 @@ class WorkspacePropertyTest extends WorkspaceFixture {
                   : FileEdit.writeText(rulesPath, RULES));
       case 8 -> {
         String path = directory + (random.nextBoolean() ? "/.env" : "/out/" + step);
-        if (local.containsKey(rulesPath)) {
+        if (local.containsKey(rulesPath)
+            || (path.contains("/out/") && Files.exists(getRoot().resolve(directory + "/out")))) {
           writeFile(path, "private");
           privateFiles.put(path, "file:private");
         }
@@ -119,7 +122,17 @@ class WorkspacePropertyTest extends WorkspaceFixture {
         }
         discardSelection(isWhole ? "" : directory, local);
       }
+      case 12 -> moveExposedFile(random, directory + "/moved-" + step);
       default -> landChanges();
+    }
+  }
+
+  private void moveExposedFile(Random random, String newPath) throws IOException {
+    List<RepositoryPath> paths = runCommand(Workspace::getStatus).scan().exposedPaths();
+    if (!paths.isEmpty()) {
+      String path = paths.get(random.nextInt(paths.size())).toString();
+      moveFile(path, newPath);
+      privateFiles.put(newPath, requireNonNull(privateFiles.remove(path)));
     }
   }
 

@@ -169,13 +169,16 @@ final class Workspaces {
    */
   static void reportNewFiles(Invocation invocation, Workspace workspace) {
     WorkspaceStatus status = workspace.findLastStatus();
+    List<RepositoryPath> newlyExposedPaths = workspace.getNewlyExposedPaths();
     if (status == null) {
+      warnOfExposedFiles(invocation, newlyExposedPaths);
       return;
     }
     listFiles(invocation.getStderr(), "new", status.listNewFiles());
     // A file that moved to an ignored path is among these.
     listFiles(invocation.getStderr(), "deleted", status.listDeletedFiles());
-    warnOfExposedFiles(invocation, status.scan().exposedPaths());
+    warnOfExposedFiles(
+        invocation, newlyExposedPaths.isEmpty() ? status.scan().exposedPaths() : newlyExposedPaths);
     if (!status.scan().outsidePaths().isEmpty()) {
       invocation.printWarning(
           "files outside the checked-out paths were left out: "

@@ -247,4 +247,15 @@ class WorkspaceCommandsTest {
         .contains("left out", "exposed/.env");
     runIn(workspace, 1, "cat", "exposed/.env");
   }
+
+  @Test
+  void landNamesAFileThatItsUpdateStoppedIgnoring() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("exposing/.gitignore", ".env\n"));
+    Path workspace = checkOut("exposing");
+    Files.writeString(workspace.resolve("exposing/.env"), "private");
+    Files.writeString(workspace.resolve("exposing/new"), "1");
+    CLUSTER.getApi().landFiles("m", Map.of("exposing/.gitignore", "other\n"));
+
+    assertThat(runIn(workspace, 0, "land", "-m", "m").stderr()).contains("exposing/.env");
+  }
 }

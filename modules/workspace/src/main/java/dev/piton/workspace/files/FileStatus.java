@@ -9,7 +9,11 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The result of {@code statx}, whose layout is the same on every architecture. */
+/**
+ * The result of {@code statx}, whose layout is the same on every architecture.
+ *
+ * @param createdNanos the birth time; 0 in a job's status, or if the file system stores none
+ */
 public record FileStatus(
     int mode,
     int ownerId,
@@ -19,9 +23,11 @@ public record FileStatus(
     long sizeBytes,
     long modifiedNanos,
     long changedNanos,
+    long createdNanos,
     boolean isMountRoot) {
   static final int STRUCT_BYTES = 256;
-  static final int BASIC_FIELDS = 0x7ff;
+  private static final int BIRTH_TIME_FIELD = 0x800;
+  static final int BASIC_FIELDS = 0x7ff | BIRTH_TIME_FIELD;
   private static final long ATTRIBUTE_MOUNT_ROOT = 0x2000;
   private static final int TYPE_MASK = 0170000;
 
@@ -35,6 +41,7 @@ public record FileStatus(
         struct.get(JAVA_LONG, 40),
         readTime(struct, 112),
         readTime(struct, 96),
+        (struct.get(JAVA_INT, 0) & BIRTH_TIME_FIELD) == 0 ? 0 : readTime(struct, 80),
         (struct.get(JAVA_LONG, 8) & ATTRIBUTE_MOUNT_ROOT) != 0);
   }
 
@@ -51,6 +58,7 @@ public record FileStatus(
         data.getLong(),
         data.getLong(),
         data.getLong(),
+        0,
         isMountRoot);
   }
 

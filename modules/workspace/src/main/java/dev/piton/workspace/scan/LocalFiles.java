@@ -2,6 +2,9 @@ package dev.piton.workspace.scan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.FileEdit;
+import dev.piton.model.BlobId;
+import dev.piton.model.Digest;
 import dev.piton.model.FileMode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -9,6 +12,7 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
+import dev.piton.workspace.state.ExecutableBit;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.WorkspaceException;
 import java.io.IOException;
@@ -37,6 +41,26 @@ public final class LocalFiles implements AutoCloseable {
   @Nullable FileStatus findStatus(RepositoryPath path) {
     Directory parent = path.isRoot() ? null : cursor.findParent(path);
     return parent == null ? null : parent.findStatus(path.getName());
+  }
+
+  /** Returns whether the disk has the result of {@code edit}. */
+  public boolean matchesEdit(FileEdit edit, ExecutableBit executableBit) {
+    FileStatus status = findStatus(edit.path());
+    FileMode mode = status == null || status.isDirectory() ? null : status.getFileMode();
+    if (!(edit instanceof FileEdit.Write write)) {
+      return mode == null;
+    }
+    if (status == null
+        || mode == null
+        || (write.mode() != null
+            && executableBit.resolveMode(mode, write.mode()) != write.mode())) {
+      return false;
+    }
+    BlobId blob =
+        computeVersion(new LocalChange(edit.path(), null, mode, status.sizeBytes(), 0)).blob();
+    return write.content() instanceof FileEdit.Inline(byte[] bytes)
+        ? Digest.compute(bytes).equals(blob.digest())
+        : write.content().equals(new FileEdit.Uploaded(blob));
   }
 
   /** {@code change} is not a deletion. */

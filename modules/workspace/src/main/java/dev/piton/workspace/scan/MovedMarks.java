@@ -41,8 +41,9 @@ public final class MovedMarks {
       }
       Set<String> missingNames =
           missingPaths.stream().map(RepositoryPath::getName).collect(Collectors.toSet());
+      // Releases before 0.3.0 list such a conflict with the forced files.
       boolean isConflictMissing =
-          PathMarks.readConflictPaths(workspace, state).stream().anyMatch(missingPaths::contains);
+          PathMarks.readIncludedPaths(workspace, state).stream().anyMatch(missingPaths::contains);
       Map<RepositoryPath, LocalChange> renameSources =
           LocalRenames.detectRenames(changes, files, repository);
       return changes.stream()

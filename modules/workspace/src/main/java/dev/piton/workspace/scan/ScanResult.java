@@ -2,6 +2,7 @@ package dev.piton.workspace.scan;
 
 import dev.piton.model.PathSelection;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.state.ExposedEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
  * @param unsupportedPaths files whose name or type a tree cannot hold
  * @param exposedPaths new files that were ignored until a command changed the rules, and are left
  *     out
+ * @param exposedEntries every scanned entry with that mark, including directories and added files
  * @param uncertainMoves the ignored file to which a deleted one may have moved, by the deleted path
  */
 public record ScanResult(
@@ -22,10 +24,17 @@ public record ScanResult(
     List<RepositoryPath> nestedPaths,
     List<String> unsupportedPaths,
     List<RepositoryPath> exposedPaths,
+    List<ExposedEntry> exposedEntries,
     Map<RepositoryPath, RepositoryPath> uncertainMoves) {
   public ScanResult withChanges(List<LocalChange> newChanges) {
     return new ScanResult(
-        newChanges, outsidePaths, nestedPaths, unsupportedPaths, exposedPaths, uncertainMoves);
+        newChanges,
+        outsidePaths,
+        nestedPaths,
+        unsupportedPaths,
+        exposedPaths,
+        exposedEntries,
+        uncertainMoves);
   }
 
   /** Returns the part of this result at or below {@code paths}. */
@@ -45,6 +54,7 @@ public record ScanResult(
                 paths.stream().anyMatch(path -> path.isRoot() || name.startsWith(path + "/")))
             .toList(),
         exposedPaths.stream().filter(selection::contains).toList(),
+        exposedEntries.stream().filter(entry -> selection.contains(entry.path())).toList(),
         selectedMoves);
   }
 }

@@ -71,16 +71,9 @@ public final class WorkspaceScanner {
   private final IgnoreRules ignoreRules;
   private final IgnoredEntries ignoredEntries;
   private final PathSelection scanned;
-  private final PathSelection exposed;
+  private final ExposedEntries exposed;
   private final boolean forcesDirectories;
-  private final ScanResult result =
-      new ScanResult(
-          new ArrayList<>(),
-          new ArrayList<>(),
-          new ArrayList<>(),
-          new ArrayList<>(),
-          new ArrayList<>(),
-          new TreeMap<>());
+  private final ScanResult result;
   private final Set<RepositoryPath> nestedRoots = new TreeSet<>();
   private int position;
 
@@ -91,7 +84,16 @@ public final class WorkspaceScanner {
       IgnoredEntries ignoredEntries,
       PathSelection scanned,
       boolean forcesDirectories) {
-    this.exposed = PathSelection.of(PathMarks.EXPOSED.readPaths(workspace));
+    this.exposed = new ExposedEntries(workspace);
+    this.result =
+        new ScanResult(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            exposed.getEntries(),
+            new TreeMap<>());
     this.forcesDirectories = forcesDirectories;
     this.scanned = scanned;
     this.index = index;
@@ -307,8 +309,13 @@ public final class WorkspaceScanner {
     }
     RepositoryPath path = Layout.resolveIfLegal(scope.path, name);
     FileMode mode = status.getFileMode();
-    if (!isForced(scope, name, status) && tryExclude(scope, name, path, status)) {
-      return;
+    if (!isForced(scope, name, status)) {
+      if (tryExclude(scope, name, path, status)) {
+        return;
+      }
+    } else if (path != null) {
+      // A forced file keeps its mark, for a discard to leave it out again.
+      exposed.tryAddEntry(scope.directory, path, status);
     }
     if (path == null || mode == null) {
       // As in Git, sockets and pipes are invisible to a commit.
@@ -327,9 +334,7 @@ public final class WorkspaceScanner {
   }
 
   private static boolean isMetadata(String name) {
-    return name.equals(".git")
-        || name.equals(Layout.METADATA)
-        || name.startsWith(Layout.STAGING_PREFIX);
+    return name.equals(".git") || name.equals(Layout.METADATA) || Layout.isStagingName(name);
   }
 
   /** A stored mark names one file, and says nothing of a directory that has taken its path. */
@@ -358,7 +363,9 @@ public final class WorkspaceScanner {
       return isIgnored;
     }
     if (!isIgnored) {
-      if (status.isDirectory() || status.getFileMode() == null || !exposed.contains(path)) {
+      if (status.getFileMode() == null
+          || !exposed.tryAddEntry(scope.directory, path, status)
+          || status.isDirectory()) {
         return false;
       }
       result.exposedPaths().add(path);

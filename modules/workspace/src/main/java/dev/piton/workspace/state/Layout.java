@@ -5,6 +5,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The names in a workspace's metadata directory. */
@@ -29,7 +30,15 @@ public final class Layout {
   private static final List<String> REPOSITORY_METADATA_NAMES =
       List.of(".git", ".hg", ".jj", ".svn", METADATA);
 
+  private static final Pattern STAGING_NAME =
+      Pattern.compile(Pattern.quote(STAGING_PREFIX) + "((outgoing-)?\\d+|access|copy|probe)");
+
   private Layout() {}
+
+  /** Returns whether {@code name} is a staging container or a publication's temporary file. */
+  public static boolean isStagingName(String name) {
+    return name.startsWith(STAGING_PREFIX) && STAGING_NAME.matcher(name).matches();
+  }
 
   public static boolean isRepositoryMetadata(String name) {
     return REPOSITORY_METADATA_NAMES.contains(name);

@@ -27,7 +27,7 @@ public enum PathMarks {
 
   /**
    * What was ignored before a command changed the rules, and stays out of the local changes. The
-   * next full scan narrows the list to the files that no rule ignores.
+   * next full scan narrows the list to the untracked files and directories that no rule ignores.
    */
   EXPOSED("exposed");
 
@@ -96,5 +96,6 @@ public enum PathMarks {
     for (PathMarks marks : values()) {
       workspace.getMetadata().removeFile(marks.fileName);
     }
+    workspace.getMetadata().removeFile(ExposedEntry.FILE_NAME);
   }
 }

@@ -1,0 +1,74 @@
+package dev.piton.workspace.scan;
+
+import dev.piton.model.PathSelection;
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.state.ExposedEntry;
+import dev.piton.workspace.state.ExposedEntry.Inode;
+import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.PathMarks;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which untracked entries of one scan have the mark {@link PathMarks#EXPOSED}. A
+ * directory's mark covers its descendants. The mark of an entry that left its path follows its
+ * inode, or, since an editor replaces a file's inode, its name in its parent's inode. Not
+ * thread-safe.
+ */
+final class ExposedEntries {
+  private record Key(Inode inode, String name) {
+    /** Inode numbers are reused, so without a birth time the name must match too. */
+    static Key of(Inode inode, RepositoryPath path) {
+      return new Key(inode, inode.createdNanos() == 0 ? path.getName() : "");
+    }
+  }
+
+  private final PathSelection markedPaths;
+  private final Set<Key> movedInodes = new HashSet<>();
+  private final Set<Key> movedChildren = new HashSet<>();
+  private final List<ExposedEntry> entries = new ArrayList<>();
+  private @Nullable RepositoryPath outermostPath;
+
+  ExposedEntries(LockedWorkspace workspace) {
+    markedPaths = PathSelection.of(PathMarks.EXPOSED.readPaths(workspace));
+    try (LocalFiles files = new LocalFiles(workspace.getRoot())) {
+      for (ExposedEntry entry : ExposedEntry.readEntries(workspace)) {
+        RepositoryPath path = entry.path();
+        FileStatus status = files.findStatus(path);
+        if (markedPaths.contains(path)
+            && (status == null || !Inode.of(status).equals(entry.inode()))) {
+          movedInodes.add(Key.of(entry.inode(), path));
+          movedChildren.add(new Key(entry.parentInode(), path.getName()));
+        }
+      }
+    }
+  }
+
+  /** Records the entry and returns true if it has the mark. Calls are in path order. */
+  boolean tryAddEntry(Directory parent, RepositoryPath path, FileStatus status) {
+    Inode inode = Inode.of(status);
+    if (outermostPath == null || !path.isBelow(outermostPath)) {
+      if (!markedPaths.contains(path) && !hasMoved(parent, path, inode)) {
+        return false;
+      }
+      outermostPath = path;
+    }
+    return entries.add(new ExposedEntry(path, inode, Inode.of(parent.getStatus())));
+  }
+
+  private boolean hasMoved(Directory parent, RepositoryPath path, Inode inode) {
+    return !movedInodes.isEmpty()
+        && (movedInodes.contains(Key.of(inode, path))
+            || movedChildren.contains(new Key(Inode.of(parent.getStatus()), path.getName())));
+  }
+
+  /** Returns the list to which {@link #tryAddEntry} appends. */
+  List<ExposedEntry> getEntries() {
+    return entries;
+  }
+}
