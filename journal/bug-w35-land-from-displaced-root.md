@@ -13,7 +13,7 @@ No command opens `.piton/displaced` or a child of a staging container as a works
 
 ## Cost
 
-Such a process must change to the workspace by its path again.
+Such a process must change to the workspace by its path again, which the launcher does for it since [W36](bug-w36-commands-beside-inside-checkout.md).
 
 ## Test
 

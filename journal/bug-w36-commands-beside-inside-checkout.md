@@ -1,25 +1,22 @@
 # W36. Commands beside `checkout .` fail instead of waiting
 
-Found by an independent tester of the workspace fixes (a model). About 3% of concurrent commands with an inherited working directory exit 1. The fix
-of W14 caused it.
+**Found by** an independent tester of the workspace fixes (a model). The fix of [W14](bug-w14-killed-checkout-lacks-files.md) caused it.
 
-## Cause
+**Symptom.** About 3% of concurrent commands with an inherited working directory exited 1.
 
-A command can resolve its working directory while a checkout has moved the original root aside.
+**Cause.** A checkout from inside moves the original root aside for a while. The launcher waited until its working directory was back at its
+path, but then that path was read again: by `getcwd` for the daemon's request, by `realpath` for a host's, and by a JVM at its start. The
+check for a hidden working directory also took the substitute for a mount. And a process that had entered the substitute was left in a
+displaced or deleted directory.
 
-## Fix
+**Fix.** The launcher reads the path once, and passes it to all three. The check compares mount ids. A launcher in a substitute waits for the
+checkout, and one in `ROOT/.piton/displaced/PATH`, deleted or not, changes to `ROOT/PATH`. That is the directory which its caller had entered,
+so such a command now acts on the workspace where [W35](bug-w35-land-from-displaced-root.md) refused it.
 
-None: the bug is open. The fix of W14 stays, since a reader that silently missed files was worse than an error.
+**Failed attempts.** Repeating the launcher's first `getcwd` until it was stable: 41 of 1,500 commands still failed. A stress test of 240
+commands passed without the fix, so the tests block a command and move its directory.
 
-## Failed and rejected attempts
+**Cost.** One `openat` for each component of the working directory, in every command.
 
-The launcher now repeats until it reads the same settled path twice. 41 of 1,500 commands still failed, all in `Workspace.open`. Where they get the
-staging path was not traced.
-
-## Cost
-
-One more `getcwd` for each command.
-
-## Test
-
-`known-bugs/workspace_fixes/concurrent_inside_checkouts_fail.py`, expected to fail.
+**Test.** `CallerContextTest.commandUsesThePathThatTheLauncherFound` and `commandInADisplacedDirectoryActsOnItsWorkspace`. The two
+windows inside the launcher, `realpath` and the mount check, have no point at which a test can block it; only the tester's script covers them.

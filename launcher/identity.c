@@ -84,15 +84,26 @@ static bool hash_credentials(uint64_t *hash) {
   return true;
 }
 
-/* Bind mounts of one directory share its inode, but have different mounts below them. fdinfo has the mount's id. */
-static bool hash_root_mount(uint64_t *hash) {
-  int descriptor = open("/", O_PATH | O_CLOEXEC);
-  if (descriptor < 0) return false;
-  char path[sizeof "/proc/self/fdinfo/2147483647"];
-  snprintf(path, sizeof path, "/proc/self/fdinfo/%d", descriptor);
-  bool is_readable = hash_file(hash, path);
+int read_mount_id(const char *path) {
+  int descriptor = open(path, O_PATH | O_CLOEXEC);
+  if (descriptor < 0) return -1;
+  char info_path[sizeof "/proc/self/fdinfo/2147483647"], line[128];
+  snprintf(info_path, sizeof info_path, "/proc/self/fdinfo/%d", descriptor);
+  FILE *info = fopen(info_path, "re");
+  int mount_id = -1;
+  while (info != NULL && fgets(line, sizeof line, info) != NULL) {
+    if (strncmp(line, "mnt_id:", strlen("mnt_id:")) == 0) mount_id = atoi(line + strlen("mnt_id:"));
+  }
+  if (info != NULL) fclose(info);
   close(descriptor);
-  return is_readable;
+  return mount_id;
+}
+
+/* Bind mounts of one directory share its inode, but have different mounts below them. */
+static bool hash_root_mount(uint64_t *hash) {
+  int mount_id = read_mount_id("/");
+  hash_number(hash, (uint64_t)mount_id);
+  return mount_id >= 0;
 }
 
 static bool hash_namespaces(uint64_t *hash) {

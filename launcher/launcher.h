@@ -14,6 +14,9 @@ enum { EXIT_ERROR = 1, EXIT_USAGE = 2, EXIT_UNAVAILABLE = 4 };
 /* In place of an exit code: the command printed nothing, and may run elsewhere. */
 enum { COMMAND_NOT_STARTED = -1 };
 
+/* In place of an exit code: the daemon exited after a checkout began to change its directory. */
+enum { PUBLICATION_INTERRUPTED = -4 };
+
 /* main.c */
 bool is_listed(const char *name, const char *const *names, size_t name_count);
 
@@ -28,7 +31,10 @@ bool write_output(int descriptor, const char *bytes, size_t length);
 
 /* original.c: returns the working directory to its path, if an interrupted checkout moved it. */
 void restore_original_root(void);
-/* The same, and stores the working directory in `path`, of PATH_MAX bytes. Returns false if getcwd fails. */
+/*
+ * The same, and stores the working directory in `path`, of PATH_MAX bytes. Returns false if getcwd fails.
+ * A command uses only that path, since a checkout can move the directory again.
+ */
 bool restore_working_directory(char *path);
 
 /* host.c: returns the exit code. Without has_jvm, a host that cannot run the command is an error. */
@@ -43,10 +49,13 @@ bool is_unconfined(void);
 /* identity.c: hashes everything that a daemon inherits; false if the caller may share no daemon. */
 bool compute_daemon_key(const char *home, uint64_t *key);
 
+/* identity.c: returns the id of the mount that holds path, or -1. */
+int read_mount_id(const char *path);
+
 /* connection.c: returns a connection to the daemon for key, starting it if needed, or -1. */
 int connect_to_daemon(const char *java_script, uint64_t key);
 
 /* relay.c: runs the command over the connection, closes it, and returns the exit code. */
-int relay_command(int connection, uint64_t key, char **arguments);
+int relay_command(int connection, uint64_t key, char **arguments, const char *working_directory);
 
 #endif

@@ -75,11 +75,31 @@ static bool can_use_daemon(char **arguments) {
   return ca_file == NULL || !names_process_path(ca_file);
 }
 
-/* Java reaches the working directory by its path, which a later mount can lead elsewhere. */
+/* Java reaches the working directory by its path, which a later mount can lead elsewhere. A substitute is on the same mount. */
 static bool names_other_directory(const char *working_directory) {
   struct stat actual, named;
   return stat(".", &actual) == 0 && stat(working_directory, &named) == 0 &&
-         (actual.st_dev != named.st_dev || actual.st_ino != named.st_ino);
+         (actual.st_dev != named.st_dev || actual.st_ino != named.st_ino) &&
+         (read_mount_id(".") < 0 || read_mount_id(".") != read_mount_id(working_directory));
+}
+
+static int run_in_daemon(const char *java_script, uint64_t key, char **arguments, const char *working_directory) {
+  int exit_code = COMMAND_NOT_STARTED;
+  for (int attempt = 0; exit_code == COMMAND_NOT_STARTED && attempt < MAX_DAEMON_ATTEMPTS; attempt++) {
+    int connection = connect_to_daemon(java_script, key);
+    if (connection < 0) break;
+    exit_code = relay_command(connection, key, arguments, working_directory);
+  }
+  return exit_code;
+}
+
+/* Never returns EXIT_UNAVAILABLE, which promises an unchanged directory. */
+static int repeat_checkout(const char *java_script, uint64_t key, char **arguments, const char *working_directory) {
+  restore_original_root();
+  int exit_code = run_in_daemon(java_script, key, arguments, working_directory);
+  if (exit_code >= 0 && exit_code != EXIT_UNAVAILABLE) return exit_code;
+  fputs("piton: the daemon exited while the checkout changed its directory; run the checkout again\n", stderr);
+  return EXIT_ERROR;
 }
 
 /* Java decodes other bytes as U+FFFD, which would select another file or match other text. */
@@ -121,7 +141,7 @@ int main(int argument_count, char **arguments) {
       return EXIT_ERROR;
     }
   }
-  
+
   char working_directory[PATH_MAX];
   bool has_working_directory = restore_working_directory(working_directory);
   if (!has_working_directory && errno == ENOENT) {
@@ -145,13 +165,11 @@ int main(int argument_count, char **arguments) {
 
   uint64_t key;
   if (is_shared && can_use_daemon(arguments + 1) && compute_daemon_key(home, &key)) {
-    for (int attempt = 0; attempt < MAX_DAEMON_ATTEMPTS; attempt++) {
-      int connection = connect_to_daemon(java_script, key);
-      if (connection < 0) break;
-      exit_code = relay_command(connection, key, arguments + 1);
-      if (exit_code != COMMAND_NOT_STARTED) return exit_code;
-    }
+    exit_code = run_in_daemon(java_script, key, arguments + 1, working_directory);
+    if (exit_code == PUBLICATION_INTERRUPTED) return repeat_checkout(java_script, key, arguments + 1, working_directory);
+    if (exit_code != COMMAND_NOT_STARTED) return exit_code;
   }
+  if (has_working_directory) setenv("PITON_WORKING_DIRECTORY", working_directory, true);
   execv(java_script, arguments);
   fprintf(stderr, "piton: cannot run %s: %m\n", java_script);
   return 1;

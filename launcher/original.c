@@ -18,6 +18,9 @@
 /* One minute, as in LockedWorkspace.java. */
 enum { LOCK_POLL_MICROSECONDS = 5000, MAX_LOCK_ATTEMPT_COUNT = 12000 };
 
+/* Each needs another checkout, or a symlink that leads back. */
+enum { MAX_DISPLACEMENT_COUNT = 100 };
+
 /* Stores the content of ROOT/.piton/NAME, or an empty string. */
 static void read_record(int parent, const char *root, const char *name, char text[static PATH_MAX]) {
   int length = snprintf(text, PATH_MAX, "%s/.piton/%s", root, name);
@@ -27,11 +30,18 @@ static void read_record(int parent, const char *root, const char *name, char tex
   if (file >= 0) close(file);
 }
 
+static bool is_locked_by_other(int parent, const char *path) {
+  int directory = openat(parent, path, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  bool is_locked = flock(directory, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  if (directory >= 0) close(directory);
+  return is_locked;
+}
+
 /* Returns false if another command holds one of the two roots. */
 static bool try_exchange_roots(int parent, const char *original_path) {
   char target_name[PATH_MAX], recorded_path[PATH_MAX];
   read_record(parent, original_path, "substituted", target_name);
-  if (!is_legal_name(target_name)) return true;
+  if (!is_legal_name(target_name)) return !is_locked_by_other(parent, original_path);
   int original = openat(parent, original_path, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
   int substitute = openat(parent, target_name, O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
   bool is_locked = flock(substitute, LOCK_EX | LOCK_NB) == 0 && flock(original, LOCK_EX | LOCK_NB) == 0;
@@ -59,16 +69,53 @@ static bool try_restore_root(char *working_directory) {
   return is_done;
 }
 
+/* Whether a running checkout exchanges a root at or above working_directory, which may then be in its substitute. */
+static bool is_being_exchanged(char *working_directory) {
+  char record[PATH_MAX];
+  for (char *end = strchr(working_directory, '\0'); end > working_directory; end = strrchr(working_directory, '/')) {
+    *end = '\0';
+    read_record(AT_FDCWD, working_directory, "former-root", record);
+    if (record[0] != '\0' && is_locked_by_other(AT_FDCWD, working_directory)) return true;
+  }
+  return false;
+}
+
+/* An exchange moves ROOT/PATH to ROOT/.piton/displaced/PATH, and deletes it. Changes to ROOT/PATH from there. */
+static bool try_leave_displaced(const char *path) {
+  static const char DISPLACED[] = "/.piton/displaced";
+  const char *start = strstr(path, DISPLACED), *rest = start == NULL ? NULL : start + strlen(DISPLACED);
+  if (rest == NULL || (*rest != '\0' && *rest != '/')) return false;
+  char new_path[PATH_MAX];
+  strcpy(mempcpy(new_path, path, (size_t)(start - path)), rest);
+  return chdir(new_path) == 0;
+}
+
+/* As getcwd, after leaving a displaced directory. */
+static bool read_working_directory(char *path) {
+  static const char DELETED[] = " (deleted)";
+  for (int attempt = 0; attempt < MAX_DISPLACEMENT_COUNT; attempt++) {
+    if (getcwd(path, PATH_MAX) != NULL) {
+      if (!try_leave_displaced(path)) return true;
+      continue;
+    }
+    if (errno != ENOENT) return false;
+    ssize_t length = readlink("/proc/self/cwd", path, PATH_MAX) - (ssize_t)strlen(DELETED);
+    if (length < 0 || memcmp(path + length, DELETED, strlen(DELETED)) != 0) break;
+    path[length] = '\0';
+    if (!try_leave_displaced(path)) break;
+  }
+  errno = ENOENT;
+  return false;
+}
+
 bool restore_working_directory(char *path) {
   char settled_path[PATH_MAX] = "", path_copy[PATH_MAX];
-  for (int attempt = 0; getcwd(path, PATH_MAX) != NULL; attempt++) {
+  for (int attempt = 0; read_working_directory(path); attempt++) {
     /* Another checkout can move the directory again at any time, so only a repeated path is final. */
     if (strcmp(path, settled_path) == 0 || attempt == MAX_LOCK_ATTEMPT_COUNT || received_signal) return true;
-    if (try_restore_root(strcpy(path_copy, path))) {
-      strcpy(settled_path, path);
-    } else {
-      usleep(LOCK_POLL_MICROSECONDS);
-    }
+    bool is_settled = try_restore_root(strcpy(path_copy, path)) && !is_being_exchanged(strcpy(path_copy, path));
+    strcpy(settled_path, is_settled ? path : "");
+    if (!is_settled) usleep(LOCK_POLL_MICROSECONDS);
   }
   return false;
 }

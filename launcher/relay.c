@@ -13,7 +13,14 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-enum { FRAME_STARTED = 'S', FRAME_STDOUT = 'O', FRAME_STDERR = 'E', FRAME_ACKNOWLEDGE = 'A', FRAME_EXIT = 'X' };
+enum {
+  FRAME_STARTED = 'S',
+  FRAME_PUBLISHING = 'P',
+  FRAME_STDOUT = 'O',
+  FRAME_STDERR = 'E',
+  FRAME_ACKNOWLEDGE = 'A',
+  FRAME_EXIT = 'X',
+};
 
 enum {
   BUFFER_SIZE = 64 * 1024,
@@ -53,9 +60,7 @@ static bool receive_bytes(int connection, void *bytes, size_t length) {
   return true;
 }
 
-static bool send_request(int connection, uint64_t key, char **arguments) {
-  char working_directory[PATH_MAX];
-  if (getcwd(working_directory, sizeof working_directory) == NULL) return false;
+static bool send_request(int connection, uint64_t key, char **arguments, const char *working_directory) {
   size_t size = sizeof(struct request_header) + strlen(working_directory) + 1;
   uint32_t argument_count = 0;
   for (; arguments[argument_count] != NULL; argument_count++) size += strlen(arguments[argument_count]) + 1;
@@ -90,32 +95,39 @@ static bool wait_for_start(int connection, struct frame_header *frame) {
 
 static int relay_frames(int connection, int lost_exit_code) {
   struct frame_header frame;
+  bool is_publishing = false, has_printed = false;
   while (receive_bytes(connection, &frame, sizeof frame)) {
     uint32_t value = ntohl(frame.value);
     if (frame.type == FRAME_EXIT) return (int)value;
     if (value > BUFFER_SIZE || !receive_bytes(connection, buffer, value)) {
       break;
+    } else if (frame.type == FRAME_PUBLISHING) {
+      is_publishing = true;
     } else if (frame.type == FRAME_ACKNOWLEDGE) {
       if (!received_signal) send_bytes(connection, "A", 1);
     } else if (frame.type == FRAME_STDERR) {
       write_output(STDERR_FILENO, buffer, value);
-    } else if (!write_output(STDOUT_FILENO, buffer, value)) {
+    } else if (write_output(STDOUT_FILENO, buffer, value)) {
+      has_printed = true;
+    } else {
       fprintf(stderr, "piton: cannot write to standard output: %m\n");
       return lost_exit_code == EXIT_UNAVAILABLE ? EXIT_ERROR : lost_exit_code;
     }
   }
+  /* A checkout prints one frame, once it is complete. */
+  if (is_publishing) return has_printed ? EXIT_SUCCESS : PUBLICATION_INTERRUPTED;
   if (!received_signal) fputs("piton: the daemon exited before the command finished\n", stderr);
   return lost_exit_code;
 }
 
-int relay_command(int connection, uint64_t key, char **arguments) {
+int relay_command(int connection, uint64_t key, char **arguments, const char *working_directory) {
   int exit_code = COMMAND_NOT_STARTED;
   struct frame_header frame;
-  if (send_request(connection, key, arguments) && wait_for_start(connection, &frame)) {
+  if (send_request(connection, key, arguments, working_directory) && wait_for_start(connection, &frame)) {
     set_cancelled_connection(connection, SHUT_WR);
     install_signal_handlers();
     exit_code = relay_frames(connection, (int)ntohl(frame.value));
-    if (received_signal) exit_by_signal(received_signal);
+    restore_signal_handlers();
   }
   close(connection);
   return exit_code;

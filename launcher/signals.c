@@ -59,7 +59,11 @@ static void replace_handlers(void (*handler)(int)) {
   }
 }
 
-void install_signal_handlers(void) { replace_handlers(handle_signal); }
+void install_signal_handlers(void) {
+  replace_handlers(handle_signal);
+  /* As in a JVM, a file size limit is an error. */
+  signal(SIGXFSZ, SIG_IGN);
+}
 
 void restore_signal_handlers(void) {
   replace_handlers(SIG_DFL);

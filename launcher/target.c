@@ -94,7 +94,7 @@ static int create_parent(void) {
 static const char *find_directory_argument(char **arguments) {
   for (char **argument = arguments + 1; *argument != NULL; argument++) {
     if (strcmp(*argument, "--") == 0) return argument[1];
-    if ((*argument)[0] != '-') return *argument;
+    if ((*argument)[0] != '-' || (*argument)[1] == '\0') return *argument;
     if (strcmp(*argument, "--rev") == 0 && *++argument == NULL) break;
   }
   return NULL;
@@ -102,12 +102,13 @@ static const char *find_directory_argument(char **arguments) {
 
 /* An existing target may be named through a symlink, or as "." or "..". */
 static bool resolve_target(const char *argument, const char *working_directory, bool *is_absent) {
-  *is_absent = access(argument, F_OK) != 0;
-  if (!*is_absent) return realpath(argument, target_path) != NULL;
   bool is_relative = argument[0] != '/';
   int length = snprintf(target_path, PATH_MAX, "%s%s%s", is_relative ? working_directory : "",
                         is_relative ? "/" : "", argument);
   if (length >= PATH_MAX) return false;
+  *is_absent = access(target_path, F_OK) != 0;
+  char absolute_path[PATH_MAX];
+  if (!*is_absent) return realpath(strcpy(absolute_path, target_path), target_path) != NULL;
   while (length > 1 && (target_path[length - 1] == '/' || strcmp(target_path + length - 2, "/.") == 0)) {
     target_path[--length] = '\0';
   }
@@ -134,10 +135,9 @@ void open_target(char **arguments, const char *working_directory, struct target 
   snprintf(staging_name, sizeof staging_name, ".piton-staging-%u", geteuid());
   *target = (struct target){argument, target_path, result == 0, target->is_absent};
 
-  /* As in a JVM: a deep tree needs a descriptor for each level, and a file size limit is an error. */
+  /* As in a JVM: a deep tree needs a descriptor for each level. */
   struct rlimit limit;
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) setrlimit(RLIMIT_NOFILE, &(struct rlimit){limit.rlim_max, limit.rlim_max});
-  signal(SIGXFSZ, SIG_IGN);
 }
 
 static int set_cleanup(const struct operation *operation) {

@@ -82,7 +82,7 @@ public final class Main {
 
   private static Invocation createInvocation(ClientPool clients) {
     return new Invocation(
-        Path.of("").toAbsolutePath(),
+        Path.of(System.getProperty("piton.working.directory", "")).toAbsolutePath(),
         System.getenv(),
         new Output(
             new BufferedOutputStream(new StandardOutput(), OUTPUT_BUFFER_BYTES),

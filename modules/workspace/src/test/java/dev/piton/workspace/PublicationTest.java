@@ -15,12 +15,15 @@ import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,14 +82,29 @@ class PublicationTest extends WorkspaceFixture {
     };
   }
 
-  /** Denies a rename in a read-only directory, as the kernel does for every user but root. */
+  /** Denies a change of a read-only directory, as the kernel does for every user but root. */
   private static SystemCalls enforceModes(SystemCalls calls) {
-    return (call, first, second, third, fourth, fifth) ->
-        call == SystemCalls.Call.RENAMEAT2
-                && listChangedDirectories(call, first, third).stream()
-                    .anyMatch(PublicationTest::isReadOnly)
-            ? -Errno.EACCES
-            : calls.invoke(call, first, second, third, fourth, fifth);
+    return (call, first, second, third, fourth, fifth) -> {
+      List<Path> paths = new ArrayList<>(listChangedDirectories(call, first, third));
+      if (call == SystemCalls.Call.LINKAT) {
+        paths.removeFirst();
+      } else if (call == SystemCalls.Call.UNLINKAT
+          && Files.notExists(
+              paths.getFirst().resolve(readName(second)), LinkOption.NOFOLLOW_LINKS)) {
+        paths.clear();
+      } else if (call == SystemCalls.Call.RENAMEAT2 && !paths.getFirst().equals(paths.getLast())) {
+        // A directory that moves has its ".." entry changed.
+        paths.add(paths.getFirst().resolve(readName(second)));
+      }
+      return paths.stream().anyMatch(path -> Files.isDirectory(path) && isReadOnly(path))
+          ? -Errno.EACCES
+          : calls.invoke(call, first, second, third, fourth, fifth);
+    };
+  }
+
+  @SuppressWarnings("restricted")
+  private static String readName(long address) {
+    return MemorySegment.ofAddress(address).reinterpret(Integer.MAX_VALUE).getString(0);
   }
 
   private static boolean isReadOnly(Path path) {
@@ -116,6 +134,33 @@ class PublicationTest extends WorkspaceFixture {
       assertThat(getRoot().resolve(".piton/saved")).doesNotExist();
       assertThat(isReadOnly(getRoot().resolve("d"))).isEqualTo(!isMount);
       Files.setAttribute(getRoot().resolve("d"), "unix:mode", 0755);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cache, false", "cache, true", "d/new/link, false", "d/new/link, true"})
+  void crashWhileUntrackedReadOnlyDirectoriesAreRemovedIsRecovered(String path, boolean isInside)
+      throws IOException {
+    SystemCalls calls = enforceModes(SystemCalls.getNative());
+    checkOut(OLD_FILES);
+    boolean wasReached = true;
+    for (int callIndex = 0; wasReached; callIndex++) {
+      writeFile(path + "/deep/module", "1");
+      for (String directory : List.of(path + "/deep", path)) {
+        Files.setAttribute(getRoot().resolve(directory), "unix:mode", 0555);
+      }
+      Map<String, String> oldFiles = readFiles();
+      repository.replaceFiles(NEW_FILES);
+      Failpoint failpoint = new Failpoint(Failpoint.Fault.CRASH, callIndex);
+      wasReached =
+          failpoint.runCommand(
+              () -> checkOutMain(enforceModes(failpoint), isInside ? getRoot() : parent));
+
+      runCommand(calls, Workspace::getState);
+
+      assertThat(readFiles()).as("call %d", callIndex).isIn(oldFiles, NEW_FILES);
+      repository.replaceFiles(OLD_FILES);
+      checkOutMain(calls, parent);
     }
   }
 

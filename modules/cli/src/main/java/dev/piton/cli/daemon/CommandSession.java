@@ -8,6 +8,7 @@ import dev.piton.cli.framework.Output;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Runs one launcher's command on the constructing thread, and interrupts it on cancellation. */
@@ -36,7 +37,12 @@ final class CommandSession {
     });
     int exitCode;
     try {
-      exitCode = runner.runCommand(request.arguments(), createInvocation(request));
+      Invocation invocation = createInvocation(request);
+      // On an interrupted thread, the write would close the channel before the command has cleaned
+      // up.
+      invocation.setPublicationListener(
+          () -> CompletableFuture.runAsync(connection::sendPublishing, executor).join());
+      exitCode = runner.runCommand(request.arguments(), invocation);
     } finally {
       markFinished();
     }

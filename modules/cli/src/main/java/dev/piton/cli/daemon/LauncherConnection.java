@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.Objects;
@@ -20,6 +21,8 @@ import java.util.concurrent.LinkedBlockingQueue;
  *
  * <ul>
  *   <li>{@code S}: the command starts. The value is the exit code if the connection is lost.
+ *   <li>{@code P}: a checkout begins to change its directory, so the launcher repeats it if the
+ *       connection is lost.
  *   <li>{@code O}, {@code E}: that many bytes of standard output or standard error follow.
  *   <li>{@code A}: the launcher responds with one byte, once it has written the earlier frames.
  *   <li>{@code X}: the exit code.
@@ -81,6 +84,14 @@ final class LauncherConnection {
 
   void sendStarted(int lostExitCode) throws IOException {
     sendFrame('S', lostExitCode, ByteBuffer.allocate(0));
+  }
+
+  void sendPublishing() {
+    try {
+      sendFrame('P', 0, ByteBuffer.allocate(0));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void sendExit(int exitCode) throws IOException {

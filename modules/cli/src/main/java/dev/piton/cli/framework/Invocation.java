@@ -31,6 +31,7 @@ public final class Invocation implements AutoCloseable {
   private final @Nullable ClientPool clients;
   private final @Nullable HostedJob job;
   private ClientPool.@Nullable Lease lease;
+  private volatile Runnable publicationListener = () -> {};
 
   /** {@code home} is the distribution's root. Both paths are absolute. */
   public Invocation(
@@ -134,6 +135,15 @@ public final class Invocation implements AutoCloseable {
     return job != null
         ? job.getTarget(directory)
         : CheckoutTarget.ofLocal(directory, getSystemCalls());
+  }
+
+  public void setPublicationListener(Runnable listener) {
+    publicationListener = listener;
+  }
+
+  /** Precedes a checkout's first change of its directory. */
+  public void reportPublication() {
+    publicationListener.run();
   }
 
   public boolean isHosted() {

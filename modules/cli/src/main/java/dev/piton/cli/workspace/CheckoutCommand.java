@@ -82,7 +82,7 @@ public final class CheckoutCommand implements JobCommand {
     Base base;
     Reporter reporter;
     try (ProgressReporter progress = invocation.startProgress()) {
-      reporter = new Reporter(progress);
+      reporter = new Reporter(invocation, progress);
       base =
           Checkout.checkOut(
               invocation.getRepository(),
@@ -103,10 +103,12 @@ public final class CheckoutCommand implements JobCommand {
   }
 
   private static final class Reporter implements Download.Progress {
+    private final Invocation invocation;
     private final ProgressReporter progress;
     private boolean hasSavedFiles;
 
-    Reporter(ProgressReporter progress) {
+    Reporter(Invocation invocation, ProgressReporter progress) {
+      this.invocation = invocation;
       this.progress = progress;
     }
 
@@ -114,6 +116,11 @@ public final class CheckoutCommand implements JobCommand {
     public void reportProgress(long fileCount, long totalFileCount, long sizeBytes) {
       progress.updateStatus(
           () -> fileCount + "/" + totalFileCount + " files, " + (sizeBytes >> 20) + " MiB");
+    }
+
+    @Override
+    public void reportPublication() {
+      invocation.reportPublication();
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.piton.systemtests.harness.TestCommand;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command uses its caller's files and streams, whichever process runs it. */
 class CallerContextTest {
@@ -172,6 +174,110 @@ class CallerContextTest {
       assertThat(job.waitForExit().exitCode()).isGreaterThan(128);
       assertThat(directory.getPath().resolve("parent")).isDirectory();
     }
+  }
+
+  /**
+   * The command blocks after the launcher has read its working directory: at the lock of the socket
+   * directory, or at the JVM's options. Meanwhile the script moves it, as a checkout from inside
+   * does.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void commandUsesThePathThatTheLauncherFound(String daemonSetting) throws IOException {
+    String script =
+        """
+        set -e
+        PITON_DAEMON=off "$0" checkout out src
+        mkdir -m 700 .piton-staging-0 "$SOCKETS"
+        if [ $PITON_DAEMON = on ]; then
+          exec 9<"$SOCKETS"
+          flock 9
+          env -C out "$0" status 9<&- &
+          until [ /proc/$!/fd/3 -ef "$SOCKETS" ]; do kill -0 $! || break; done
+        else
+          mkfifo options
+          PITON_JAVA_OPTIONS=-XX:Flags=$PWD/options env -C out "$0" status &
+          exec 9>options
+        fi
+        cp -a out substitute
+        mv out .piton-staging-0/1-exchange-0
+        mv substitute out
+        exec 9>&-
+        wait $!
+        """;
+
+    createScript(script)
+        .withVariable("PITON_DAEMON", daemonSetting)
+        .withVariable("SOCKETS", directory.getSocketDirectory())
+        .runSuccessfully();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "rm %, 1"})
+  void checkoutThatLosesItsDaemonAfterAChangeDoesNotExit4(String outage, int expectedExitCode) {
+    Map<String, String> files = new HashMap<>();
+    for (int index = 0; index < 2000; index++) {
+      files.put("half" + index % 2 + "/" + index, outage);
+    }
+    CLUSTER.getApi().landFiles("Add", files);
+    createScript("\"$0\" checkout out half0").runSuccessfully();
+    // The launcher leaves a URL with a percent sign to the daemon.
+    String script =
+        """
+        ln -s "${HOST#unix://}" %
+        export PITON_URL=unix://$PWD/%
+        cd out
+        for ((half = 1; ; half = 1 - half)); do
+          "$0" checkout . half$half &
+          while [ -e .piton/state ] && kill -0 $!; do :; done
+          kill -STOP $DAEMON
+          while grep -q '^State:.[^T]' /proc/$DAEMON/task/*/status; do :; done
+          [ -e .piton/state ] || break
+          kill -CONT $DAEMON
+          wait $! || exit 100
+        done
+        env -C "$OLDPWD" $OUTAGE
+        kill -KILL $DAEMON
+        wait $!
+        exit_code=$?
+        [ "$(ls) $(ls half$half | wc -l)" = "half$half 1000" ] && exit $exit_code
+        exit 101
+        """;
+
+    createScript(script)
+        .withVariable("HOST", CLUSTER.getFirstHost().socketUrl())
+        .withVariable("DAEMON", directory.findDaemons().getFirst().pid())
+        .withVariable("OUTAGE", outage)
+        .run()
+        .assertExitCode(expectedExitCode);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rm a", "rm -r ../../displaced"})
+  void commandInADisplacedDirectoryActsOnItsWorkspace(String removal) {
+    String script =
+        """
+        set -e
+        "$0" checkout out src
+        cp -a out displaced
+        mv displaced out/.piton
+        touch out/src/new
+        cd out/.piton/displaced/src
+        $REMOVAL
+        "$0" status
+        """;
+
+    assertThat(createScript(script).withVariable("REMOVAL", removal).runSuccessfully().getStdout())
+        .contains("src/new")
+        .doesNotContain("deleted");
+  }
+
+  @Test
+  void launcherFailsAtAFileSizeLimitAsAJvmDoes() {
+    createScript("ulimit -f 1; \"$0\" cat large >copy")
+        .withVariable("PITON_URL", CLUSTER.getFirstHost().socketUrl())
+        .run()
+        .assertExitCode(1);
   }
 
   private TestCommand createScript(String script) {

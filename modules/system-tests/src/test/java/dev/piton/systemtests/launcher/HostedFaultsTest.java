@@ -383,6 +383,47 @@ class HostedFaultsTest {
   }
 
   @Test
+  void directoryMayBeNamedByAHyphen() {
+    createScript("\"$0\" checkout - small; test -f ./-/small/a/file").runSuccessfully();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void checkoutRemovesUntrackedEntriesOfReadOnlyDirectories(String daemonSetting) {
+    String script =
+        """
+        "$PITON" checkout out small --rev $OLD
+        mkdir -p out/small/a/empty out/cache/deep/empty
+        chmod -R a-w out/small/a out/cache
+        "$PITON" checkout out small --rev $OLD
+        test ! -e out/small/a/empty -a ! -e out/cache
+        chmod u+w out/small/a
+        mkdir -p out/small/a/build/deep
+        touch out/small/a/build/{output,deep/output}
+        chmod -R a-w out/small/a
+        cd out/small/a/build/deep
+        "$PITON" checkout ../../../.. small --clean --rev $NEW
+        test "$(find .. | xargs) $(stat -c %a . .. ../.. | xargs)" = ".. ../deep 555 555 555"
+        """;
+    createUnprivilegedScript(script)
+        .withVariable("PITON", Distribution.getExecutable())
+        .withVariable("PITON_DAEMON", daemonSetting)
+        .runSuccessfully();
+  }
+
+  @Test
+  void fileInheritsTheGroupOfAReadOnlyDirectory() {
+    String script =
+        """
+        "$0" checkout out small --rev $OLD
+        chgrp 4242 out/small/a; chmod 2555 out/small/a
+        "$0" checkout out small --rev $NEW
+        test "$(stat -c %g out/small/a/file) $(stat -c %a out/small/a)" = "4242 2555"
+        """;
+    createUnprivilegedScript(script).runSuccessfully();
+  }
+
+  @Test
   void damagedWorkspaceWithAMountCanBeCleaned() {
     String script =
         """

@@ -239,6 +239,7 @@ public final class Checkout {
       Base base = download.fetchFiles(sink, progress);
       sink.writeCheckedOutState(base, download.getPaths());
       WorkspaceException.checkNotInterrupted();
+      progress.reportPublication();
       return base;
     }
   }

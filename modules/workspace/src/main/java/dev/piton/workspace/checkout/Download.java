@@ -58,6 +58,9 @@ public final class Download implements AutoCloseable {
     /** {@code totalFileCount} grows as the walk reaches each selected path. */
     void reportProgress(long fileCount, long totalFileCount, long sizeBytes);
 
+    /** The files are staged, and the directory has not changed yet. */
+    default void reportPublication() {}
+
     /** A file that was written during the checkout was moved to {@code .piton/saved}. */
     default void reportSavedFile() {}
   }

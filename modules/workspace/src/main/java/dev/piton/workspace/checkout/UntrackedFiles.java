@@ -192,8 +192,8 @@ final class UntrackedFiles {
     try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {
       for (TreeListing.Untracked file : removedFiles) {
         Directory parent = cursor.findDirectory(file.parent());
-        if (parent != null && !workspace.holdsWorkingDirectory(file.getPathText())) {
-          parent.removeEmptyTree(file.name());
+        if (parent != null) {
+          workspace.removeEmptyTree(parent, file.parent(), file.name());
         }
       }
     }

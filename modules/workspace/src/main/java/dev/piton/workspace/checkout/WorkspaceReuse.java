@@ -330,6 +330,7 @@ final class WorkspaceReuse {
     reservePublicationMemory();
     FileLinks.linkFiles(workspace.getRoot(), staging, linked);
     WorkspaceException.checkNotInterrupted();
+    progress.reportPublication();
     if (request.discardsLocalData()) {
       DiscardedFiles.recordFiles(workspace, staging, untracked.getRemovedFiles());
     } else {

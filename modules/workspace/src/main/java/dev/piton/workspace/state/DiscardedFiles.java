@@ -41,10 +41,6 @@ public final class DiscardedFiles {
           decoder.readSignedVarint(),
           decoder.readVarint());
     }
-
-    String getPathText() {
-      return parent.isRoot() ? name : parent + "/" + name;
-    }
   }
 
   private DiscardedFiles() {}
@@ -190,12 +186,7 @@ public final class DiscardedFiles {
         FileStatus status = parent == null ? null : parent.findStatus(entry.name());
         // Another inode is an incoming file, or was written during the checkout.
         if (parent != null && status != null && status.inode() == entry.inode()) {
-          workspace.tryRemoval(() ->
-              WriteAccess.runWritable(
-                  workspace,
-                  parent,
-                  entry.parent(),
-                  () -> removeEntry(workspace, parent, entry, status, isRecovery)));
+          workspace.tryRemoval(() -> removeEntry(workspace, parent, entry, status, isRecovery));
         }
       }
     }
@@ -211,10 +202,13 @@ public final class DiscardedFiles {
     if (!isRecovery
         || (!status.isDirectory()
             && IndexEntry.computeFingerprint(status) == entry.fingerprint())) {
-      workspace.removeTree(parent, entry.name(), entry.getPathText());
-    } else if (!workspace.holdsWorkingDirectory(entry.getPathText())
-        && !parent.removeEmptyTree(entry.name())) {
-      workspace.saveFile(parent, entry.parent(), entry.name());
+      workspace.removeTree(parent, entry.parent(), entry.name());
+    } else if (!workspace.removeEmptyTree(parent, entry.parent(), entry.name())) {
+      WriteAccess.runWritable(
+          workspace,
+          parent,
+          entry.parent(),
+          () -> workspace.saveFile(parent, entry.parent(), entry.name()));
     }
   }
 }

@@ -72,7 +72,7 @@ public final class DisplacedTree {
           return;
         }
         for (String name : names) {
-          if (!name.equals(Layout.METADATA) && !displaced.removeEmptyTree(name)) {
+          if (!name.equals(Layout.METADATA) && !WriteAccess.removeEmptyTree(displaced, name)) {
             workspace.saveFile(displaced, RepositoryPath.ROOT, name);
           }
         }
@@ -95,7 +95,8 @@ public final class DisplacedTree {
         }
       }
       return formerRoot.listNames().stream()
-          .allMatch(name -> name.equals(Layout.METADATA) || formerRoot.removeEmptyTree(name));
+          .allMatch(name ->
+              name.equals(Layout.METADATA) || WriteAccess.removeEmptyTree(formerRoot, name));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.files.SystemCallException;
+import java.util.function.BooleanSupplier;
 
 /** Moves files within a workspace, which may span several mounts. */
 final class FileMoves {
@@ -22,7 +23,7 @@ final class FileMoves {
   /** Returns false if {@code newName} exists. Across mounts, each file still appears whole. */
   static boolean moveChild(Directory source, String name, Directory destination, String newName) {
     try {
-      return source.renameChild(name, destination, newName, RenameMode.NO_REPLACE);
+      return renameChild(source, name, destination, newName);
     } catch (SystemCallException e) {
       if (e.getErrno() != Errno.EXDEV) {
         throw e;
@@ -41,6 +42,23 @@ final class FileMoves {
     return source.removeFile(name);
   }
 
+  /** The rename of a directory changes its ".." entry, which needs write permission. */
+  private static boolean renameChild(
+      Directory source, String name, Directory destination, String newName) {
+    BooleanSupplier rename =
+        () -> source.renameChild(name, destination, newName, RenameMode.NO_REPLACE);
+    try {
+      return rename.getAsBoolean();
+    } catch (SystemCallException e) {
+      try (Directory child = e.getErrno() == Errno.EACCES ? source.findDirectory(name) : null) {
+        if (child == null) {
+          throw e;
+        }
+        return WriteAccess.callWritable(child, rename);
+      }
+    }
+  }
+
   private static boolean moveDirectory(
       Directory source, String name, Directory destination, String newName) {
     if (!destination.createDirectory(newName, 0777)) {
@@ -48,7 +66,9 @@ final class FileMoves {
     }
     try (Directory from = source.openDirectory(name);
         Directory to = destination.openDirectory(newName)) {
-      from.listNames().forEach(child -> moveChild(from, child, to, child));
+      from.listNames()
+          .forEach(
+              child -> WriteAccess.callWritable(from, () -> moveChild(from, child, to, child)));
     }
     return source.removeEmptyDirectory(name);
   }

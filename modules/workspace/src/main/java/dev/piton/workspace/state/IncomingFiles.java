@@ -70,7 +70,7 @@ final class IncomingFiles {
             destination,
             path,
             () -> {
-              if (!destination.removeEmptyTree(name)) {
+              if (!WriteAccess.removeEmptyTree(destination, name)) {
                 workspace.saveFile(destination, path, name);
               }
             });

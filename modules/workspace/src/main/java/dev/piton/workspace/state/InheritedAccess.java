@@ -26,21 +26,35 @@ final class InheritedAccess {
 
   private InheritedAccess() {}
 
-  /** Creates {@code name} in {@code stagedParent}, which stands for {@code original}. */
+  /**
+   * Creates {@code name} in {@code stagedParent}, which stands for {@code original} at {@code
+   * path}.
+   */
   static void createDirectory(
-      Directory original, DirectoryAccess originalAccess, Directory stagedParent, String name) {
+      LockedWorkspace workspace,
+      Directory original,
+      RepositoryPath path,
+      DirectoryAccess originalAccess,
+      Directory stagedParent,
+      String name) {
     try (Directory staged = stagedParent.ensureDirectory(name)) {
       if (staged.readAccess().hasSameInheritance(originalAccess)) {
         return;
       }
     }
     try {
-      original.discardEmptyDirectory(TEMPORARY_NAME);
-      if (original.createDirectory(TEMPORARY_NAME, 0777)
-          && !original.renameChild(
-              TEMPORARY_NAME, stagedParent, name, Directory.RenameMode.REPLACE)) {
-        original.discardEmptyDirectory(TEMPORARY_NAME);
-      }
+      WriteAccess.runWritable(
+          workspace,
+          original,
+          path,
+          () -> {
+            original.discardEmptyDirectory(TEMPORARY_NAME);
+            if (original.createDirectory(TEMPORARY_NAME, 0777)
+                && !original.renameChild(
+                    TEMPORARY_NAME, stagedParent, name, Directory.RenameMode.REPLACE)) {
+              original.discardEmptyDirectory(TEMPORARY_NAME);
+            }
+          });
     } catch (SystemCallException e) {
       original.discardEmptyDirectory(TEMPORARY_NAME);
       // A directory that rejects this can get no file either, though its subdirectories may.
@@ -51,7 +65,9 @@ final class InheritedAccess {
   }
 
   /** Prepares the directories above {@code paths} in {@code staging}, which has no files yet. */
-  static void createParents(Directory root, Directory staging, Stream<RepositoryPath> paths) {
+  static void createParents(
+      LockedWorkspace workspace, Directory staging, Stream<RepositoryPath> paths) {
+    Directory root = workspace.getRoot();
     try (var _ = MemoryCharge.openScope();
         DirectoryCursor originalCursor = new DirectoryCursor(root);
         DirectoryCursor stagedCursor = new DirectoryCursor(staging)) {
@@ -76,7 +92,13 @@ final class InheritedAccess {
                     ? null
                     : originalCursor.findDirectory(path);
             if (original != null) {
-              createDirectory(original, access, stagedCursor.ensureParent(path), path.getName());
+              createDirectory(
+                  workspace,
+                  original,
+                  path,
+                  access,
+                  stagedCursor.ensureParent(path),
+                  path.getName());
               staged = requireNonNull(stagedCursor.findDirectory(path)).readAccess();
             }
             stagedAccesses.put(path, staged);

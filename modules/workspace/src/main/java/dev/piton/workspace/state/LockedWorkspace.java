@@ -109,18 +109,31 @@ public final class LockedWorkspace implements AutoCloseable {
     return workingPath != null && (pathText.isEmpty() || workingPath.startsWith(pathText + "/"));
   }
 
-  /** Removes {@code name}, which is at {@code pathText}, but only empties the working directory. */
-  public void removeTree(Directory parent, String name, String pathText) {
-    try (Directory directory =
-        holdsWorkingDirectory(pathText) ? parent.findDirectory(name) : null) {
-      if (directory == null) {
-        parent.removeTree(name);
+  /**
+   * Removes the child {@code name} of {@code parentPath}, but only empties the working directory.
+   */
+  void removeTree(Directory parent, RepositoryPath parentPath, String name) {
+    RepositoryPath path = findWorkingAncestor(parentPath, name);
+    try (Directory directory = path == null ? null : parent.findDirectory(name)) {
+      if (path == null || directory == null) {
+        WriteAccess.runWritable(this, parent, parentPath, () -> parent.removeTree(name));
       } else {
-        directory
-            .listNames()
-            .forEach(child -> removeTree(directory, child, pathText + "/" + child));
+        directory.listNames().forEach(child -> removeTree(directory, path, child));
       }
     }
+  }
+
+  /** Keeps the working directory. Returns false if another child {@code name} holds a file. */
+  public boolean removeEmptyTree(Directory parent, RepositoryPath parentPath, String name) {
+    return findWorkingAncestor(parentPath, name) != null
+        || WriteAccess.callWritable(
+            this, parent, parentPath, () -> WriteAccess.removeEmptyTree(parent, name));
+  }
+
+  /** Returns the path of the child {@code name} if it holds the working directory. */
+  private @Nullable RepositoryPath findWorkingAncestor(RepositoryPath parentPath, String name) {
+    RepositoryPath path = Layout.resolveIfLegal(parentPath, name);
+    return path != null && holdsWorkingDirectory(path.toString()) ? path : null;
   }
 
   /** Moves {@code name}, which was a child of {@code parentPath}, to {@link Layout#SAVED}. */

@@ -93,18 +93,16 @@ final class OutgoingFiles {
       if (Layout.isReserved(root, name)) {
         continue;
       }
-      workspace.tryRemoval(() ->
-          WriteAccess.runWritable(
-              workspace,
-              root,
-              RepositoryPath.ROOT,
-              () -> {
-                if (isRecovery) {
-                  workspace.saveFile(root, RepositoryPath.ROOT, name);
-                } else {
-                  workspace.removeTree(root, name, name);
-                }
-              }));
+      if (isRecovery) {
+        workspace.tryRemoval(() ->
+            WriteAccess.runWritable(
+                workspace,
+                root,
+                RepositoryPath.ROOT,
+                () -> workspace.saveFile(root, RepositoryPath.ROOT, name)));
+      } else {
+        workspace.tryRemoval(() -> workspace.removeTree(root, RepositoryPath.ROOT, name));
+      }
     }
   }
 

@@ -49,7 +49,13 @@ public final class Transaction implements AutoCloseable {
     workspace.getRoot().setCleanup(Layout.METADATA, STAGING);
     try {
       Directory root = workspace.getRoot();
-      InheritedAccess.createDirectory(root, root.readAccess(), workspace.getMetadata(), STAGING);
+      InheritedAccess.createDirectory(
+          workspace,
+          root,
+          RepositoryPath.ROOT,
+          root.readAccess(),
+          workspace.getMetadata(),
+          STAGING);
       staging = workspace.getMetadata().openDirectory(STAGING);
     } catch (RuntimeException e) {
       workspace.getMetadata().discardEmptyDirectory(STAGING);
@@ -64,7 +70,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Precedes the staging of {@code paths}, so that they get {@link InheritedAccess}. */
   public void prepareParents(Stream<RepositoryPath> paths) {
-    InheritedAccess.createParents(workspace.getRoot(), staging, paths);
+    InheritedAccess.createParents(workspace, staging, paths);
   }
 
   /** Names the staged files that are the only copy of a local edit, whose renames are synced. */

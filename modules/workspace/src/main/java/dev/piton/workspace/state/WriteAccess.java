@@ -9,6 +9,7 @@ import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.OpenFile;
 import dev.piton.workspace.files.SystemCallException;
 import java.util.function.BooleanSupplier;
@@ -55,7 +56,10 @@ final class WriteAccess {
         });
   }
 
-  /** {@code directory} is at {@code path}. {@code operation} runs again if it was denied. */
+  /**
+   * {@code directory} is at {@code path}. {@code operation} runs again if it was denied, and does
+   * not call this method.
+   */
   static boolean callWritable(
       LockedWorkspace workspace,
       Directory directory,
@@ -65,23 +69,79 @@ final class WriteAccess {
     try {
       return operation.getAsBoolean();
     } catch (SystemCallException e) {
-      FileStatus status = e.getErrno() == Errno.EACCES ? directory.getStatus() : null;
-      if (status == null
-          || (status.getPermissions() & OWNER_WRITE) != 0
-          || status.ownerId() != directory.getEffectiveUserId()) {
-        throw e;
-      }
-      permissions = status.getPermissions();
+      permissions = requireReadOnly(directory, e);
     }
     try (OpenFile file = workspace.getMetadata().createFile(FILE_NAME, false)) {
       file.writeBytes(new Encoder().writePath(path).writeVarint(permissions).toByteArray());
     }
     try {
+      return callWithOwnerWrite(directory, permissions, operation);
+    } finally {
+      workspace.getMetadata().removeFile(FILE_NAME);
+    }
+  }
+
+  /** As above, for a directory that leaves the workspace, whose mode need not survive a crash. */
+  static boolean callWritable(Directory directory, BooleanSupplier operation) {
+    try {
+      return operation.getAsBoolean();
+    } catch (SystemCallException e) {
+      return callWithOwnerWrite(directory, requireReadOnly(directory, e), operation);
+    }
+  }
+
+  /**
+   * Returns the permissions of the user's read-only {@code directory}, or throws {@code failure}.
+   */
+  private static int requireReadOnly(Directory directory, SystemCallException failure) {
+    FileStatus status = failure.getErrno() == Errno.EACCES ? directory.getStatus() : null;
+    if (status == null || !isOwnedReadOnly(directory, status)) {
+      throw failure;
+    }
+    return status.getPermissions();
+  }
+
+  private static boolean isOwnedReadOnly(Directory directory, FileStatus status) {
+    return (status.getPermissions() & OWNER_WRITE) == 0
+        && status.ownerId() == directory.getEffectiveUserId();
+  }
+
+  private static boolean callWithOwnerWrite(
+      Directory directory, int permissions, BooleanSupplier operation) {
+    try {
       directory.setPermissions(permissions | OWNER_WRITE);
       return operation.getAsBoolean();
     } finally {
       directory.setPermissions(permissions);
-      workspace.getMetadata().removeFile(FILE_NAME);
+    }
+  }
+
+  /**
+   * As {@link Directory#removeEmptyTree}, though directories at or below {@code name} are
+   * read-only.
+   */
+  static boolean removeEmptyTree(Directory parent, String name) {
+    try {
+      return parent.removeEmptyTree(name);
+    } catch (SystemCallException e) {
+      if (e.getErrno() != Errno.EACCES) {
+        throw e;
+      }
+      try (var _ = MemoryCharge.openScope();
+          Directory directory = parent.findDirectory(name)) {
+        if (directory == null) {
+          return false;
+        }
+        FileStatus status = directory.getStatus();
+        BooleanSupplier removal =
+            () ->
+                directory.listNames().stream().allMatch(child -> removeEmptyTree(directory, child));
+        boolean isEmpty =
+            isOwnedReadOnly(directory, status)
+                ? callWithOwnerWrite(directory, status.getPermissions(), removal)
+                : removal.getAsBoolean();
+        return isEmpty && parent.removeEmptyDirectory(name);
+      }
     }
   }
 
