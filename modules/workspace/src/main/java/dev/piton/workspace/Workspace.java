@@ -9,6 +9,7 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directories;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
@@ -123,6 +124,9 @@ public final class Workspace implements AutoCloseable {
    */
   private void verifyAfterReboot() {
     if (state.bootId().equals(BootId.getCurrent())) {
+      if (state.unresolvedPaths().isEmpty()) {
+        markRebootReported();
+      }
       return;
     }
     Set<RepositoryPath> conflictPaths = new HashSet<>(PathMarks.readConflictPaths(locked, state));
@@ -133,7 +137,23 @@ public final class Workspace implements AutoCloseable {
     }
     // A lost edit is no change now, but becomes one when the base moves to the landed changeset.
     listPendingEdits().forEach(edit -> unresolvedPaths.add(edit.path()));
+    if (!unresolvedPaths.isEmpty()) {
+      Directories.replaceFile(locked.getMetadata(), Layout.UNREPORTED_REBOOT, new byte[0]);
+    }
     writeState(state.withUnresolvedPaths(unresolvedPaths));
+  }
+
+  /** Returns whether no command has listed the unresolved paths since a reboot added to them. */
+  public boolean hasUnreportedReboot() {
+    return locked.getMetadata().findStatus(Layout.UNREPORTED_REBOOT) != null;
+  }
+
+  public void markRebootReported() {
+    try {
+      locked.getMetadata().removeFile(Layout.UNREPORTED_REBOOT);
+    } catch (SystemCallException _) {
+      // In a read-only workspace, a later command lists the paths again.
+    }
   }
 
   private List<FileEdit> listPendingEdits() {

@@ -326,4 +326,29 @@ class UnresolvedMarksTest extends WorkspaceFixture {
           return assertThat(listUnresolved()).containsExactly(damagedPath);
         });
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolvedConfirmsNoChangeOfARebootThatWasNeverReported(boolean isUpdatedFirst)
+      throws IOException {
+    checkOut(Map.of("truncated", "file:1", "edited", "file:2"));
+    writeFile("truncated", "");
+    writeFile("edited", "3");
+
+    BootId.bindCurrent("next")
+        .run(() -> {
+          if (isUpdatedFirst) {
+            repository.landFiles(FileEdit.writeText("other", "4"));
+            update(false);
+          }
+          assertThatThrownBy(() -> land(createResolution("edited")))
+              .hasMessageContaining("truncated");
+          discardPaths("truncated");
+          land(createResolution());
+        });
+
+    assertThat(readMainFiles())
+        .containsEntry("truncated", "file:1")
+        .containsEntry("edited", "file:3");
+  }
 }

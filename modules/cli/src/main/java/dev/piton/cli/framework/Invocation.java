@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class Invocation implements AutoCloseable {
   private final Path home;
   private final @Nullable ClientPool clients;
   private final @Nullable HostedJob job;
+  private final Set<String> printedWarnings = ConcurrentHashMap.newKeySet();
   private ClientPool.@Nullable Lease lease;
   private volatile Runnable publicationListener = () -> {};
 
@@ -86,7 +89,11 @@ public final class Invocation implements AutoCloseable {
     return err;
   }
 
+  /** Prints each distinct {@code warning} once. */
   public void printWarning(String warning) {
+    if (!printedWarnings.add(warning)) {
+      return;
+    }
     err.printLine("piton: warning: " + TerminalText.escapeLine(warning));
     err.flush();
   }

@@ -73,7 +73,7 @@ public final class StatusCommand implements Subcommand {
       } else {
         printText(invocation.getStdout(), report);
       }
-      Workspaces.warnOfSavedFiles(invocation, workspace);
+      workspace.markRebootReported();
     }
   }
 

@@ -35,8 +35,18 @@ final class Workspaces {
   private Workspaces() {}
 
   static Workspace openWorkspace(Invocation invocation) {
-    return Workspace.open(
-        invocation.getWorkingDirectory(), invocation::getRepository, invocation.getSystemCalls());
+    Workspace workspace =
+        Workspace.open(
+            invocation.getWorkingDirectory(),
+            invocation::getRepository,
+            invocation.getSystemCalls());
+    try {
+      warnOfSavedFiles(invocation, workspace);
+      return workspace;
+    } catch (RuntimeException e) {
+      workspace.close();
+      throw e;
+    }
   }
 
   static Rebases createRebases(Invocation invocation, Workspace workspace) {

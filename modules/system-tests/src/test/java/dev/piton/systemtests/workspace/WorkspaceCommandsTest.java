@@ -258,4 +258,33 @@ class WorkspaceCommandsTest {
 
     assertThat(runIn(workspace, 0, "land", "-m", "m").stderr()).contains("exposing/.env");
   }
+
+  @Test
+  void everyCommandWarnsOnceOfSavedFiles() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("saving/a", "1"));
+    Path workspace = checkOut("saving");
+    Files.createDirectories(workspace.resolve(".piton/saved/1"));
+
+    assertThat(runIn(workspace, 1, "commit", "-m", "m").stderr()).containsOnlyOnce(".piton/saved");
+    assertThat(runIn(workspace, 0, "diff").stderr()).containsOnlyOnce(".piton/saved");
+    assertThat(runIn(workspace, 0, "update").stderr()).containsOnlyOnce(".piton/saved");
+  }
+
+  @Test
+  void ignoredFileAtAConflictOfARebaseIsNeitherDroppedNorLanded() throws IOException {
+    CLUSTER.getApi().landFiles("m", Map.of("locks/.gitignore", "*.lock\n", "locks/a.lock", "base"));
+    Path workspace = checkOut("locks");
+    Files.delete(workspace.resolve("locks/a.lock"));
+    runIn(workspace, 0, "commit", "-m", "m");
+    CLUSTER.getApi().landFiles("m", Map.of("locks/a.lock", "main"));
+    runIn(workspace, 3, "rebase", "--merge");
+    Files.writeString(workspace.resolve("locks/a.lock"), "resolved");
+
+    assertThat(runIn(workspace, 3, "land", "--resolved").stderr())
+        .contains("locks/a.lock", "--force");
+    runIn(workspace, 0, "add", "--force", "locks/a.lock");
+    runIn(workspace, 0, "land", "--resolved");
+
+    assertThat(runIn(workspace, 0, "cat", "locks/a.lock").getStdout()).isEqualTo("resolved");
+  }
 }

@@ -20,7 +20,9 @@ import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Keeps conflicts that nobody resolved out of a commit. */
 final class ConflictReview {
@@ -28,6 +30,15 @@ final class ConflictReview {
 
   /** Throws CONFLICT unless {@code request} confirms a review, and no file has new markers. */
   static void checkResolved(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
+    if (!status.unresolvedPaths().isEmpty() && workspace.hasUnreportedReboot()) {
+      workspace.markRebootReported();
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "the machine has restarted, which may have damaged files; review "
+              + WorkspaceException.describePaths(workspace.getStatus().unresolvedPaths())
+              + ", then pass --resolved"
+              + describeUncertainMoves(status.scan().uncertainMoves()));
+    }
     if (!status.unresolvedPaths().isEmpty() && !request.isResolved()) {
       throw new PitonException(
           ErrorCode.CONFLICT,
@@ -39,6 +50,7 @@ final class ConflictReview {
     if (status.unresolvedPaths().isEmpty() && workspace.getState().unresolvedPaths().isEmpty()) {
       return;
     }
+    checkNoIgnoredResolution(workspace, status);
     if (request.isPartial()) {
       workspace.markCopiedConflicts(PathSelection.of(request.paths())::contains);
     }
@@ -49,6 +61,27 @@ final class ConflictReview {
           "conflict markers remain in "
               + WorkspaceException.describePaths(markedPaths)
               + "; nothing was committed");
+    }
+  }
+
+  /** An ignored file at a conflict that the preview deletes may be its resolution, or private. */
+  private static void checkNoIgnoredResolution(Workspace workspace, WorkspaceStatus status) {
+    PendingRebase rebase = workspace.findPendingRebase();
+    if (rebase == null) {
+      return;
+    }
+    Set<RepositoryPath> paths = new TreeSet<>(rebase.conflictPaths());
+    status.scan().changes().forEach(change -> paths.remove(change.path()));
+    paths.removeAll(workspace.selectTrackedPaths(paths));
+    try (LocalFiles files = workspace.openLocalFiles()) {
+      paths.removeIf(path -> !files.hasFile(path));
+    }
+    if (!paths.isEmpty()) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "ignored files are at the conflicts "
+              + WorkspaceException.describePaths(paths)
+              + "; keep each with piton add --force PATH, or move it away to commit its deletion");
     }
   }
 

@@ -379,7 +379,7 @@ public final class WorkspaceLander {
               .isReverted(request.caller(), land.draft())) {
         return "main has reverted the draft, so the workspace stays at it; piton rebase applies it again";
       }
-      workspace.writeState(workspace.getState().withoutUnresolvedPaths(landedPaths::contains));
+      workspace.resolveLandedPaths();
       LandRecord pending = workspace.getState().pendingLand();
       UpdateResult update =
           workspace.moveBase(

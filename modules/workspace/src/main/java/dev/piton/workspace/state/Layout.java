@@ -23,6 +23,9 @@ public final class Layout {
   /** Holds the id of a draft that a checkout made the base, and so is not this workspace's work. */
   public static final String CHECKED_OUT_DRAFT = "checked-out-draft";
 
+  /** Exists from when a reboot makes paths unresolved until a command has listed them. */
+  public static final String UNREPORTED_REBOOT = "unreported-reboot";
+
   /** Belongs to the file system when a workspace is a mount point. */
   private static final String LOST_AND_FOUND = "lost+found";
 
