@@ -72,6 +72,8 @@ final class ReviewFixture {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    // The fixture is of an earlier boot, after which --resolved confirms only listed paths.
+    createCommand.apply(new Object[] {"status"}).inDirectory(rebasing).runSuccessfully();
     createCommand
         .apply(new Object[] {"land", "--resolved"})
         .inDirectory(rebasing)
