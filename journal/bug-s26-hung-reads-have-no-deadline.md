@@ -7,11 +7,12 @@
 **Cause.** History scans were not tracked, reads in the common pool ignored a known stall, and a fast read runs on its request's thread.
 
 **Fix.** Each step of a history scan is tracked. Scans and reads in the pool fail once a stall has lasted 3 s. After 5 s, the connection of
-each request that is past its timeout is closed.
+each request that is past its timeout is closed. That let a request that blocked late take 13 s, so one that is 0.5 s past its deadline is closed after a stall of 1 s.
+Queries and bulk POSTs, which may work past their deadlines, keep the 5 s.
 
 A 503 from a timer was rejected: the blocked thread owns the response, and could later write into the connection's next one. Running every
 read on another thread was rejected for its cost to large lands.
 
 **Cost.** Such a request ends with a closed connection instead of a 503, as do others on that connection.
 
-**Test.** `DiskReadsTest.hungStepIsAStallThatRejectsScansAndPoolReads`. No test in the repository covers the closing.
+**Test.** `DiskReadsTest.hungStepIsAStallThatRejectsScansAndPoolReads`. `FailureTest.requestThatIsBlockedOnADiskEndsSoonAfterItsDeadline` covers the closing.

@@ -12,12 +12,15 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 /* As HostedCommands.java lists them. */
 static const char *const HOSTED_COMMANDS[] = {"checkout", "cat", "blame", "ls", "log", "show", "grep", "diff"};
 
 enum { CONNECTION_LOST = -2, HOST_UNAVAILABLE = -3, CHANGESET_ID_LENGTH = 64, MAX_RETAINED_HEAP_BYTES = 16 << 20 };
+
+enum { RESTART_POLL_MICROSECONDS = 100000, RESTART_TIMEOUT_SECONDS = 45 };
 
 /* Tells the host that this launcher has original.c. */
 enum { FLAG_ALLOWS_SUBSTITUTE = 16 };
@@ -32,6 +35,8 @@ static struct {
   /* Why the host did not run the command, and the exit code if nothing else can. */
   struct buffer reason;
   int failure_exit_code;
+  /* Whether the last attempt found the host stopped or stopping. */
+  bool is_host_stopped;
 } job;
 
 static void append_string(struct buffer *buffer, const char *text) {
@@ -46,8 +51,7 @@ static void set_failure(int exit_code, const char *first, const char *second) {
 }
 
 /* Returns a copy of the text before any of separators, without white space around it. */
-static char *read_variable(const char *name, const char *separators) {
-  const char *text = getenv(name);
+static char *copy_field(const char *text, const char *separators) {
   if (text == NULL) text = "";
   while (isspace((unsigned char)*text)) text++;
   size_t length = strcspn(text, separators);
@@ -153,6 +157,10 @@ static int run_attempt(void) {
     set_failure(EXIT_UNAVAILABLE, "no response from the host cache: ", has_timed_out() ? "timed out" : "connection closed");
     if (has_timed_out()) result = HOST_UNAVAILABLE;
   }
+  static const char SHUTDOWN_MESSAGE[] = "the node is shutting down";
+  job.is_host_stopped = status == STATUS_UNREACHABLE || result == CONNECTION_LOST ||
+                        (status == 503 && job.reason.size == strlen(SHUTDOWN_MESSAGE) &&
+                         memcmp(job.reason.bytes, SHUTDOWN_MESSAGE, job.reason.size) == 0);
   finish_batches();
   close_exchange();
   release_target();
@@ -175,14 +183,58 @@ static bool is_token_valid(const char *token) {
   return end > token && *end == '\0';
 }
 
-int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
-  char *url = read_variable("PITON_URL", ",");
+/* Returns the first of urls if it is a socket's, and otherwise NULL. */
+static const char *parse_socket_url(const char *urls) {
+  char *url = copy_field(urls, ",");
   /* A JVM drops these from a path. */
   for (size_t length = strlen(url); length > 0 && url[length - 1] == '/';) url[--length] = '\0';
+  return strncmp(url, "unix:///", strlen("unix:///")) == 0 && strchr(url, '%') == NULL ? url : NULL;
+}
+
+static int run_attempts(const char *url) {
   job.url = url;
-  job.token = read_variable("PITON_TOKEN", "");
-  bool is_plain_socket = strncmp(job.url, "unix:///", strlen("unix:///")) == 0 && strchr(job.url, '%') == NULL;
-  if (!is_hosted(arguments) || !is_plain_socket || !is_token_valid(job.token)) {
+  int result = run_attempt();
+  for (uint64_t earlier_size = UINT64_MAX; result == CONNECTION_LOST && earlier_size != job.printed_size;) {
+    earlier_size = job.printed_size;
+    result = run_attempt();
+  }
+  return result;
+}
+
+static bool is_unavailable(int result) {
+  return result == EXIT_UNAVAILABLE || result == HOST_UNAVAILABLE || result == CONNECTION_LOST;
+}
+
+static time_t read_monotonic_seconds(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec;
+}
+
+/* For a command that no JVM can take over: tries the other sockets, and then waits for the first host to restart. */
+static int fail_over(const char *first_url, int result) {
+  bool is_first_host_stopped = job.is_host_stopped;
+  for (const char *urls = getenv("PITON_URL"); is_unavailable(result) && (urls = strchr(urls, ',')) != NULL;) {
+    const char *url = parse_socket_url(++urls);
+    if (url != NULL && (result = run_attempts(url)) == COMMAND_NOT_STARTED) {
+      result = HOST_UNAVAILABLE;
+      job.failure_exit_code = EXIT_UNAVAILABLE;
+    }
+  }
+  time_t deadline = read_monotonic_seconds() + RESTART_TIMEOUT_SECONDS;
+  while (is_first_host_stopped && result < 0 && is_unavailable(result) && read_monotonic_seconds() < deadline) {
+    usleep(RESTART_POLL_MICROSECONDS);
+    if (received_signal) exit_by_signal(received_signal);
+    result = run_attempts(first_url);
+    is_first_host_stopped = job.is_host_stopped;
+  }
+  return result;
+}
+
+int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
+  const char *url = parse_socket_url(getenv("PITON_URL"));
+  job.token = copy_field(getenv("PITON_TOKEN"), "");
+  if (!is_hosted(arguments) || url == NULL || !is_token_valid(job.token)) {
     return COMMAND_NOT_STARTED;
   }
   job.arguments = arguments;
@@ -193,15 +245,11 @@ int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
   mallopt(M_TRIM_THRESHOLD, MAX_RETAINED_HEAP_BYTES);
   install_signal_handlers();
 
-  int result = run_attempt();
-  for (uint64_t earlier_size = UINT64_MAX; result == CONNECTION_LOST && earlier_size != job.printed_size;) {
-    earlier_size = job.printed_size;
-    result = run_attempt();
-  }
-  restore_signal_handlers();
-  bool is_unavailable = result == EXIT_UNAVAILABLE || result == HOST_UNAVAILABLE || result == CONNECTION_LOST;
+  int result = run_attempts(url);
   bool has_other_url = strchr(getenv("PITON_URL"), ',') != NULL;
-  if (has_jvm && job.printed_size == 0 && (result == COMMAND_NOT_STARTED || (is_unavailable && has_other_url))) {
+  if (has_other_url && (!has_jvm || job.printed_size > 0)) result = fail_over(url, result);
+  restore_signal_handlers();
+  if (has_jvm && job.printed_size == 0 && (result == COMMAND_NOT_STARTED || (is_unavailable(result) && has_other_url))) {
     if (job.is_checkout) restore_original_root();
     return COMMAND_NOT_STARTED;
   }

@@ -965,6 +965,9 @@ components:
           enum: [store, central, region, host]
         region: {type: integer}
         epoch: {type: string}
+        token_key_ids:
+          type: array
+          items: {type: string}
         configured_epoch: {type: string, description: The epoch in the node's configuration.}
         history: {type: [string, 'null'], description: The id of the history that the node holds.}
         ready: {type: boolean}

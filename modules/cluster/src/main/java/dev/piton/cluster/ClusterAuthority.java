@@ -10,6 +10,7 @@ import dev.piton.io.FileOperations;
 import dev.piton.security.CertificateAuthority;
 import dev.piton.security.NodeIdentity;
 import dev.piton.security.TokenIssuer;
+import dev.piton.security.TokenVerifier;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -17,7 +18,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -86,6 +89,12 @@ public final class ClusterAuthority {
             Files.newDirectoryStream(
                 NodeDirectory.getParentDirectory(clusterDirectory), Files::isDirectory)) {
       TokenIssuer issuer = update.apply(readTokenIssuer());
+      int revokedCount =
+          (int) issuer.getKeyIds().stream().filter(listRevokedKeyIds()::contains).count();
+      if (revokedCount == issuer.getKeyIds().size()) {
+        checkNoKeyIsRevoked();
+      }
+      issuer = issuer.removeOldestKeys(revokedCount);
       // Public keys first: no token may be signed by a key that a node directory lacks.
       for (Path path : nodeDirectories) {
         AtomicFiles.writeText(
@@ -96,6 +105,37 @@ public final class ClusterAuthority {
       issuer.write(directory.resolve(SIGNING_KEYS_NAME));
       return issuer;
     }
+  }
+
+  /** Rejects a directory that was saved before a revocation, and has since been put back. */
+  void checkNoKeyIsRevoked() throws IOException {
+    List<String> keyIds = listRevokedKeyIds();
+    if (!keyIds.isEmpty()) {
+      throw new ConfigException(
+          directory.resolve(SIGNING_KEYS_NAME),
+          ("keys=%s were revoked: no node directory has them. Restore the current authority/, or run"
+                  + " `piton token rotate` and issue new tokens")
+              .formatted(keyIds));
+    }
+  }
+
+  /** A key reaches every node directory before this one, and leaves them oldest first. */
+  private List<String> listRevokedKeyIds() throws IOException {
+    Set<String> deployedIds = new HashSet<>();
+    Path nodesDirectory = NodeDirectory.getParentDirectory(clusterDirectory);
+    if (Files.isDirectory(nodesDirectory)) {
+      for (Path path : FileOperations.listDirectory(nodesDirectory)) {
+        try {
+          deployedIds.addAll(
+              new TokenVerifier(new NodeDirectory(path).getKeyFiles().tokenKeys()).readKeyIds());
+        } catch (ConfigException _) {
+          // An absent or damaged file is written again.
+        }
+      }
+    }
+    return readTokenIssuer().getKeyIds().stream()
+        .takeWhile(id -> !deployedIds.isEmpty() && !deployedIds.contains(id))
+        .toList();
   }
 
   /** Writes the PEM certificate again if it is absent or damaged. */

@@ -59,12 +59,14 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
     }
     ClusterAuthority authority = ClusterAuthority.open(directory);
     String epoch = authority.readEpoch();
+    List<String> keyIds = authority.readTokenIssuer().getKeyIds();
     Path keyDirectory = Files.createTempDirectory("piton-status");
     try {
       SSLSocketFactory sockets =
           TlsContexts.createNodeContext(authority.issueProbeKeys(keyDirectory)).getSocketFactory();
       return probeNodes(
-          Inventory.read(directory).nodes(), node -> probeDeployedNode(node, epoch, sockets));
+          Inventory.read(directory).nodes(),
+          node -> probeDeployedNode(node, epoch, keyIds, sockets));
     } finally {
       FileOperations.deleteRecursively(keyDirectory);
     }
@@ -154,7 +156,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
   }
 
   private static Observation probeDeployedNode(
-      Inventory.Entry node, String epoch, SSLSocketFactory sockets) {
+      Inventory.Entry node, String epoch, List<String> keyIds, SSLSocketFactory sockets) {
     Observation observation = new Observation(node, null);
     observation.probeNode(node.url(), null, sockets, "its log");
     String actualEpoch =
@@ -169,6 +171,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
           "runs with epoch=%s, but the deployment has epoch=%s; copy its directory"
               .formatted(actualEpoch, epoch));
     }
+    observation.compareTokenKeys(keyIds);
     return observation;
   }
 
@@ -252,6 +255,22 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       Instant expiry = response.certificateExpiry();
       if (expiry != null && isNearExpiry(expiry)) {
         problems.add("its certificate expires at " + expiry + "; `piton deploy` renews it");
+      }
+    }
+
+    /** A node of an earlier release reports no keys. */
+    void compareTokenKeys(List<String> expectedIds) {
+      if (status == null || !status.has("token_key_ids")) {
+        return;
+      }
+      List<String> actualIds =
+          status.path("token_key_ids").valueStream().map(JsonNode::asString).toList();
+      if (!expectedIds.containsAll(actualIds)) {
+        problems.add(
+            "accepts revoked tokens, or those of a key that authority/ lacks; copy its token-keys.json");
+      }
+      if (!actualIds.contains(expectedIds.getLast())) {
+        problems.add("rejects new tokens; copy its token-keys.json");
       }
     }
 

@@ -74,6 +74,7 @@ public record Deployment(List<NodeUpdate> nodes, List<String> removedNodes) {
               ? NodeProvisioner.CERTIFICATE_VALIDITY.multipliedBy(2)
               : NodeProvisioner.DEFAULT_RENEWAL_WINDOW;
       ClusterAuthority authority = loadAuthority(directory);
+      authority.checkNoKeyIsRevoked();
       authority.repairCaCertificate();
       NodeProvisioner provisioner = new NodeProvisioner(authority, renewalWindow);
       DeploymentBaseline baseline = DeploymentBaseline.loadOrCreate(directory);

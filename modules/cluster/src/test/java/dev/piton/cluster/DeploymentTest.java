@@ -10,6 +10,7 @@ import dev.piton.config.NodeConfigFile;
 import dev.piton.io.AtomicFiles;
 import dev.piton.security.CertificateAuthority;
 import dev.piton.security.KeyStores;
+import dev.piton.security.TokenIssuer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -224,6 +225,28 @@ class DeploymentTest {
           """)
   void rejectsBadRegions(String regions, String expected) {
     assertThatThrownBy(() -> deployRegions(regions)).hasMessageContaining(expected);
+  }
+
+  @Test
+  void authorityFromBeforeARevocationDoesNotRestoreTheKey() throws IOException {
+    deployNodes(NODES, false);
+    ClusterAuthority authority = ClusterAuthority.open(directory.resolve("output"));
+    Path signingKeys = directory.resolve("output/authority/token-signing-keys.json");
+    for (boolean isSavedAfterRotation : List.of(false, true)) {
+      TokenIssuer original = authority.readTokenIssuer();
+      TokenIssuer rotated = authority.updateTokenKeys(TokenIssuer::addKey);
+      authority.updateTokenKeys(TokenIssuer::removeOldKeys);
+      (isSavedAfterRotation ? rotated : original).write(signingKeys);
+
+      assertThatThrownBy(() -> deployNodes(NODES, false)).hasMessageContaining("were revoked");
+      authority.updateTokenKeys(TokenIssuer::addKey);
+      deployNodes(NODES, false);
+
+      assertThat(getNodePath("host-0").resolve("token-keys.json"))
+          .content()
+          .contains(authority.readTokenIssuer().getKeyIds())
+          .doesNotContain(original.getKeyIds());
+    }
   }
 
   private Deployment deployRegions(String regions) throws IOException {

@@ -17,6 +17,7 @@ import java.util.Optional;
 public final class DataDirectory implements AutoCloseable {
   public static final int FORMAT_VERSION = 1;
   private static final String MARKER_NAME = "format.toml";
+  private static final String MARKER_COPY_NAME = "format-copy.toml";
   private static final String STORE_NAME = "store";
   private static final String CACHE_NAME = "cache";
 
@@ -50,16 +51,37 @@ public final class DataDirectory implements AutoCloseable {
         if (role != Role.STORE) {
           FileOperations.deleteRecursively(stateDirectory);
         }
-        AtomicFiles.writeText(
-            directory.resolve(MARKER_NAME),
-            "format_version = " + FORMAT_VERSION + "\nepoch = \"" + epoch + "\"\n",
-            AtomicFiles.PUBLIC);
+        writeMarker(directory.resolve(MARKER_NAME), epoch);
+      }
+      if (role == Role.STORE) {
+        repairMarker(directory.resolve(MARKER_NAME), epoch);
+        repairMarker(directory.resolve(MARKER_COPY_NAME), epoch);
       }
       return new DataDirectory(Files.createDirectories(stateDirectory), lockChannel);
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
       throw e;
     }
+  }
+
+  /**
+   * Locks the directory of a store that has state, but no intact marker. That state may be of any
+   * epoch, and must not be used. Returns nothing for any other directory.
+   */
+  public static Optional<DataDirectory> lockIfMarkerIsDamaged(Path directory) throws IOException {
+    Path markerFile = directory.resolve(MARKER_NAME);
+    Path stateDirectory = directory.resolve(STORE_NAME);
+    boolean isDamaged =
+        Files.isDirectory(stateDirectory)
+            && (Files.notExists(markerFile) || Files.isReadable(markerFile))
+            && readMarker(markerFile, false).isEmpty()
+            && readMarker(directory.resolve(MARKER_COPY_NAME), false).isEmpty()
+            // A wrong data_directory may have an unrelated store/.
+            && (Files.exists(stateDirectory.resolve("raft"))
+                || FileOperations.listDirectory(stateDirectory).isEmpty());
+    return isDamaged
+        ? Optional.of(new DataDirectory(stateDirectory, acquireLock(directory)))
+        : Optional.empty();
   }
 
   /** Returns the existing directory in which the store or cache keeps everything. */
@@ -80,7 +102,10 @@ public final class DataDirectory implements AutoCloseable {
       throw new ConfigException(
           directory, "holds a store's data, but role=" + role.getWireName() + " is a cache");
     }
-    Optional<Marker> marker = readMarker(markerFile, hasStoreState);
+    Optional<Marker> copy =
+        hasStoreState ? readMarker(directory.resolve(MARKER_COPY_NAME), false) : Optional.empty();
+    Optional<Marker> marker =
+        readMarker(markerFile, hasStoreState && copy.isEmpty()).or(() -> copy);
     if (marker.isEmpty()) {
       return false;
     }
@@ -98,6 +123,23 @@ public final class DataDirectory implements AutoCloseable {
               .formatted(marker.get().epoch(), epoch));
     }
     return isSameEpoch;
+  }
+
+  private static void writeMarker(Path markerFile, String epoch) throws IOException {
+    AtomicFiles.writeText(
+        markerFile,
+        "format_version = " + FORMAT_VERSION + "\nepoch = \"" + epoch + "\"\n",
+        AtomicFiles.PUBLIC);
+  }
+
+  private static void repairMarker(Path markerFile, String epoch) {
+    try {
+      if (!readMarker(markerFile, false).equals(Optional.of(new Marker(FORMAT_VERSION, epoch)))) {
+        writeMarker(markerFile, epoch);
+      }
+    } catch (IOException _) {
+      // The other marker is intact, and a store with a full disk must start to free space.
+    }
   }
 
   private static Optional<Marker> readMarker(Path markerFile, boolean isRequired) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,20 @@ class DataDirectoryTest {
     createState(Role.STORE);
     assertRejectedAndUntouched(Role.STORE, OTHER_EPOCH, "epoch=" + EPOCH);
     Files.delete(directory.resolve("format.toml"));
+    assertRejectedAndUntouched(Role.STORE, OTHER_EPOCH, "epoch=" + EPOCH);
+    Files.delete(directory.resolve("format-copy.toml"));
     assertRejectedAndUntouched(Role.STORE, EPOCH, "format.toml");
+  }
+
+  @Test
+  void storeRepairsEitherMarkerFromTheOther() throws IOException {
+    Path stateFile = createState(Role.STORE);
+    for (String name : List.of("format.toml", "format-copy.toml")) {
+      Files.write(directory.resolve(name), new byte[] {-1, 0, 7});
+      DataDirectory.open(directory, Role.STORE, EPOCH).close();
+      assertThat(directory.resolve(name)).content().contains(EPOCH);
+    }
+    assertThat(stateFile).exists();
   }
 
   @Test

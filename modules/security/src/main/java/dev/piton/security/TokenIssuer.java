@@ -67,12 +67,17 @@ public final class TokenIssuer {
 
   /** Returns an issuer for which only the tokens of the newest key are valid. */
   public TokenIssuer removeOldKeys() {
-    return new TokenIssuer(new TokenKeys(List.of(keys.keys().getLast())), epoch);
+    return removeOldestKeys(keys.keys().size() - 1);
+  }
+
+  /** Returns an issuer without the oldest {@code keyCount} keys. */
+  public TokenIssuer removeOldestKeys(int keyCount) {
+    return new TokenIssuer(new TokenKeys(keys.keys().subList(keyCount, keys.keys().size())), epoch);
   }
 
   /** Returns the key ids, oldest first. The last one signs. */
   public List<String> getKeyIds() {
-    return keys.keys().stream().map(ECKey::getKeyID).toList();
+    return keys.listKeyIds();
   }
 
   /** Returns the content of the file that a {@link TokenVerifier} reads. */

@@ -84,6 +84,10 @@ record TokenKeys(List<ECKey> keys) {
         .map(key -> verifyWithKey(jwt, key, token));
   }
 
+  List<String> listKeyIds() {
+    return keys.stream().map(ECKey::getKeyID).toList();
+  }
+
   static PitonException createRejection(String reason) {
     return new PitonException(ErrorCode.UNAUTHENTICATED, reason);
   }

@@ -8,6 +8,7 @@ import dev.piton.model.PitonException;
 import dev.piton.security.TokenKeys.VerifiedToken;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,11 @@ public final class TokenVerifier {
                   .formatted(verified.expiry()));
     }
     return verified.caller();
+  }
+
+  /** Returns the ids of the keys that it accepts now. */
+  public List<String> readKeyIds() {
+    return keys.reloadIfChanged().keys.listKeyIds();
   }
 
   /** The cache is replaced with the key set, so removing a key revokes its cached tokens too. */

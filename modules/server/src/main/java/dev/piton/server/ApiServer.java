@@ -40,6 +40,7 @@ final class ApiServer implements AutoCloseable {
   private final AdmissionController admission;
   private final NodeConfig config;
   private final HostRoutes hostRoutes;
+  private final TokenVerifier tokenVerifier;
   private final ApiHandler handler;
   private final HttpServer http;
   private volatile Backend backend;
@@ -60,6 +61,7 @@ final class ApiServer implements AutoCloseable {
     this.config = config;
     this.hostRoutes = hostRoutes;
     this.backend = firstBackend;
+    tokenVerifier = new TokenVerifier(config.keys().tokenKeys(), () -> backend.findTime());
     registry
         .config()
         .commonTags(
@@ -118,7 +120,7 @@ final class ApiServer implements AutoCloseable {
 
   private Authenticator createAuthenticator() {
     return new Authenticator(
-        new TokenVerifier(config.keys().tokenKeys(), backend::findTime),
+        tokenVerifier,
         config.epoch(),
         new HistoryGuard(config.epoch(), backend.getHistory(), backend.getRepository()::readMain));
   }
@@ -131,7 +133,8 @@ final class ApiServer implements AutoCloseable {
             new QueryEndpoints(repository, queries).getRoutes(),
             new WriteEndpoints(repository, queries).getRoutes(),
             new RpcEndpoints(repository, backend.getFeedSource()).getRoutes(),
-            new NodeEndpoints(backend::getStatus, backend.getHistory(), registry).getRoutes(),
+            new NodeEndpoints(backend::getStatus, backend.getHistory(), tokenVerifier, registry)
+                .getRoutes(),
             hostRoutes.createRoutes(repository, queries),
             backend.getRoutes())
         .flatMap(List::stream)
@@ -153,7 +156,7 @@ final class ApiServer implements AutoCloseable {
     registry.close();
   }
 
-  void abortOverdueRequests() {
-    handler.abortOverdueRequests();
+  void abortOverdueRequests(Duration diskStallTime) {
+    handler.abortOverdueRequests(diskStallTime);
   }
 }

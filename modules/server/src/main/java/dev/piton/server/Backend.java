@@ -8,6 +8,7 @@ import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.http.ServedHistory;
 import dev.piton.server.observability.Meters;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -27,11 +28,9 @@ interface Backend extends AutoCloseable {
   /** Contacts no other node. */
   NodeStatus getStatus();
 
-  /**
-   * Returns whether requests may be blocked in disk reads that have no timeout. It never blocks.
-   */
-  default boolean isDiskStalled() {
-    return false;
+  /** Returns the age of the oldest disk read that has no timeout. It never blocks. */
+  default Duration getDiskStallTime() {
+    return Duration.ZERO;
   }
 
   /** Returns whether this is a cache that reaches none of its upstream nodes. */

@@ -77,6 +77,7 @@ public final class Node {
     try (HttpTransport transport = new HttpTransport(tlsContext)) {
       Node node = new Node(configFile, config, tlsContext, transport, hostRoutes);
       if (config.role() == Role.STORE) {
+        node.discardUnmarkedState();
         try (DataDirectory directory = DataDirectory.open(config)) {
           node.runStore(directory.getStateDirectory());
         }
@@ -158,6 +159,20 @@ public final class Node {
         cause.toString());
   }
 
+  /** An only store keeps its state, and fails to open its directory. */
+  private void discardUnmarkedState() throws IOException, InterruptedException {
+    if (config.getRaft().stores().size() == 1) {
+      return;
+    }
+    try (DataDirectory directory =
+        DataDirectory.lockIfMarkerIsDamaged(config.dataDirectory()).orElse(null)) {
+      if (directory != null) {
+        StoreRecovery.discardUnmarkedState(
+            this::reloadConfig, directory.getStateDirectory(), transport);
+      }
+    }
+  }
+
   private void runStore(Path stateDirectory) throws IOException, InterruptedException {
     Instant lastRecovery = Instant.MIN;
     while (true) {
@@ -220,9 +235,7 @@ public final class Node {
         failure.get(RELOAD_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         return;
       } catch (TimeoutException _) {
-        if (backend.isDiskStalled()) {
-          server.abortOverdueRequests();
-        }
+        server.abortOverdueRequests(backend.getDiskStallTime());
         reloadPeers(backend::updatePeers);
       }
     }

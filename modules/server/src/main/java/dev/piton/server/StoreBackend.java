@@ -40,7 +40,6 @@ import java.util.function.ToLongFunction;
 
 /** A store with its Raft replica. */
 final class StoreBackend implements Backend {
-  private static final Duration MAX_READ_STALL = Duration.ofSeconds(5);
 
   private final NodeConfig config;
   private final Store store;
@@ -124,8 +123,8 @@ final class StoreBackend implements Backend {
   }
 
   @Override
-  public boolean isDiskStalled() {
-    return store.getReadStallTime().compareTo(MAX_READ_STALL) >= 0;
+  public Duration getDiskStallTime() {
+    return store.getReadStallTime();
   }
 
   @Override
@@ -230,6 +229,7 @@ final class StoreBackend implements Backend {
   public void updatePeers(NodeConfig newConfig) {
     store.getLog().updateAddresses(StoreSettings.listConfiguredVoters(newConfig));
     peers.updatePeers(newConfig);
+    status.updateConfig(newConfig);
   }
 
   @Override

@@ -37,7 +37,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -108,6 +111,25 @@ class FailureTest {
   @AfterEach
   void stopServer() {
     server.close();
+  }
+
+  @Test
+  void requestThatIsBlockedOnADiskEndsSoonAfterItsDeadline() throws Exception {
+    Semaphore disk = new Semaphore(0);
+    repository.beforeMain = disk::acquireUninterruptibly;
+    try (Socket socket = server.openRawRequest("GET /v1/main", "Piton-Timeout: 1000");
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          timer.scheduleWithFixedDelay(
+              () -> server.server.abortOverdueRequests(Duration.ofSeconds(1)),
+              0,
+              20,
+              TimeUnit.MILLISECONDS);
+
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    } finally {
+      disk.release();
+    }
   }
 
   @Test

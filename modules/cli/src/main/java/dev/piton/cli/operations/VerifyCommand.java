@@ -11,12 +11,15 @@ import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.cli.framework.TerminalText;
 import dev.piton.client.PitonClient;
+import dev.piton.model.PitonException;
 import dev.piton.server.backup.VerificationReport;
 import dev.piton.server.store.Membership;
 import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +37,7 @@ public final class VerifyCommand implements Subcommand {
 
   @Mixin private JsonOption json;
 
-  record Result(List<VerificationReport> stores) {}
+  record Result(List<VerificationReport> stores, List<String> unverifiedStores) {}
 
   @Override
   public void run(Invocation invocation) throws IOException {
@@ -44,18 +47,29 @@ public final class VerifyCommand implements Subcommand {
             ? Membership.Operation.LIST.sendRequest(client, client.getCaller(), null).voters()
             : storeNames;
     List<VerificationReport> reports = new ArrayList<>();
+    Map<String, String> failuresByName = new LinkedHashMap<>();
     for (String name : names) {
       AtomicLong checkCount = new AtomicLong();
       try (ProgressReporter progress = invocation.startProgress()) {
         progress.updateStatus(() -> "Verifying " + name + ": " + checkCount + " checks");
         reports.add(VerificationReport.verifyStore(client, name, checkCount::set));
+      } catch (PitonException | IOException e) {
+        if (Thread.currentThread().isInterrupted()
+            || (e instanceof PitonException error && !error.getCode().isTransient())) {
+          throw e;
+        }
+        failuresByName.put(name, name + ": " + e.getMessage());
+        continue;
       }
       if (!json.isEnabled()) {
         printReport(invocation.getStdout(), reports.getLast());
       }
     }
     if (json.isEnabled()) {
-      invocation.getStdout().printJson(new Result(reports));
+      invocation.getStdout().printJson(new Result(reports, List.copyOf(failuresByName.keySet())));
+    }
+    for (String failure : failuresByName.values()) {
+      invocation.getStderr().printLine(TerminalText.escapeLine(failure));
     }
     List<String> damagedNames =
         reports.stream()
@@ -73,6 +87,9 @@ public final class VerifyCommand implements Subcommand {
       throw new CommandException(
           ExitCode.ERROR,
           "stores have different lands, drafts or uploads at one log index; `--json` shows their digests. Keep every store's data, and follow \"Stores that differ\" in docs/consensus.md");
+    }
+    if (!failuresByName.isEmpty()) {
+      throw PitonException.unavailable("stores=" + failuresByName.keySet() + " were not verified");
     }
     if (!json.isEnabled()
         && reports.stream()

@@ -7,6 +7,7 @@ import dev.piton.api.HistoryId;
 import dev.piton.api.RequestContext;
 import dev.piton.client.protocol.Json;
 import dev.piton.model.PitonException;
+import dev.piton.security.TokenVerifier;
 import dev.piton.server.admission.RequestClass;
 import dev.piton.server.http.Exchange;
 import dev.piton.server.http.Route;
@@ -26,14 +27,19 @@ public final class NodeEndpoints {
 
   private final Supplier<NodeStatus> status;
   private final ServedHistory history;
+  private final TokenVerifier tokenVerifier;
   private final PrometheusMeterRegistry registry;
 
   /** Bounds the threads and the snapshots of concurrent scrapes. */
   private final Semaphore scrapePermits = new Semaphore(2, true);
 
   public NodeEndpoints(
-      Supplier<NodeStatus> status, ServedHistory history, PrometheusMeterRegistry registry) {
+      Supplier<NodeStatus> status,
+      ServedHistory history,
+      TokenVerifier tokenVerifier,
+      PrometheusMeterRegistry registry) {
     this.history = history;
+    this.tokenVerifier = tokenVerifier;
     this.status = status;
     this.registry = registry;
   }
@@ -52,6 +58,7 @@ public final class NodeEndpoints {
         Json.MAPPER
             .<ObjectNode>valueToTree(current)
             .put("epoch", historyId.deriveEpoch(current.epoch()))
+            .putPOJO("token_key_ids", tokenVerifier.readKeyIds())
             .put("configured_epoch", current.epoch())
             .put("history", historyId.isNone() ? null : historyId.toString()));
   }

@@ -50,6 +50,12 @@ import org.slf4j.LoggerFactory;
 public final class ApiHandler extends Handler.Abstract.NonBlocking {
   private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
   private static final Pattern REQUEST_ID = Pattern.compile("[A-Za-z0-9._:-]{1,64}");
+  private static final Duration SHORT_DISK_STALL = Duration.ofSeconds(1);
+  private static final Duration LONG_DISK_STALL = Duration.ofSeconds(5);
+
+  /** Lets a request that is not blocked send its own error. */
+  private static final Duration DEADLINE_GRACE = Duration.ofMillis(500);
+
   private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(UTF_8);
 
   /** What {@code /healthz} reports. */
@@ -159,9 +165,12 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
    * Closes the connection of each request that is past its timeout. A thread that waits for a disk
    * cannot be interrupted, and owns its response.
    */
-  public void abortOverdueRequests() {
+  public void abortOverdueRequests(Duration diskStallTime) {
+    if (diskStallTime.compareTo(SHORT_DISK_STALL) < 0) {
+      return;
+    }
     for (Call call : runningCalls) {
-      if (call.delaysDrain && System.nanoTime() - call.startNanos > call.timeout.toNanos()) {
+      if (call.isOverdue(diskStallTime)) {
         call.endPoint.close(new TimeoutException("the disk is stalled"));
       }
     }
@@ -201,6 +210,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private @Nullable Caller caller;
     private @Nullable Route route;
     private @Nullable Exchange exchange;
+    private @Nullable Ticket runningTicket;
     private Duration timeout = RequestContext.TIMEOUT;
     private boolean delaysDrain;
 
@@ -275,6 +285,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
     @Override
     public void serve(Ticket ticket) {
+      runningTicket = ticket;
       runningCalls.add(this);
       try {
         ScopedValue.where(Headers.CURRENT_REQUEST_ID, requestId)
@@ -283,6 +294,21 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       } finally {
         runningCalls.remove(this);
       }
+    }
+
+    boolean isOverdue(Duration diskStallTime) {
+      if (!delaysDrain || System.nanoTime() - startNanos <= timeout.toNanos()) {
+        return false;
+      }
+      // A query, a backup and a verification work past their deadlines.
+      boolean hasStrictDeadline =
+          getRequestClass() != RequestClass.QUERY
+              && !(getRequestClass() == RequestClass.BULK && request.getMethod().equals("POST"));
+      return diskStallTime.compareTo(LONG_DISK_STALL) >= 0
+          || (hasStrictDeadline
+              && channel.getStallNanos() == 0
+              && System.nanoTime() - requireNonNull(runningTicket).getDeadline().nanos()
+                  > DEADLINE_GRACE.toNanos());
     }
 
     private void runEndpoint(Ticket ticket) {

@@ -118,6 +118,34 @@ public final class StoreRecovery {
         "moved damaged state to directory={}; recovering from the other stores", target, damage);
   }
 
+  /**
+   * Moves aside state whose epoch is unknown, and removes {@code stateDirectory}. Its log may be
+   * intact or of another cluster, so it waits for ready peers, but not as a witness.
+   */
+  public static void discardUnmarkedState(
+      Supplier<NodeConfig> configSource, Path stateDirectory, HttpTransport transport)
+      throws IOException, InterruptedException {
+    try (StorePeers peers = new StorePeers(configSource.get(), transport)) {
+      for (int probeCount = 0;
+          !DiscardRule.allowsLogDiscard(peers.readStatuses(peers.getNames()), Set.of());
+          probeCount++) {
+        if (probeCount % PROBES_PER_WARNING == 0) {
+          LOG.error(
+              "the format.toml of directory={} is damaged; waiting until half of the voters are ready."
+                  + " If the data is this cluster's, copy that file from another store and restart",
+              stateDirectory.getParent());
+        }
+        Thread.sleep(PROBE_INTERVAL);
+        peers.updatePeers(configSource.get());
+      }
+    }
+    Path target = moveStateAside(stateDirectory);
+    FileOperations.deleteRecursively(stateDirectory);
+    LOG.error(
+        "moved state without a format.toml to directory={}; recovering from the other stores",
+        target);
+  }
+
   private static Set<String> findWitnessNames(ReplicatedLogOptions options)
       throws IOException, InterruptedException {
     Map<String, PeerState> states = new HashMap<>(PeerSurvey.probePeers(options));

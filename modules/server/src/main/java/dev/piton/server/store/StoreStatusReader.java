@@ -55,7 +55,7 @@ public final class StoreStatusReader {
     }
   }
 
-  private final NodeConfig config;
+  private volatile NodeConfig config;
   private final Store store;
   private final StoreHistory history;
   private final Sampler<Statuses> statuses;
@@ -67,6 +67,10 @@ public final class StoreStatusReader {
     this.store = store;
     statuses = new Sampler<>(() -> new Statuses(store.getStatus(), store.getLog().getStatus()));
     freeBytes = new Sampler<>(config.dataDirectory().toFile()::getUsableSpace);
+  }
+
+  public void updateConfig(NodeConfig newConfig) {
+    config = newConfig;
   }
 
   public StoreStatus readStoreStatus() {

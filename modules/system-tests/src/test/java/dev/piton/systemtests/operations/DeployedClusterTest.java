@@ -97,6 +97,13 @@ class DeployedClusterTest {
     Polling.waitUntil(
         "no problems", () -> runPiton("cluster", "status", deployment).contains("No problems."));
     runPiton("token", "rotate", deployment);
+    assertThat(runPiton("cluster", "status", deployment))
+        .contains("store: rejects new tokens")
+        .doesNotContain("no leader", "failed", "not ready");
+    ROLES.forEach(this::copyNodeDirectory);
+    runPiton("token", "revoke", deployment);
+    assertThat(runPiton("cluster", "status", deployment)).contains("host: accepts revoked tokens");
+    ROLES.forEach(this::copyNodeDirectory);
     assertThat(runPiton("cluster", "status", deployment)).contains("No problems.");
     Path restored = scratch.getPath().resolve("restored");
     runPiton("deploy", topology, restored);

@@ -1,0 +1,16 @@
+# O21. A store with a damaged `format.toml` never recovers
+
+**Found by** the review of the promises (a model): P20 promised recovery, and configuration.md admitted an exit.
+
+**How it showed.** The store exited at every start.
+
+**Cause.** That file was the only record of the state's epoch, so nothing could be assumed without it.
+
+**Fix.** A store keeps a copy, and repairs either file from the other. If both are damaged, it waits until half of the voters are ready, moves its state to `damaged/`, and catches up.
+
+It is no witness meanwhile, because its log may be of another cluster. Nor may it discard that log beside peers that have not passed their gates (S31). So after a restart of every
+store, one with both files damaged waits, and its log says which file to copy. Writing the marker from the configuration was rejected: it would adopt the data of a replaced epoch.
+
+**Cost.** One small file, which earlier releases ignore.
+
+**Test.** `DataDirectoryTest.storeRepairsEitherMarkerFromTheOther`, `StoppedNodeTest.storeWithADamagedMarkerRecoversFromItsPeers`.
