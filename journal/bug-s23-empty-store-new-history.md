@@ -29,6 +29,9 @@ Rejected:
 One entry type, gated by release 4, two database keys, a file on each cache, and a header of 32 characters between nodes. Whoever empties all stores on purpose must
 empty the caches too, or deploy anew. Caches of earlier releases are not protected.
 
+The entry sets database version 4. At first it did not, and an independent tester of the operator's tools (a model) showed that 0.3.0 then opened a restored
+cluster's data and damaged its draft index.
+
 ## Test
 
-`HistoryIdentityTest.emptiedStoreServesNothingUntilItsDiskReturns`.
+`HistoryIdentityTest.emptiedStoreServesNothingUntilItsDiskReturns`, `HistoryIdTest`.

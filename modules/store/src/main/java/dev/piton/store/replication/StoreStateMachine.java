@@ -258,6 +258,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
           storage.getMain().setVisibilityPolicy(buffer, policy);
       case StoreCommand.BeginHistory begin -> {
         storage.getMain().setHistoryId(buffer, begin.id());
+        storage.getMain().raiseVersion(buffer);
         if (begin.id().restoreTimeMillis() != 0) {
           storage.getDrafts().recordRestore(buffer, committed.index(), begin.id().toString());
         }

@@ -64,6 +64,11 @@ public final class MainTable {
     buffer.addRecord(Column.MAIN, Keys.HAS_CHANGE_RULES, new byte[0]);
   }
 
+  /** Makes release 0.3.0 reject this database. */
+  public void raiseVersion(WriteBuffer buffer) {
+    buffer.addRecord(Column.MAIN, Keys.VERSION, new byte[] {Migrations.MAX_VERSION});
+  }
+
   public HistoryId readHistoryId() {
     if (readAppliedIndex() == findRestoredIndex().orElse(0)) {
       return HistoryId.NONE;

@@ -24,14 +24,17 @@ final class Migrations {
 
   static final int CURRENT_VERSION = STEPS.size() + 1;
 
+  /** No migration reaches it. Only an entry that release 0.3.0 cannot apply sets it. */
+  static final int MAX_VERSION = 4;
+
   private Migrations() {}
 
   static void migrateDatabase(Storage storage) throws IOException {
     byte[] stored = storage.getDatabase().readValue(Column.MAIN, Keys.VERSION);
-    if (stored == null || stored.length != 1 || stored[0] < 1 || stored[0] > CURRENT_VERSION) {
+    if (stored == null || stored.length != 1 || stored[0] < 1 || stored[0] > MAX_VERSION) {
       throw new IOException(
           "database version=%s is not a supported version, 1 to %d"
-              .formatted(Arrays.toString(stored), CURRENT_VERSION));
+              .formatted(Arrays.toString(stored), MAX_VERSION));
     }
     for (int version = stored[0]; version < CURRENT_VERSION; version++) {
       LOGGER.info("migrating the database from version={} to {}", version, version + 1);

@@ -1,0 +1,26 @@
+package dev.piton.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.HistoryId;
+import dev.piton.store.storage.CheckpointVersion;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class HistoryIdTest extends ClusterTestBase {
+  @Test
+  void firstWriteBeginsAHistoryThatEarlierReleasesReject() throws IOException {
+    assertThat(store.getHistoryId()).isEqualTo(HistoryId.NONE);
+
+    store.commitEmptyEntry();
+    HistoryId id = store.getHistoryId();
+    cluster.changeLeader(1, 0);
+    cluster.getLeader().commitEmptyEntry();
+
+    assertThat(cluster.getLeader().getHistoryId())
+        .isEqualTo(id)
+        .isNotIn(HistoryId.NONE, HistoryId.LEGACY);
+    store.saveCheckpoint(directory.resolve("checkpoint"));
+    assertThat(CheckpointVersion.readVersion(directory.resolve("checkpoint"))).hasValue(4);
+  }
+}
