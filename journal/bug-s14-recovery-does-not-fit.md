@@ -19,6 +19,19 @@ nothing is deleted.
 
 **Undone.** A lagging store also deleted its own state, with the same proof. An independent tester of this fix (a model) made that delete the only
 copy of an acknowledged land, on a store that 0.2.0 had diverged: the peers had restarted and forgotten the difference. A margin of 320 MiB also
-refused a snapshot that fitted. Both were removed, so the lagging case is open. Another attempt must check that the verified peers have this store's
-tip, and that the deletion frees enough.
-The deletion of `damaged/` has no such check either; that a store which is diverged, damaged and full loses a land has not been tried.
+refused a snapshot that fitted. Both were removed in 0.3.0.
+
+**Second attempt.** The proof now also compares the copy with each verified peer (`StateComparison`): its tip, listed drafts, abandonments and
+unexpired uploads. It reads the copy's files and uses existing reads of the peer, so it depends on no memory of a difference and needs no new protocol. The
+deletion of `damaged/` had the same gap, which the same tester had listed as a lead, and gets the same proof for each copy. A lagging store deletes
+its state only if the free space and the files that would really be freed hold the snapshot and 320 MiB. That margin no longer refuses a download.
+
+Log entries after the database's applied index cannot be compared, because nothing records which of them were committed. Requiring them would block
+the recovery of every leader that stopped with a write in flight, and ignoring them would lose a land that was never flushed. Their segments are
+therefore kept in `unapplied/N`. A deletion is one rename first, since a half-deleted copy could never be compared again.
+
+**Cost of that.** A copy whose database and snapshot are both unreadable is no longer deleted, unless its log is whole: the operator decides. Each
+deletion leaves some log segments. The comparison makes one request for each 1,000 drafts, and one for each upload of the last 7 days.
+
+**Tests of that.** `StateComparisonTest`, `StateCopyTest`, `NodeLifecycleTest.storeThatLacksSpaceKeepsDamagedCopyWithALandThatItsPeersLack` and
+`SpaceRecoveryTest`.

@@ -10,7 +10,6 @@ snapshot.
 **Fix.** A download is published only if its main includes the local tip. Storing the result of the comparison of states was rejected: it
 would miss a store that was never compared.
 
-**Cost.** Such a store stays `RECOVERING`, and repeats the check, until an operator acts. A draft or an upload that only it has is not
-protected.
+**Cost.** Such a store stays `RECOVERING`, and repeats the check, until an operator acts. A draft or an upload that only it has is the subject of S1c.
 
-**Test.** `CheckpointFilesTest.rejectsCheckpointThatLacksTheLocalTipWithoutCallingItDamaged`.
+**Test.** `StateComparisonTest.rejectsCopyThatLacksAnAcknowledgedWrite`.

@@ -243,8 +243,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       }
       JsonNode snapshotError = status.at("/raft/snapshot_error");
       if (snapshotError.isString()) {
-        problems.add(
-            "it cannot save a snapshot, so its Raft log grows: " + snapshotError.asString());
+        problems.add("it cannot save or load a snapshot: " + snapshotError.asString());
       }
       long skewMillis = status.at("/raft/clock_skew_millis").asLong(0);
       if (skewMillis != 0) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param peakLagMillis the maximum of {@code lagMillis} over the last 10 s
  * @param hasCompleteState false if the replica started empty and has not yet caught up as a voter.
  *     It and the later fields are null in the status of a release before 0.3.0
- * @param snapshotError why the last save of a snapshot failed; null if it succeeded
+ * @param snapshotError why the replica cannot save a snapshot, or refuses the leader's; or null
  * @param differingPeerIds the voters whose state differs from this replica's at the same index
  * @param diverged the result of {@link ReplicatedLog#isDiverged}
  */

@@ -89,8 +89,16 @@ public interface ReplicatedLog extends AutoCloseable {
     return false;
   }
 
-  /** Returns whether this replica needs a snapshot that does not fit its disk. */
-  default boolean lacksSnapshotSpace() {
+  /** Returns the size of a snapshot that this replica needs and has no space for, or else 0. */
+  default long getOversizedSnapshotBytes() {
+    return 0;
+  }
+
+  /**
+   * Returns whether saves of snapshots have failed for so long that the caller should propose no
+   * more writes. Soon after that, a follower rejects entries.
+   */
+  default boolean isLogFull() {
     return false;
   }
 

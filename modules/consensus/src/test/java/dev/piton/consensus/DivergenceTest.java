@@ -29,6 +29,8 @@ class DivergenceTest {
       assertThat(awaitFailure(leader.log.transferLeadership(diverged.id))).isNotNull();
       assertThat(readValues(leader)).containsExactly("lost", "later");
       assertThat(diverged.machine.fatalError).isNotDone();
+      waitUntil(
+          "a snapshot of the differing state", () -> diverged.log.getStatus().snapshotIndex() > 0);
 
       cluster.stopNode(diverged);
       diverged.wipeDisk();

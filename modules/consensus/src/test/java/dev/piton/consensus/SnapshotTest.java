@@ -252,6 +252,31 @@ class SnapshotTest {
   }
 
   @Test
+  void replicaThatCannotSaveBoundsItsLogAndResumes() throws Exception {
+    try (var cluster = createCluster(3)) {
+      RaftTestNode follower = cluster.listOthers(cluster.startAll()).getFirst();
+      Path snapshotDirectory = follower.directory.resolve("snapshots");
+      Files.delete(snapshotDirectory);
+      Files.createFile(snapshotDirectory);
+      while (!follower.log.isLogFull() && expected.size() < 30) {
+        commitNextValue(cluster);
+        readValues(follower);
+      }
+      waitUntil("a full log", follower.log::isLogFull);
+
+      IntStream.range(0, 60).forEach(_ -> commitNextValue(cluster));
+      waitUntil("a lag", () -> follower.log.getStatus().lagMillis() > 1000);
+      assertThat(follower.log.getStatus().lastLogIndex()).isLessThan(expected.size());
+
+      Files.delete(snapshotDirectory);
+      Files.createDirectories(snapshotDirectory);
+      assertThat(readValues(follower)).isEqualTo(expected);
+      waitUntil("the end of the report", () -> follower.log.getStatus().snapshotError() == null);
+      assertThat(follower.log.isLogFull()).isFalse();
+    }
+  }
+
+  @Test
   void reportsFailedSaveUntilOneSucceeds() throws Exception {
     try (var cluster = createCluster(1)) {
       RaftTestNode node = cluster.startAll();

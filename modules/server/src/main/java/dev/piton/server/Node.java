@@ -12,6 +12,7 @@ import dev.piton.consensus.SupersededException;
 import dev.piton.model.PitonException;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
+import dev.piton.server.store.SpaceRecovery;
 import dev.piton.server.store.StoreRecovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -174,6 +175,7 @@ public final class Node {
   }
 
   private void runStore(Path stateDirectory) throws IOException, InterruptedException {
+    SpaceRecovery.finishDeletion(stateDirectory);
     Instant lastRecovery = Instant.MIN;
     while (true) {
       CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -195,7 +197,9 @@ public final class Node {
         StoreRecovery.discardState(this::reloadConfig, stateDirectory, transport, e);
         lastRecovery = Instant.now();
       } catch (IOException e) {
-        if (!(e.getCause() instanceof SupersededException)) {
+        if (e.getCause() instanceof SpaceRecovery.StateTooLargeException proof) {
+          proof.deleteState(stateDirectory);
+        } else if (!(e.getCause() instanceof SupersededException)) {
           StoreRecovery.awaitFreeSpace(config, stateDirectory, transport, e);
         }
       }

@@ -94,7 +94,7 @@ final class StoreBackend implements Backend {
               peers,
               checkpointsDirectory,
               new SpaceRecovery(stateDirectory, config.getDiskReserveBytes(), peers));
-      backend.spaceRecovery.startMonitor(backend.store.getLog());
+      backend.spaceRecovery.startMonitor(backend.store.getLog(), fatalErrorHandler);
       return backend;
     } catch (IOException | RuntimeException e) {
       peers.close();

@@ -95,7 +95,8 @@ final class ReplicatedStore implements Store {
     uploader =
         new Uploader(
             logClient,
-            new DiskReserve(options.dataDirectory(), options.diskReserveBytes(), counters),
+            new DiskReserve(
+                options.dataDirectory(), options.diskReserveBytes(), log::isLogFull, counters),
             counters);
     drafts = new StoreDrafts(storage, logClient, router, visibleMain, uploader, admission);
     lander =

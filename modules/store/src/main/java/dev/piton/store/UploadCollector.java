@@ -7,6 +7,7 @@ import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.store.land.Admission;
 import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.ProposalQueue;
 import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.replication.StoreStateMachine;
 import dev.piton.store.storage.ReferenceIndex;
@@ -15,15 +16,16 @@ import dev.piton.store.storage.UploadTable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the uploads that nothing has referred to for {@link #RETENTION}. The leader chooses them
- * in the background, and every replica deletes them when it applies the entry. Two conditions,
- * which the state machine checks, make that safe:
+ * Deletes the uploads that nothing has referred to for {@link UploadTable#RETENTION}. The leader
+ * chooses them in the background, and every replica deletes them when it applies the entry. Two
+ * conditions, which the state machine checks, make that safe:
  *
  * <ul>
  *   <li>The entry takes effect only in the exact state from which it was chosen.
@@ -34,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class UploadCollector implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(UploadCollector.class);
-  private static final Duration RETENTION = Duration.ofDays(7);
+
   private static final Duration STEP_INTERVAL = Duration.ofMinutes(1);
 
   /** The time after a scan that found nothing. A scan reads every upload record. */
@@ -43,7 +45,10 @@ final class UploadCollector implements AutoCloseable {
   /** Few enough that they can be checked again between two lands. */
   private static final int MAX_UPLOAD_COUNT = 4096;
 
-  private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** The longest that an attempt delays other writes, and the pause before the next attempt. */
+  private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(1);
 
   private final UploadTable uploads;
   private final ReferenceIndex references;
@@ -73,7 +78,7 @@ final class UploadCollector implements AutoCloseable {
         if (logClient.isLeader()
             && now != null
             && nextScan.isExpired()
-            && collectUploads(now.minus(RETENTION)) == 0) {
+            && collectUploads(now.minus(UploadTable.RETENTION)) == 0) {
           nextScan = Deadline.after(SCAN_INTERVAL);
         }
       } catch (PitonException e) {
@@ -86,7 +91,7 @@ final class UploadCollector implements AutoCloseable {
 
   /**
    * Deletes some of the unreferenced uploads from before {@code cutoff}, and returns their number,
-   * which is 0 only if there are none. Throws UNAVAILABLE if other writes leave no gap for it.
+   * which is 0 only if there are none. Throws UNAVAILABLE if every attempt fails.
    */
   int collectUploads(Instant cutoff) {
     long cutoffMillis = cutoff.toEpochMilli();
@@ -101,31 +106,55 @@ final class UploadCollector implements AutoCloseable {
             .map(UploadTable.Upload::id)
             .limit(MAX_UPLOAD_COUNT)
             .toList();
+    if (candidates.isEmpty()) {
+      return 0;
+    }
     for (int attemptCount = 0;
         attemptCount < MAX_ATTEMPT_COUNT && logClient.isLeader();
         attemptCount++) {
+      // A write that a collection overtakes is prepared again, for which a large one has no time.
+      Runnable admitLargeWrites = admission.excludeLargeWrites(STEP_INTERVAL);
+      try {
+        OptionalInt count = attemptCollection(candidates, cutoff);
+        if (count.isPresent()) {
+          return count.getAsInt();
+        }
+      } finally {
+        admitLargeWrites.run();
+      }
+      Deadline.after(HOLD_TIMEOUT).sleepUntilExpired();
+    }
+    throw PitonException.unavailable("slow writes or an election preceded every attempt");
+  }
+
+  /** The hold lets the entry take effect on a busy log. Safety does not depend on it. */
+  private OptionalInt attemptCollection(List<ObjectId> candidates, Instant cutoff) {
+    updateReferences(); // Leaves little to index during the hold.
+    List<ObjectId> garbage;
+    CompletableFuture<LogClient.Outcome> outcome;
+    try (ProposalQueue.Hold hold = logClient.holdProposals(HOLD_TIMEOUT)) {
+      if (!hold.awaitIdleLog()) {
+        return OptionalInt.empty();
+      }
       long index = machine.readIndexBetweenEntries();
       updateReferences();
-      List<ObjectId> garbage =
+      garbage =
           candidates.stream()
-              .filter(id -> isGarbage(uploads.findUpload(id), cutoffMillis))
+              .filter(id -> isGarbage(uploads.findUpload(id), cutoff.toEpochMilli()))
               .toList();
       if (garbage.isEmpty()) {
-        return 0;
+        return OptionalInt.of(0);
+      } else if (!hold.awaitIdleLog()) {
+        return OptionalInt.empty();
       }
-      // Safety does not depend on this test. It spares writes a retry, and the log a useless entry.
-      if (admission.isIdle() && machine.getAppliedIndex() == index) {
-        CompletableFuture<LogClient.Outcome> outcome =
-            logClient.proposeEntry(new StoreCommand.Collect(index, garbage), null);
-        if (Deadline.after(LogClient.COMMIT_TIMEOUT).awaitCompletion(outcome)
-            && outcome.join() == LogClient.Outcome.APPLIED) {
-          LOGGER.info("collected upload_count={} from before time={}", garbage.size(), cutoff);
-          return garbage.size();
-        }
-      }
-      Deadline.after(LogClient.RETRY_INTERVAL).sleepUntilExpired();
+      outcome = logClient.proposeEntry(new StoreCommand.Collect(index, garbage), null);
     }
-    throw PitonException.unavailable("other writes or an election preceded every attempt");
+    if (!Deadline.after(LogClient.COMMIT_TIMEOUT).awaitCompletion(outcome)
+        || outcome.join() != LogClient.Outcome.APPLIED) {
+      return OptionalInt.empty();
+    }
+    LOGGER.info("collected upload_count={} from before time={}", garbage.size(), cutoff);
+    return OptionalInt.of(garbage.size());
   }
 
   private void updateReferences() {

@@ -39,6 +39,7 @@ final class FakeCluster implements AutoCloseable {
   private volatile int leaderIndex;
   private volatile List<String> outdatedVoterIds = List.of();
   private volatile boolean supportsChangeRules = true;
+  volatile boolean isLogFull;
   private long term = 1;
   private boolean isHoldingProposals;
 
@@ -125,13 +126,23 @@ final class FakeCluster implements AutoCloseable {
 
   synchronized void releaseProposals() {
     isHoldingProposals = false;
-    for (PendingEntry entry : pendingEntries) {
+    while (!pendingEntries.isEmpty()) {
+      commitOldestProposal();
+    }
+  }
+
+  synchronized CompletableFuture<Long> proposeEntry(byte[] data) {
+    return replicas.get(leaderIndex).propose(term, data, null);
+  }
+
+  synchronized void commitOldestProposal() {
+    if (!pendingEntries.isEmpty()) {
+      PendingEntry entry = pendingEntries.removeFirst();
       committedEntries.add(entry.data());
       replicas.get(leaderIndex).applyCommitted(entry.attachment());
       applyEverywhere();
       entry.commit().complete((long) committedEntries.size());
     }
-    pendingEntries.clear();
   }
 
   /** Elects a leader whose log has the first {@code survivingCount} entries in flight. */
@@ -275,6 +286,11 @@ final class FakeCluster implements AutoCloseable {
           null,
           List.of(),
           false);
+    }
+
+    @Override
+    public boolean isLogFull() {
+      return isLogFull;
     }
 
     @Override

@@ -15,16 +15,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Blobs;
+import dev.piton.api.Deadline;
 import dev.piton.api.LandResult;
 import dev.piton.model.BlobId;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Manifest;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreCommand;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -84,13 +90,54 @@ class UploadCollectionTest extends ClusterTestBase {
   @Test
   void keepsUploadThatIsRepeatedAheadOfCollection() {
     BlobId blob = uploadBlob(store, CONTENT);
-    Instant cutoff = advanceClock();
+    // The entry of a collector that missed the upload in flight.
+    var collect = new StoreCommand.Collect(cluster.getMachine(0).getAppliedIndex(), List.of(blob));
     var _ = startHeld(() -> uploadBlob(store, CONTENT));
-    CompletableFuture<Integer> collection = startHeldCollection(cutoff);
+    CompletableFuture<Long> commit = cluster.proposeEntry(collect.encode());
+
     cluster.releaseProposals();
 
-    assertThat(collection.join()).isZero();
+    assertThat(commit).isCompletedWithValue(cluster.getMachine(0).getAppliedIndex());
     assertThat(store.findBlob(blob).sizeBytes()).isEqualTo(CONTENT.length);
+  }
+
+  /** Each commit follows the next proposal, unless the store holds that back. */
+  @Test
+  void collectsOnlyGarbageWhileWritesOverlapAndFailsNone() {
+    BlobId garbage = uploadBlob(store, CONTENT);
+    BlobId referenced = uploadBlob(store, new byte[1]);
+    Instant cutoff = advanceClock();
+    List<CompletableFuture<LandResult>> lands = new ArrayList<>();
+    lands.add(startHeldLand(createRequest(GENESIS, writeUpload("f", referenced))));
+    CompletableFuture<Integer> collection =
+        CompletableFuture.supplyAsync(
+            () -> collectUploads(store, cutoff), Thread::startVirtualThread);
+
+    while (!collection.isDone()) {
+      lands.add(Lands.startLand(store, createRequest(GENESIS, writeText("f" + lands.size(), "1"))));
+      Deadline deadline = Deadline.after(Duration.ofMillis(100));
+      waitUntil(() -> cluster.getPendingCount() > 1 || deadline.isExpired());
+      cluster.commitOldestProposal();
+    }
+    cluster.releaseProposals();
+
+    assertThat(collection.join()).isEqualTo(1);
+    assertThat(lands).allMatch(land -> land.join() instanceof LandResult.Landed);
+    assertFailsWith(ErrorCode.NOT_FOUND, () -> store.findBlob(garbage));
+    assertThat(store.findBlob(referenced).sizeBytes()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatsDraftThatCollectionOvertookAfterTheTimeForRetries() {
+    uploadBlob(store, CONTENT);
+    var _ = startHeldCollection(advanceClock());
+    CompletableFuture<ChangesetId> draft =
+        startHeld(() -> store.createDraft(ADMIN, createChange(GENESIS, writeText("f", "1"))));
+
+    Deadline.after(LogClient.LEADER_TIMEOUT).sleepUntilExpired();
+    cluster.releaseProposals();
+
+    assertThat(store.getDrafts().readStatuses(List.of(draft.join()))).hasSize(1);
   }
 
   @Test

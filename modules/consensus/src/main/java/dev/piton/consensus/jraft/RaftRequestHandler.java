@@ -29,6 +29,7 @@ import dev.piton.consensus.transport.MessageType;
 import dev.piton.consensus.transport.RequestHandler;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +42,18 @@ final class RaftRequestHandler implements RequestHandler {
   private final Lifecycle lifecycle;
   private final FlowControl flowControl;
   private final MemoryLog memoryLog;
+  private final BooleanSupplier acceptsEntries;
 
   /** A vote either precedes a probe's response, which then shows its term, or obeys its fence. */
   private final Object voteLock = new Object();
 
   RaftRequestHandler(
-      RaftNode raftNode, RecoveryGate gate, ReplicaStorage storage, Lifecycle lifecycle) {
+      RaftNode raftNode,
+      RecoveryGate gate,
+      ReplicaStorage storage,
+      Lifecycle lifecycle,
+      BooleanSupplier acceptsEntries) {
+    this.acceptsEntries = acceptsEntries;
     this.raftNode = raftNode;
     this.node = raftNode.node;
     this.gate = gate;
@@ -102,6 +109,9 @@ final class RaftRequestHandler implements RequestHandler {
       raftNode.recordLeaderCommit(request.getCommittedIndex());
     }
     AppendEntriesRequest uncovered = CoveredAppends.dropCoveredEntries(request, snapshot);
+    checkAvailable(
+        uncovered.getEntriesCount() == 0 || acceptsEntries.getAsBoolean(),
+        "cannot save a snapshot, and its log is full");
     memoryLog.evictUncommitted(uncovered, storage::getLastPosition);
     return flowControl.delayResponse(
         uncovered, callNode(done -> node.handleAppendEntriesRequest(uncovered, done)));

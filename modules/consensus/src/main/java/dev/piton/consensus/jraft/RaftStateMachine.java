@@ -76,9 +76,15 @@ final class RaftStateMachine extends StateMachineAdapter {
     return machine.hasState() ? bytesSinceSnapshot.get() : 0;
   }
 
-  /** Returns why the last save of a snapshot failed, or null if it succeeded. Thread-safe. */
+  /** Returns the bytes since the last snapshot if the last save failed, or else 0. Thread-safe. */
+  long getUnsavedBytes() {
+    return snapshotError == null ? 0 : bytesSinceSnapshot.get();
+  }
+
+  /** Returns why the last download was refused or the last save failed, or null. Thread-safe. */
   @Nullable String getSnapshotError() {
-    return snapshotError;
+    String downloadError = snapshots.getDownloadError();
+    return downloadError != null ? downloadError : snapshotError;
   }
 
   /** Returns whether the machine has been told that it leads. Thread-safe. */

@@ -41,6 +41,12 @@ public final class Replica implements ReplicatedLog {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
   private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(2);
 
+  /**
+   * While saves fail, the log is full at this many snapshot thresholds. A follower accepts one
+   * more, so that replicas that all fail can still match their logs, and elect a leader.
+   */
+  private static final int FULL_LOG_THRESHOLD_COUNT = 4;
+
   private final ReplicatedLogOptions options;
   private final Lifecycle lifecycle;
   final ReplicaStorage storage;
@@ -63,6 +69,7 @@ public final class Replica implements ReplicatedLog {
 
   private volatile boolean savingSnapshot;
   private volatile long nextSnapshotNanos = System.nanoTime();
+  private volatile boolean isSnapshotRequested;
   private boolean markingComplete;
   private List<String> loggedDifferingIds = List.of();
   private boolean closed;
@@ -171,7 +178,7 @@ public final class Replica implements ReplicatedLog {
           ? e
           : new IOException("cannot start Raft in dataDirectory=" + options.dataDirectory(), cause);
     }
-    server.start(new RaftRequestHandler(raftNode, gate, storage, lifecycle));
+    server.start(new RaftRequestHandler(raftNode, gate, storage, lifecycle, this::acceptsEntries));
     gateThread.start();
     // Each has a thread, since the later two wait for locks that the library holds during disk I/O.
     scheduleMaintenance(() -> {
@@ -257,6 +264,9 @@ public final class Replica implements ReplicatedLog {
           "the state of nodeId={} differs from that of peerIds={} at the same log index",
           options.nodeId(),
           differingIds);
+      // Persists the state. After a crash, the leader's snapshot would replace a log that alone has
+      // a write.
+      isSnapshotRequested = true;
     }
     loggedDifferingIds = differingIds;
   }
@@ -267,8 +277,19 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
-  public boolean lacksSnapshotSpace() {
-    return storage.snapshots.lacksDownloadSpace();
+  public long getOversizedSnapshotBytes() {
+    return storage.snapshots.getOversizedBytes();
+  }
+
+  @Override
+  public boolean isLogFull() {
+    return stateMachine.getUnsavedBytes() / options.snapshotThresholdBytes()
+        >= FULL_LOG_THRESHOLD_COUNT;
+  }
+
+  private boolean acceptsEntries() {
+    return stateMachine.getUnsavedBytes() / options.snapshotThresholdBytes()
+        <= FULL_LOG_THRESHOLD_COUNT;
   }
 
   private CompletableFuture<Long> rejectAsDiverged() {
@@ -279,7 +300,8 @@ public final class Replica implements ReplicatedLog {
 
   private void startSnapshotIfDue() {
     if (savingSnapshot
-        || stateMachine.getBytesSinceSnapshot() < options.snapshotThresholdBytes()
+        || (!isSnapshotRequested
+            && stateMachine.getBytesSinceSnapshot() < options.snapshotThresholdBytes())
         || System.nanoTime() - nextSnapshotNanos < 0) {
       return;
     }
@@ -287,6 +309,8 @@ public final class Replica implements ReplicatedLog {
     raftNode.node.snapshot(status -> {
       if (!status.isOk()) {
         nextSnapshotNanos = System.nanoTime() + SNAPSHOT_RETRY_DELAY.toNanos();
+      } else {
+        isSnapshotRequested = false;
       }
       savingSnapshot = false;
     });

@@ -4,6 +4,7 @@ import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -55,6 +56,14 @@ public final class SnapshotDownload {
 
   /** Downloads the snapshot, and publishes it as the store's latest. */
   public void run() throws IOException {
+    try {
+      downloadSnapshot();
+    } catch (FileSystemException e) {
+      throw refuseSnapshot(new IOException(e.toString(), e));
+    }
+  }
+
+  private void downloadSnapshot() throws IOException {
     var manifest = SnapshotManifest.decode(awaitResponse(sendRequest(SnapshotRequest.MANIFEST, 0)));
     Files.createDirectories(store.downloadDirectory);
     Set<Path> expectedPaths =
@@ -73,7 +82,7 @@ public final class SnapshotDownload {
     // that one also read the whole state, the log could move on again each time.
     boolean isLocalVerified = local != null && store.continuesDownload(local);
     Path filesDirectory = Files.createDirectory(store.resetStaging());
-    checkFreeSpace(manifest.files().stream().filter(file -> !localFiles.contains(file)).toList());
+    checkFreeSpace(manifest.files(), localFiles);
     for (int fileIndex = 0; fileIndex < manifest.files().size(); fileIndex++) {
       checkCancellation();
       SnapshotFile file = manifest.files().get(fileIndex);
@@ -92,35 +101,36 @@ public final class SnapshotDownload {
       awaitResponse(sendRequest(SnapshotRequest.MANIFEST, SnapshotRequest.VERIFY));
       throw e;
     } catch (IOException e) {
-      delayRetry();
-      throw e;
+      throw refuseSnapshot(e);
     }
     store.publishStaging(manifest);
     store.recordDownload(manifest.position().index());
   }
 
   /** Fails before the disk fills, so that the replica keeps running while its owner frees space. */
-  private void checkFreeSpace(List<SnapshotFile> files) throws IOException {
+  private void checkFreeSpace(List<SnapshotFile> files, Set<SnapshotFile> localFiles)
+      throws IOException {
     long missingBytes = 0;
     for (SnapshotFile file : files) {
       missingBytes +=
-          Files.exists(resolveComplete(file))
+          localFiles.contains(file) || Files.exists(resolveComplete(file))
               ? 0
               : file.sizeBytes() - resolvePartial(file).toFile().length();
     }
-    store.lacksSpace =
-        missingBytes > 0
-            && Files.getFileStore(store.downloadDirectory).getUsableSpace() < missingBytes;
-    if (store.lacksSpace) {
-      delayRetry();
-      throw new IOException("the disk has no space for missingBytes=" + missingBytes);
+    if (Files.getFileStore(store.downloadDirectory).getUsableSpace() < missingBytes) {
+      store.oversizedBytes = files.stream().mapToLong(SnapshotFile::sizeBytes).sum();
+      throw refuseSnapshot(
+          new IOException("the disk has no space for missingBytes=" + missingBytes));
     }
+    store.oversizedBytes = 0;
   }
 
-  /** The leader repeats a failed install at once. */
-  private void delayRetry() throws IOException {
+  /** Reports {@code reason}, and delays the leader, which repeats a failed install at once. */
+  private IOException refuseSnapshot(IOException reason) throws IOException {
+    store.downloadError = reason.getMessage();
     awaitResponse(
         new CompletableFuture<byte[]>().completeOnTimeout(new byte[0], 1, TimeUnit.SECONDS));
+    return reason;
   }
 
   private Path resolveComplete(SnapshotFile file) {

@@ -44,7 +44,8 @@ public final class SnapshotStore implements AutoCloseable {
   private volatile long downloadedIndex = -1;
 
   private volatile long lastLoadNanos;
-  volatile boolean lacksSpace;
+  volatile long oversizedBytes;
+  volatile @Nullable String downloadError;
   private volatile SnapshotVerifier verifier = new SnapshotVerifier() {};
   private volatile @Nullable StoredSnapshot latest;
 
@@ -74,19 +75,29 @@ public final class SnapshotStore implements AutoCloseable {
   void recordDownload(long index) {
     recordLoad();
     downloadedIndex = index;
+    downloadError = null;
   }
 
   public void recordLoad() {
     lastLoadNanos = System.nanoTime();
   }
 
-  /** Returns whether the last download did not fit the disk, and no entry was delivered since. */
-  public boolean lacksDownloadSpace() {
-    return lacksSpace;
+  /**
+   * Returns the snapshot's size if the last download did not fit the disk and no entry was
+   * delivered since, or else 0.
+   */
+  public long getOversizedBytes() {
+    return oversizedBytes;
+  }
+
+  /** Returns why this replica refused the last download, unless an entry was delivered since. */
+  public @Nullable String getDownloadError() {
+    return downloadError;
   }
 
   public void recordDeliveredEntry() {
-    lacksSpace = false;
+    oversizedBytes = 0;
+    downloadError = null;
     downloadedIndex = -1;
   }
 

@@ -16,7 +16,8 @@ enum HandoverReason {
   DISK_RESERVE("the disk is below its reserve"),
   CLOCK_SKEW("the clock disagrees with a majority of the stores"),
   DISK_STALL("disk reads are stalled"),
-  COMMIT_LAG("log writes or applies are stalled");
+  COMMIT_LAG("log writes or applies are stalled"),
+  SNAPSHOT_FAILURE("snapshots cannot be saved");
 
   static final Duration MAX_LEADER_LAG = Duration.ofSeconds(2);
 
@@ -43,6 +44,8 @@ enum HandoverReason {
       return Optional.of(CLOCK_SKEW);
     } else if (store.leader() && !store.ready()) {
       return Optional.of(DISK_STALL);
+    } else if (log.snapshotError() != null) {
+      return Optional.of(SNAPSHOT_FAILURE);
     }
     return log.lagMillis() >= MAX_LEADER_LAG.toMillis()
         ? Optional.of(COMMIT_LAG)

@@ -154,19 +154,23 @@ public final class StoreRecovery {
   }
 
   /** Keeps earlier copies, since this state may be only part of a download. */
-  static Path moveStateAside(Path stateDirectory) throws IOException {
-    Path damagedDirectory = getDamagedDirectory(stateDirectory);
-    FileOperations.createDirectory(damagedDirectory);
-    int copyNumber = 1;
-    while (Files.exists(damagedDirectory.resolve(Integer.toString(copyNumber)))) {
-      copyNumber++;
-    }
-    Path target = damagedDirectory.resolve(Integer.toString(copyNumber));
+  private static Path moveStateAside(Path stateDirectory) throws IOException {
+    Path target = allocateNumberedPath(getDamagedDirectory(stateDirectory));
     // One rename, so that a crash cannot leave a log without its database or the reverse.
     Files.move(stateDirectory, target, StandardCopyOption.ATOMIC_MOVE);
-    FileOperations.syncPath(damagedDirectory);
+    FileOperations.syncParent(target);
     FileOperations.createDirectory(stateDirectory);
     return target;
+  }
+
+  /** Creates {@code parent}, and returns its first absent child of 1, 2 and so on. */
+  static Path allocateNumberedPath(Path parent) throws IOException {
+    FileOperations.createDirectory(parent);
+    int number = 1;
+    while (Files.exists(parent.resolve(Integer.toString(number)))) {
+      number++;
+    }
+    return parent.resolve(Integer.toString(number));
   }
 
   static Path getDamagedDirectory(Path stateDirectory) {

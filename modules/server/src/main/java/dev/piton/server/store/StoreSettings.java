@@ -27,7 +27,7 @@ public final class StoreSettings {
   public static ReplicatedLogOptions createLogOptions(NodeConfig config, Path stateDirectory) {
     NodeConfig.Raft raft = config.getRaft();
     return new ReplicatedLogOptions(
-        stateDirectory.resolve("raft"),
+        getLogDirectory(stateDirectory),
         config.name(),
         new InetSocketAddress(raft.listen().host(), raft.listen().port()),
         listConfiguredVoters(config),
@@ -35,5 +35,9 @@ public final class StoreSettings {
         Set.copyOf(raft.lostStores()),
         ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
         ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
+  }
+
+  static Path getLogDirectory(Path stateDirectory) {
+    return stateDirectory.resolve("raft");
   }
 }

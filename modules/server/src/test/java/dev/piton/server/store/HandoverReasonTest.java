@@ -33,6 +33,16 @@ class HandoverReasonTest {
   }
 
   @Test
+  void leaderThatCannotSaveSnapshotsHandsOverToAStoreThatCan() {
+    assertThat(
+            listSuccessors(
+                createStore("a", 0, 0, 0, "failed"),
+                createStore("b", 0, 0, 0, "failed"),
+                createHealthy("c")))
+        .containsExactly("c");
+  }
+
+  @Test
   void skewedLeaderNeedsOnlyOneSuccessor() {
     assertThat(listSuccessors(createStore("a", -SKEW_MILLIS, 0, 0), createHealthy("c")))
         .containsExactly("c");
@@ -54,6 +64,11 @@ class HandoverReasonTest {
 
   private static NodeStatus createStore(
       String name, long skewMillis, long lagMillis, long peakLagMillis) {
+    return createStore(name, skewMillis, lagMillis, peakLagMillis, null);
+  }
+
+  private static NodeStatus createStore(
+      String name, long skewMillis, long lagMillis, long peakLagMillis, String snapshotError) {
     List<Voter> voters = Stream.of("a", "b", "c").map(id -> new Voter(id, "127.0.0.1", 1)).toList();
     var log =
         new LogStatus(
@@ -70,7 +85,7 @@ class HandoverReasonTest {
             lagMillis,
             peakLagMillis,
             true,
-            null,
+            snapshotError,
             List.of(),
             false);
     return new NodeStatus(name, "store", 0, "epoch", true, false, false, 0, 0, 0, log, null);

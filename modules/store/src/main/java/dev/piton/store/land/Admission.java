@@ -54,8 +54,12 @@ public final class Admission {
     return MAX_WRITE_COUNT - writes.availablePermits();
   }
 
-  public boolean isIdle() {
-    return getWriteCount() == 0 && largeWrites.availablePermits() > 0;
+  /** Waits for its turn among the large writes, and returns the action that admits the next. */
+  public Runnable excludeLargeWrites(Duration timeout) {
+    if (!Deadline.after(timeout).acquirePermits(largeWrites, 1)) {
+      throw PitonException.unavailable("a large write has exceeded timeout=" + timeout);
+    }
+    return largeWrites::release;
   }
 
   /** Returns the action that ends the write; throws OVERLOADED if there is no capacity for it. */

@@ -9,10 +9,12 @@ import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileList;
 import dev.piton.model.FileListWriter;
 import dev.piton.model.Limits;
+import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.model.Text;
 import dev.piton.model.TreeEditor;
@@ -66,7 +68,19 @@ public final class DraftWriter {
         // A deposed leader would reject a required path that its successor has landed.
         logClient.awaitReadIndex();
       }
-      return logClient.readConfirmingAbsence(() -> writeDraft(caller, change, weight, isListed));
+      while (true) {
+        long collectionCount = logClient.getCollectionCount();
+        try {
+          return logClient.readConfirmingAbsence(
+              () -> writeDraft(caller, change, weight, isListed));
+        } catch (PitonException e) {
+          // The entry of a draft that a collection overtook has no effect.
+          if (e.getCode() != ErrorCode.UNAVAILABLE
+              || logClient.getCollectionCount() == collectionCount) {
+            throw e;
+          }
+        }
+      }
     } finally {
       release.run();
     }

@@ -47,6 +47,7 @@ public final class LogClient {
   private final String nodeId;
   private final ReplicatedLog log;
   private final StoreStateMachine machine;
+  private final ProposalQueue proposals = new ProposalQueue();
 
   public LogClient(String nodeId, ReplicatedLog log, StoreStateMachine machine) {
     this.nodeId = nodeId;
@@ -180,14 +181,29 @@ public final class LogClient {
       return CompletableFuture.completedFuture(Outcome.REJECTED);
     }
     Proposal proposal = new Proposal(entry, trees);
+    byte[] data = entry.encode();
+    if (entry instanceof StoreCommand.Collect) {
+      appendProposal(term.getAsLong(), data, proposal);
+    } else {
+      proposals.submitProposal(
+          proposal.getOutcome(), () -> appendProposal(term.getAsLong(), data, proposal));
+    }
+    return proposal.getOutcome();
+  }
+
+  /** Delays every entry except a collection, for at most {@code timeout}. */
+  public ProposalQueue.Hold holdProposals(Duration timeout) {
+    return proposals.holdProposals(timeout);
+  }
+
+  private void appendProposal(long term, byte[] data, Proposal proposal) {
     var _ =
-        log.propose(term.getAsLong(), entry.encode(), proposal)
+        log.propose(term, data, proposal)
             .whenComplete((_, error) -> {
               boolean isRejected =
                   error instanceof ConsensusException failure && !failure.isOutcomeUnknown();
               proposal.getOutcome().complete(isRejected ? Outcome.REJECTED : Outcome.UNKNOWN);
             });
-    return proposal.getOutcome();
   }
 
   /** Throws UNAVAILABLE unless {@code proposal} is applied in time. */

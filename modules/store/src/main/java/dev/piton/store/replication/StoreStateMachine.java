@@ -19,6 +19,7 @@ import dev.piton.model.TreeId;
 import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.StateComparison;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
 import java.io.IOException;
@@ -105,10 +106,10 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void verifySnapshot(Path directory, long lastDataIndex) throws IOException {
-    // A snapshot that would be loaded must not erase lands, of which this may be the only copy.
-    Tip tip = storage.getMain().readTip();
-    CheckpointFiles.verifyDirectory(
-        directory, lastDataIndex, getAppliedIndex() < lastDataIndex ? tip : Tip.GENESIS);
+    CheckpointFiles.verifyDirectory(directory, lastDataIndex);
+    if (getAppliedIndex() < lastDataIndex) { // Otherwise the snapshot would not be loaded.
+      StateComparison.compareWithSnapshot(storage, directory);
+    }
   }
 
   public AppliedTips getTips() {

@@ -2,7 +2,6 @@ package dev.piton.store.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.piton.api.Tip;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.SystemError;
 import dev.piton.io.FileOperations;
@@ -128,15 +127,6 @@ public final class CheckpointFiles {
    * opens an earlier state, so that state must have exactly the directory's files.
    */
   public static void verifyDirectory(Path directory, long minAppliedIndex) throws IOException {
-    verifyDirectory(directory, minAppliedIndex, Tip.GENESIS);
-  }
-
-  /**
-   * Also throws a plain {@link IOException} unless the checkpoint's main includes {@code
-   * requiredTip}.
-   */
-  public static void verifyDirectory(Path directory, long minAppliedIndex, Tip requiredTip)
-      throws IOException {
     List<String> names =
         FileOperations.listDirectory(directory).stream()
             .map(file -> file.getFileName().toString())
@@ -144,12 +134,7 @@ public final class CheckpointFiles {
     verifyManifest(directory);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try (DatabaseOptions options = new DatabaseOptions();
-        RocksDB rocks =
-            RocksDB.openReadOnly(
-                options.getDatabaseOptions().setCreateIfMissing(false),
-                directory.toString(),
-                listFamilies(directory, options),
-                handles)) {
+        RocksDB rocks = openReadOnly(directory, options, handles)) {
       byte[] appliedIndex = rocks.get(Keys.APPLIED_INDEX);
       if (!selectDataFiles(listLiveFiles(rocks)).equals(selectDataFiles(names))
           || appliedIndex == null
@@ -160,16 +145,19 @@ public final class CheckpointFiles {
                 + " does not describe its files through index="
                 + minAppliedIndex);
       }
-      if (!Arrays.equals(
-          rocks.get(Keys.encodeSequence(requiredTip.sequence())),
-          requiredTip.changeset().digest().toBytes())) {
-        throw new IOException(
-            "the snapshot's main lacks this store's changeset=%s; follow \"Stores that differ\" in docs/consensus.md"
-                .formatted(requiredTip.changeset()));
-      }
     } catch (RocksDBException e) {
       throw classifyFailure(directory, e);
     }
+  }
+
+  static RocksDB openReadOnly(
+      Path directory, DatabaseOptions options, List<ColumnFamilyHandle> handles)
+      throws RocksDBException {
+    return RocksDB.openReadOnly(
+        options.getDatabaseOptions().setCreateIfMissing(false),
+        directory.toString(),
+        listFamilies(directory, options),
+        handles);
   }
 
   /** Verifies that CURRENT names a file, and the checksum of each whole record in that file. */

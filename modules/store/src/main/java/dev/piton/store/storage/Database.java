@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,8 @@ final class Database implements AutoCloseable {
 
   private final DiskReads reads = new DiskReads(READ_TIMEOUT);
   private final DatabaseDirectory directory;
+  private final Path path;
+  private final boolean isReadOnly;
   private final Consumer<Throwable> fatalErrorHandler;
   private final DatabaseOptions options;
   private final StampedLock lock = new StampedLock();
@@ -83,9 +86,25 @@ final class Database implements AutoCloseable {
   private final AtomicLong openCount = new AtomicLong();
 
   Database(Path dataDirectory, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    this(dataDirectory, false, fatalErrorHandler);
+  }
+
+  /**
+   * Opens the RocksDB files in {@code path} without changing them. A database of an earlier version
+   * lacks the later columns.
+   */
+  static Database openReadOnly(Path path, Consumer<Throwable> readFailureHandler)
+      throws IOException {
+    return new Database(path, true, readFailureHandler);
+  }
+
+  private Database(Path dataDirectory, boolean isReadOnly, Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
     DatabaseOptions.loadNativeLibrary();
     this.options = new DatabaseOptions();
     this.directory = new DatabaseDirectory(dataDirectory);
+    this.path = isReadOnly ? dataDirectory : directory.getCurrent();
+    this.isReadOnly = isReadOnly;
     this.fatalErrorHandler = fatalErrorHandler;
     try {
       openRocks();
@@ -287,7 +306,7 @@ final class Database implements AutoCloseable {
     try {
       List<String> names =
           CheckpointFiles.listLiveFiles(rocks).stream()
-              .filter(name -> Files.notExists(directory.getCurrent().resolve(name)))
+              .filter(name -> Files.notExists(path.resolve(name)))
               .toList();
       // A compaction may have deleted a file since it was listed.
       return CheckpointFiles.listLiveFiles(rocks).stream().filter(names::contains).findFirst();
@@ -309,17 +328,25 @@ final class Database implements AutoCloseable {
   }
 
   private void openRocks() throws IOException {
-    Path path = directory.prepareCurrent();
-    if (Files.exists(path.resolve("CURRENT"))) {
+    if (!isReadOnly) {
+      directory.prepareCurrent();
+    }
+    if (isReadOnly || Files.exists(path.resolve("CURRENT"))) {
       CheckpointFiles.verifyManifest(path);
     }
     try {
       List<ColumnFamilyHandle> opened = new ArrayList<>();
       RocksDB rocks =
-          RocksDB.open(
-              options.getDatabaseOptions(), path.toString(), options.getFamilies(), opened);
+          isReadOnly
+              ? CheckpointFiles.openReadOnly(path, options, opened)
+              : RocksDB.open(
+                  options.getDatabaseOptions(), path.toString(), options.getFamilies(), opened);
       for (Column column : Column.values()) {
-        handles.put(column, opened.removeFirst());
+        for (ColumnFamilyHandle handle : opened) {
+          if (Arrays.equals(handle.getName(), column.getFamilyName())) {
+            handles.put(column, handle);
+          }
+        }
       }
       openCount.incrementAndGet();
       openRocks = rocks;

@@ -10,6 +10,7 @@ import dev.piton.model.Manifest;
 import dev.piton.model.ManifestId;
 import dev.piton.model.ObjectId;
 import dev.piton.model.StoredObject;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public final class UploadTable {
                   id, input.readVarint(), id instanceof BlobId ? BlobRef.readFrom(input) : null));
     }
   }
+
+  /** How long an upload that nothing refers to is kept. */
+  public static final Duration RETENTION = Duration.ofDays(7);
 
   private static final byte[] NO_VALUE = {};
 

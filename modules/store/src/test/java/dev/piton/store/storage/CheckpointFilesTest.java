@@ -3,10 +3,8 @@ package dev.piton.store.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piton.api.Tip;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
-import dev.piton.model.Changeset;
 import dev.piton.model.PitonException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -146,13 +144,5 @@ class CheckpointFilesTest {
     Path root = Files.createDirectory(directory.resolve("copy"));
     new DatabaseDirectory(root).stageSnapshot(checkpoint);
     assertThatThrownBy(() -> new Database(root, _ -> {})).isInstanceOf(CorruptLogException.class);
-  }
-
-  @Test
-  void rejectsCheckpointThatLacksTheLocalTipWithoutCallingItDamaged() throws IOException {
-    Path checkpoint = saveCheckpoint();
-    Tip localTip = new Tip(Changeset.GENESIS_ID, 1, Tip.GENESIS.root());
-    assertThatThrownBy(() -> CheckpointFiles.verifyDirectory(checkpoint, 2, localTip))
-        .isExactlyInstanceOf(IOException.class);
   }
 }

@@ -2,9 +2,13 @@ package dev.piton.systemtests.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Tip;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.io.FileOperations;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.storage.WriteBuffer;
 import dev.piton.systemtests.harness.CommandResult;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
@@ -145,6 +149,15 @@ class NodeLifecycleTest {
     TestNode store = cluster.findLeader();
     cluster.stopNode(store, Signal.KILL);
     Files.writeString(findFile(store, "CURRENT"), "damaged");
+    reserveWholeDisk(store);
+    cluster.startNode(store);
+    cluster.waitForLogMessage(store, "after verifying the other stores");
+    assertThat(store.dataDirectory().resolve("damaged")).doesNotExist();
+    cluster.waitUntilReady(store);
+    assertThat(cluster.getApi(store).readTip()).isEqualTo(tip);
+  }
+
+  private void reserveWholeDisk(TestNode store) throws IOException {
     Path configFile = LocalCluster.open(cluster.getDirectory()).getNode(store.name()).configFile();
     Files.writeString(
         configFile,
@@ -153,11 +166,27 @@ class NodeLifecycleTest {
             .replace(
                 "[capacity]",
                 "[capacity]\ndisk_reserve = " + store.dataDirectory().toFile().getTotalSpace()));
+  }
+
+  @Test
+  void storeThatLacksSpaceKeepsDamagedCopyWithALandThatItsPeersLack() throws IOException {
+    TestNode store = cluster.findLeader();
+    cluster.stopNode(store, Signal.KILL);
+    Path database = store.dataDirectory().resolve("damaged/1/database");
+    try (Storage storage = Storage.open(database, _ -> {})) {
+      WriteBuffer buffer = storage.createBuffer();
+      storage
+          .getMain()
+          .setTip(
+              buffer, new Tip(new ChangesetId(Digest.compute(new byte[1])), 1, Tip.GENESIS.root()));
+      buffer.writeRecords();
+    }
+    reserveWholeDisk(store);
+
     cluster.startNode(store);
-    cluster.waitForLogMessage(store, "after verifying the other stores");
-    assertThat(store.dataDirectory().resolve("damaged")).doesNotExist();
-    cluster.waitUntilReady(store);
-    assertThat(cluster.getApi(store).readTip()).isEqualTo(tip);
+
+    cluster.waitForLogMessage(store, "lacks this store's changeset=");
+    assertThat(database).isDirectory();
   }
 
   @Test

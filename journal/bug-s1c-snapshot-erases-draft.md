@@ -1,0 +1,19 @@
+# S1c. A snapshot erases a draft or an upload that only one store has
+
+**Found by** an independent tester of the fixes (a model), as a lead. A module test then reproduced it.
+
+**How it showed.** A store accepted a snapshot that had its tip, but lacked an acknowledged draft, abandonment or upload, as S1 can cause.
+
+**Cause.** The check of S1b covered only the tip.
+
+**Fix.** `StateComparison` covers all four, and `raft.snapshot_error` reports a refusal. A store also saves a snapshot when it finds that a peer
+differs, so that a crash cannot leave the differing write in its log alone.
+
+Two cases remain, both only for stores that a release before 0.3.0 has made differ. After a collection, a missing upload looks like a collected
+one. Judging by its age was rejected, since a wrong clock would then keep a healthy store from catching up. And an entry that the store has not
+applied looks like one that was never committed, which Raft must drop.
+
+**Cost.** Each install reads the follower's draft rows and upload records, and looks each up in the snapshot. A store with an extra draft or upload is no
+longer repaired by a snapshot; an operator decides.
+
+**Test.** `StateComparisonTest.rejectsCopyThatLacksAnAcknowledgedWrite`, which also replaces the test of S1b, and `DivergenceTest`.
