@@ -132,12 +132,12 @@ public final class LogClient {
     return proposeEntry(getLeaderTerm(), entry, trees);
   }
 
-  OptionalLong getLeaderTerm() {
+  public OptionalLong getLeaderTerm() {
     return machine.getLeaderTerm();
   }
 
   /** Rejects the entry unless this store still leads {@code term}. */
-  CompletableFuture<Outcome> proposeEntry(
+  public CompletableFuture<Outcome> proposeEntry(
       OptionalLong term, StoreCommand entry, @Nullable DerivedTrees trees) {
     if (canBeginHistory()) {
       var _ = appendEntry(term, createHistoryEntry(), null);

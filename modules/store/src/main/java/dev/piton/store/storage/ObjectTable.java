@@ -59,6 +59,10 @@ public final class ObjectTable implements TreeSource {
         });
   }
 
+  StoredObject readUnverified(ObjectId id) {
+    return readVerified(id, object -> object);
+  }
+
   public Changeset readChangeset(ChangesetId id) {
     return readVerified(id, Changeset::decode);
   }

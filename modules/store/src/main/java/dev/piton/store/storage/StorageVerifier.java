@@ -379,9 +379,11 @@ public final class StorageVerifier {
     UploadTable.addRecords(buffer, object, 0);
     buffer.writeRecords();
     MessageDigest hasher = Digest.createHasher();
+    // The scan of the objects checks each chunk against its own id.
     for (BlobId chunk : manifest.chunks()) {
       findings.runCheck(
-          object.id()::describe, () -> hasher.update(objects.readObject(chunk).decode()));
+          object.id()::describe,
+          () -> hasher.update(objects.readUnverified(chunk).decodeVerified()));
     }
     requireEqual(
         "the chunks have digest", Digest.fromBytes(hasher.digest(), 0), manifest.blob().digest());
