@@ -37,9 +37,16 @@ public interface RequestContext {
   /**
    * Starts a wait for the upstream during which a miss holds no data. If the wait is long, another
    * miss may take its capacity. The offer ends with {@link #reclaimSlot}, {@link
-   * #beginUpstreamWork} or the request.
+   * #beginUpstreamWork} or the request. If too many wait in an outage, the thread is interrupted,
+   * unless it has called one of those or {@link #recordFailedWait}.
    */
   default void offerSlot() {}
+
+  /**
+   * Reports that the wait of {@link #offerSlot} has failed. The slot stays offered. Throws
+   * UNAVAILABLE, with the interrupt status cleared, if admission interrupted the wait.
+   */
+  default void recordFailedWait(RuntimeException failure) {}
 
   /** Ends {@link #offerSlot}, and waits for the capacity if it was taken. */
   default void reclaimSlot() {}

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Derives blame for each landed changeset on one thread, so that it takes one core at most. A query
  * derives whatever is missing, so lag never changes a result. Past a bounded backlog it skips the
- * oldest changesets, whose files are then derived by their next change or their first query.
+ * oldest changesets, whose files are then derived by their next change or their first query. A
+ * second thread completes the derivations that outlast their query.
  */
 final class BlameFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlameFollower.class);
@@ -28,6 +29,8 @@ final class BlameFollower implements AutoCloseable {
   private final long maxBacklogCount;
   private final Thread thread =
       Thread.ofPlatform().name("piton-blame").daemon().unstarted(this::runLoop);
+  private final Thread resumeThread =
+      Thread.ofPlatform().name("piton-blame-resume").daemon().unstarted(this::resumeDerivations);
   private volatile long derivedSequence;
 
   BlameFollower(Storage storage, AppliedTips tips, BlameService service) {
@@ -41,6 +44,7 @@ final class BlameFollower implements AutoCloseable {
     this.service = service;
     this.derivedSequence = storage.getBlames().readCursor();
     thread.start();
+    resumeThread.start();
   }
 
   long getDerivedSequence() {
@@ -53,6 +57,21 @@ final class BlameFollower implements AutoCloseable {
         deriveNextChangeset();
       } catch (PitonException e) {
         LOGGER.debug("blame paused after sequence={}", derivedSequence, e);
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  private void resumeDerivations() {
+    while (!resumeThread.isInterrupted()) {
+      boolean hasProgress = false;
+      try {
+        hasProgress = service.resumeDerivations();
+      } catch (RuntimeException e) {
+        // The next query for that file gets the same error.
+        LOGGER.debug("a resumed blame derivation failed", e);
+      }
+      if (!hasProgress) {
         LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
       }
     }
@@ -81,8 +100,10 @@ final class BlameFollower implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    resumeThread.interrupt();
     try {
       thread.join(RETRY_INTERVAL);
+      resumeThread.join(RETRY_INTERVAL);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

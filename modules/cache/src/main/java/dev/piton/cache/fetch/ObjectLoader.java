@@ -232,8 +232,13 @@ public final class ObjectLoader {
             }
             listener.recordProgress(owned);
           });
+      // Ends the offer after a response without objects.
+      context.reclaimSlot();
     } catch (BufferFullException _) {
       // The next buffer requests the rest.
+    } catch (RuntimeException e) {
+      context.recordFailedWait(e);
+      throw e;
     } finally {
       // Parents last: a walk that found a parent early would overrun this response and request its
       // children again.

@@ -56,7 +56,13 @@ public final class SharedLoads {
     if (mayLendSlot) {
       context.offerSlot();
     }
-    T result = wait.get();
+    T result;
+    try {
+      result = wait.get();
+    } catch (RuntimeException e) {
+      context.recordFailedWait(e);
+      throw e;
+    }
     context.reclaimSlot();
     return result;
   }

@@ -1,12 +1,12 @@
 package dev.piton.query.blame;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.piton.api.Blame;
 import dev.piton.api.Blobs;
+import dev.piton.api.Deadline;
 import dev.piton.api.PrefetchedTrees;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
@@ -150,8 +150,9 @@ public final class BlameService {
 
   /** Walks back to a stored version or the file's creation, then derives forward. */
   private State deriveState(Write target) {
-    NavigableMap<Long, Write> versions =
-        requireNonNullElseGet(checkpoints.asMap().remove(target.path()), TreeMap::new);
+    NavigableMap<Long, Write> versions = new TreeMap<>();
+    // A saved map is never modified, since resumeDerivations reads it outside the gate.
+    Optional.ofNullable(checkpoints.asMap().remove(target.path())).ifPresent(versions::putAll);
     versions.put(target.getVersion().sequence(), target);
     try {
       while (true) {
@@ -160,15 +161,61 @@ public final class BlameService {
         if (state != null) {
           versions.pollFirstEntry();
           if (oldest.equals(target)) {
+            // A walk to a later version may have left the others.
+            saveCheckpoints(target.path(), versions);
             return state;
           }
         }
       }
     } catch (PitonException e) {
-      if (e.getCode().isTransient() && versions.size() > 1) {
-        checkpoints.put(target.path(), versions);
+      if (e.getCode().isTransient()) {
+        saveCheckpoints(target.path(), versions);
       }
       throw e;
+    }
+  }
+
+  private void saveCheckpoints(RepositoryPath path, NavigableMap<Long, Write> versions) {
+    if (!versions.isEmpty()) {
+      checkpoints.put(path, versions);
+    }
+  }
+
+  /**
+   * Continues each derivation that ran out of time, for up to one request's timeout. Returns
+   * whether any has completed or has used that time.
+   */
+  public boolean resumeDerivations() {
+    boolean hasProgress = false;
+    for (NavigableMap<Long, Write> versions : List.copyOf(checkpoints.asMap().values())) {
+      TimeSlice slice = new TimeSlice(Deadline.after(RequestContext.TIMEOUT));
+      Write target = versions.lastEntry().getValue();
+      try {
+        ScopedValue.where(RequestContext.CURRENT, slice).run(() -> deriveIfPossible(target));
+        checkpoints.asMap().remove(target.path(), versions);
+        hasProgress = true;
+      } catch (PitonException e) {
+        if (!e.getCode().isTransient() || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        hasProgress |= slice.deadline.isExpired();
+      }
+    }
+    return hasProgress;
+  }
+
+  /** Ends a background derivation's turn, so that one long history does not delay the others. */
+  private record TimeSlice(Deadline deadline) implements RequestContext {
+    @Override
+    public Deadline getDeadline() {
+      return deadline;
+    }
+
+    @Override
+    public void checkDeadline() {
+      if (deadline.isExpired()) {
+        throw PitonException.unavailable("the derivation's time slice has expired");
+      }
     }
   }
 

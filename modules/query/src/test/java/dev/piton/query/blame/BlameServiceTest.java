@@ -118,30 +118,52 @@ class BlameServiceTest {
    */
   private Blame readWithRetries(ChangesetId changeset, int checkCount) {
     for (int attempt = 1; ; attempt++) {
-      AtomicInteger remainingCount = new AtomicInteger(checkCount);
-      RequestContext context =
-          new RequestContext() {
-            @Override
-            public Deadline getDeadline() {
-              return Deadline.after(TIMEOUT);
-            }
-
-            @Override
-            public void checkDeadline() {
-              if (remainingCount.decrementAndGet() < 0) {
-                throw PitonException.unavailable("expired");
-              }
-            }
-          };
       try {
-        return ScopedValue.where(RequestContext.CURRENT, context)
-            .call(() -> service.readBlame(changeset, FILE));
+        return readWithDeadline(changeset, checkCount);
       } catch (PitonException e) {
         if (attempt == 10) {
           throw e;
         }
+        // The follower derives an early version between two requests.
+        service.deriveChangeset(
+            repository.resolveSequence(Math.min(attempt, repository.readMain().sequence())));
       }
     }
+  }
+
+  private Blame readWithDeadline(ChangesetId changeset, int checkCount) {
+    AtomicInteger remainingCount = new AtomicInteger(checkCount);
+    RequestContext context =
+        new RequestContext() {
+          @Override
+          public Deadline getDeadline() {
+            return Deadline.after(TIMEOUT);
+          }
+
+          @Override
+          public void checkDeadline() {
+            if (remainingCount.decrementAndGet() < 0) {
+              throw PitonException.unavailable("expired");
+            }
+          }
+        };
+    return ScopedValue.where(RequestContext.CURRENT, context)
+        .call(() -> service.readBlame(changeset, FILE));
+  }
+
+  @Test
+  void derivationThatRunsOutOfTimeCompletesWithoutAnotherRequest() {
+    for (int index = 0; index < 600; index++) {
+      repository.landFiles(writeText("f", "first\n" + index + "\n"));
+    }
+    ChangesetId tip = repository.readMain().changeset();
+    assertFailure(ErrorCode.UNAVAILABLE, "expired", () -> readWithDeadline(tip, 10));
+
+    assertThat(service.resumeDerivations()).isTrue();
+
+    assertThat(expandSequences(readWithDeadline(tip, 0))).containsExactly(1L, 600L);
+    assertThat(service.resumeDerivations()).isFalse();
+    assertThat(writeCount).hasValue(600);
   }
 
   @Test

@@ -121,7 +121,8 @@ public final class AdmissionController implements AutoCloseable {
             compressorMemory);
     idleRequests = new IdleRequests(limits.maxQueued());
     // A miss also holds its upstream request.
-    offeredSlots = new OfferedSlots(limits.maxQueued() / 2, this::releaseSlot);
+    offeredSlots =
+        new OfferedSlots(limits.maxQueued() / 2, this::releaseSlot, this::isBlockingOwnSubject);
     for (RequestClass requestClass : RequestClass.values()) {
       queues.put(requestClass, new ClassQueue(requestClass, limits));
     }
@@ -288,6 +289,10 @@ public final class AdmissionController implements AutoCloseable {
 
   private ClassQueue getQueue(RequestClass requestClass) {
     return requireNonNull(queues.get(requestClass));
+  }
+
+  private synchronized boolean isBlockingOwnSubject(Ticket request) {
+    return getQueue(request.getRequestClass()).hasBacklog(request.getSubject());
   }
 
   private synchronized boolean hasQueuedRequest() {

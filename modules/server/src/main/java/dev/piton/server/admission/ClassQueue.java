@@ -70,6 +70,10 @@ final class ClassQueue {
     return running.size();
   }
 
+  boolean hasBacklog(String subject) {
+    return backlogs.containsKey(subject);
+  }
+
   boolean canStart(String subject) {
     return running.size() < maxRunning
         && countRunning(subject) < AdmissionLimits.getSubjectShare(maxRunning);

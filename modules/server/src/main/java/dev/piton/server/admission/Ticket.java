@@ -155,9 +155,19 @@ public final class Ticket implements RequestContext {
 
   @Override
   public void offerSlot() {
-    if (requestClass.isMiss() && hasSlot && !hasOfferedSlot) {
+    if (requestClass.isMiss() && hasSlot) {
       hasOfferedSlot = true;
       controller.getOfferedSlots().addOffer(this, Deadline.after(IDLE_GRACE_PERIOD));
+    }
+  }
+
+  @Override
+  public void recordFailedWait(RuntimeException failure) {
+    boolean isUnavailable =
+        failure instanceof PitonException error && error.getCode() == ErrorCode.UNAVAILABLE;
+    if (hasOfferedSlot && controller.getOfferedSlots().recordFailure(this, isUnavailable)) {
+      throw PitonException.unavailable(
+          "the upstream is unavailable, and too many misses already wait for it", failure);
     }
   }
 

@@ -3,15 +3,22 @@ package dev.piton.server.admission;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.RequestContext;
+import dev.piton.cache.upstream.SharedLoads;
+import dev.piton.model.PitonException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OfferedSlotsTest {
+  private final AtomicInteger startedWaitCount = new AtomicInteger();
+  private final AtomicInteger leakedInterruptCount = new AtomicInteger();
+
   @Test
   void missesWithoutResponseGiveTheirSlotsToOthersAndReclaimThem() {
     AdmissionLimits limits = AdmissionLimits.of(2, 16 << 20);
@@ -40,5 +47,58 @@ class OfferedSlotsTest {
       assertThat(requests).allMatch(request -> request.workResult.join().isEmpty());
       waitUntil(() -> controller.getRunningCount(RequestClass.READ_MISS) == 0);
     }
+  }
+
+  @Test
+  void missesPastTheIdleLimitFailOnlyInAnOutage() {
+    AdmissionLimits limits = AdmissionLimits.of(2, 16 << 20);
+    long capacity =
+        limits.maxQueued() / 2
+            + AdmissionLimits.getSubjectShare(limits.getMaxRunning(RequestClass.READ_MISS));
+    CompletableFuture<Boolean> firstResponse = new CompletableFuture<>();
+    CompletableFuture<Boolean> response = new CompletableFuture<>();
+    try (AdmissionController controller = AdmissionController.start(limits)) {
+      submitMiss(controller, "ci", firstResponse);
+      waitUntil(() -> startedWaitCount.get() == 1);
+      List<FakeRequest> flood =
+          Stream.generate(() -> submitMiss(controller, "ci", response))
+              .limit(capacity + 9)
+              .toList();
+      waitUntil(() ->
+          startedWaitCount.get() == capacity
+              && controller.getQueuedCount(RequestClass.READ_MISS) == 10);
+      FakeRequest slow = submitMiss(controller, "other", response);
+      waitUntil(() -> startedWaitCount.get() == capacity + 1);
+      FakeRequest servable = submitMiss(controller, "ci", CompletableFuture.completedFuture(true));
+      assertThat(flood).noneMatch(request -> request.workResult.isDone());
+
+      firstResponse.completeExceptionally(PitonException.unavailable("timeout"));
+
+      assertThat(servable.workResult.join()).isEmpty();
+      response.complete(true);
+      assertThat(slow.workResult.join()).isEmpty();
+      assertThat(flood).anyMatch(request -> request.workResult.join().isPresent());
+      waitUntil(() -> controller.getRunningCount(RequestClass.READ_MISS) == 0);
+      assertThat(leakedInterruptCount).hasValue(0);
+    }
+  }
+
+  private FakeRequest submitMiss(
+      AdmissionController controller, String subject, CompletableFuture<Boolean> response) {
+    FakeRequest request = new FakeRequest(RequestClass.READ, subject);
+    request.work =
+        ticket -> {
+          ticket.beginUpstreamWork();
+          startedWaitCount.incrementAndGet();
+          try {
+            ScopedValue.where(RequestContext.CURRENT, ticket)
+                .run(() -> SharedLoads.joinLoad(response, ticket.getDeadline(), "a response"));
+          } finally {
+            leakedInterruptCount.addAndGet(Thread.interrupted() ? 1 : 0);
+          }
+        };
+    request.finished.complete(true);
+    controller.submitRequest(request);
+    return request;
   }
 }

@@ -205,15 +205,22 @@ class LocalReadsTest {
 
   /** Without a schedule, no cache can answer a read by its clock. */
   private static void waitForConfirmedReads(int readCount) {
+    double upstreamCount = readUpstreamCount();
     for (int index = 0; index < readCount; index++) {
       Polling.waitUntil(
           "a read of main",
           () -> localHost.sendRequest("GET", "/v1/main", NO_BODY).statusCode() == 200);
     }
+    // An absent metric reads as 0, so this also shows that the next assertion can fail.
+    assertThat(readUpstreamCount()).isGreaterThanOrEqualTo(upstreamCount + readCount);
     assertThat(readLocalCount(localRegion)).isZero();
     for (TestNode store : cluster.getNodes("store")) {
       assertThat(cluster.getApi(store).readMetric("local_read_regions")).isZero();
     }
+  }
+
+  private static double readUpstreamCount() {
+    return localRegion.readMetric("main_reads_total", "source=\"upstream\"");
   }
 
   private static double readLocalCount(HttpApi region) {
