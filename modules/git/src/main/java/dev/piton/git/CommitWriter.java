@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.eclipse.jgit.lib.Constants;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,9 @@ final class CommitWriter {
   private final LongNames longNames;
   private final Consumer<RepositoryPath> substitutionListener;
 
-  /** False only to reproduce a commit of release 0.2.0, which did not check content. */
+  /**
+   * False only to reproduce a commit of release 0.2.0, which checked neither content nor aliases.
+   */
   private final boolean checksContent;
 
   CommitWriter(
@@ -107,6 +110,21 @@ final class CommitWriter {
     stream.writeText("\n");
   }
 
+  /**
+   * Returns whether every file of {@code commit} has one spelling, so all releases write it alike.
+   */
+  boolean hasOnlyOrdinaryPaths(Commit commit) throws IOException {
+    AtomicBoolean isOrdinary = new AtomicBoolean(true);
+    visitFiles(
+        commit,
+        file -> {
+          if (new ExportedPath(file.path(), longNames).listSpellings().size() > 1) {
+            isOrdinary.set(false);
+          }
+        });
+    return isOrdinary.get();
+  }
+
   /** Visits each file that {@code commit} writes or deletes, in order. */
   void visitFiles(Commit commit, FileVisitor visitor) throws IOException {
     Deque<RepositoryPath> aliases = new ArrayDeque<>();
@@ -114,7 +132,9 @@ final class CommitWriter {
     if (commit.files() != null) {
       visitSortedFiles(Changesets.iterateFiles(repository, commit.files()), aliases, visitor);
     }
-    visitAliases(commit.header().changeset().root(), aliases, visitor);
+    if (checksContent) {
+      visitAliases(commit.header().changeset().root(), aliases, visitor);
+    }
   }
 
   private void visitSortedFiles(
@@ -174,7 +194,7 @@ final class CommitWriter {
     ExportedPath path = new ExportedPath(change.path(), longNames);
     TreeValue value = change.value();
     if (value == null) {
-      writeDeletions(path.listSpellings());
+      writeDeletions(checksContent ? path.listSpellings() : path.listLegacySpellings());
       return;
     }
     boolean isInvalidSubmodule =

@@ -89,6 +89,17 @@ final class ExportedPath {
   }
 
   /**
+   * As {@link #listSpellings}, for release 0.2.0, which left an imported prefixed name in place.
+   */
+  Set<String> listLegacySpellings() {
+    List<String> prefixedNames =
+        names.stream().map(name -> name.startsWith(PREFIX) ? addPrefix(name) : name).toList();
+    return new LinkedHashSet<>(
+        List.of(
+            formatPath(FileMode.FILE), formatPath(FileMode.DIRECTORY), joinNames(prefixedNames)));
+  }
+
+  /**
    * Returns the other paths that may share a spelling with this one. An imported commit has each
    * name unchanged, also one that an export gives to another path. An ordinary path has none.
    */

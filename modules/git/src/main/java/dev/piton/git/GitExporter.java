@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -248,14 +247,13 @@ public final class GitExporter {
    * of an absent path is fatal. No ref reaches these commits.
    */
   private void writeParentCheck(Start start, String parent) throws IOException {
-    AtomicBoolean hasSubstitute = new AtomicBoolean();
+
     int markCount = 0;
     for (boolean checksContent : List.of(true, false)) {
       CommitWriter candidateWriter =
-          new CommitWriter(
-              repository, stream, longNames, _ -> hasSubstitute.set(true), checksContent);
+          new CommitWriter(repository, stream, longNames, _ -> {}, checksContent);
       for (Commit candidate : start.parentCandidates()) {
-        if (checksContent || hasSubstitute.get()) {
+        if (checksContent || !writer.hasOnlyOrdinaryPaths(candidate)) {
           candidateWriter.writeCommit(
               candidate, ++markCount, start.sequence() == 1 ? null : parent + "^");
           stream.writeText("reset refs/heads/main\n\n");

@@ -36,9 +36,14 @@ record SubstitutedFiles(Repository repository, ResumePoint resumePoint) {
       RepositoryPath path = difference.path();
       RepositoryPath original = ExportedPath.findOriginal(path);
       if (difference.oldFile() != null) {
-        oldFiles.put(
-            original.equals(path) || hasOwnSpelling(diff, path) ? path : original,
-            difference.oldFile());
+        if (original.equals(path)
+            || hasOwnSpelling(diff, path)
+            || !(hasMainFile(original) || resumePoint.landedPaths().contains(original))) {
+          // Release 0.2.0 left this spelling beside the substitute, or after a deletion.
+          oldFiles.putIfAbsent(path, difference.oldFile());
+        } else {
+          oldFiles.put(original, difference.oldFile());
+        }
       }
       if (difference.newFile() != null) {
         newFiles.put(original, difference.newFile());

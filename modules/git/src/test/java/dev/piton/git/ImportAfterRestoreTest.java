@@ -120,4 +120,25 @@ class ImportAfterRestoreTest extends GitFixture {
 
     assertThat(restored.readMain().root()).isEqualTo(readTip().root());
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAMirrorWithTheStaleSpellingOfAnEarlierRelease(boolean isDeletion) throws Exception {
+    String path = "%git%.GIT";
+    InMemoryRepository restored = new InMemoryRepository();
+    git.addCommits(formatFile(path, "1") + formatFile("a", "1"));
+    importMain();
+    importMain(restored);
+    repository.landFiles(isDeletion ? deleteFile(path) : writeText(path, "2"));
+    String imported = git.runGit("rev-parse", "main");
+    // Release 0.2.0 did not delete the imported spelling.
+    git.loadStream(exportAfter(repository, "1", imported).replace("D \"" + path + "\"\n", ""));
+    repository.landFiles(writeText(path, "3"));
+
+    exportToMirror();
+    importMain(restored);
+
+    assertThat(git.runGit("grep", "-h", "", "main").lines()).containsExactly("3", "1");
+    assertThat(restored.readMain().root()).isEqualTo(readTip().root());
+  }
 }
