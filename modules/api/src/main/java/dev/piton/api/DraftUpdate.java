@@ -7,17 +7,28 @@ import dev.piton.model.Encoder;
 import dev.piton.model.Limits;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A change to the draft index. It takes effect whole or not at all, and is safe to repeat. */
 public sealed interface DraftUpdate {
+  /** Part of the rejection of {@link Publish#expectations} by a node before release 0.4.0. */
+  String UNKNOWN_TYPE_MESSAGE = "a draft update has an unknown type";
+
   /**
    * Keeps a draft, and every stack that holds it, from landing. Only its subject or an admin may.
    * If that subject started the change, every draft of the change that has not landed is abandoned.
    */
   record Abandon(ChangesetId draft) implements DraftUpdate {}
 
-  /** Completes a rebase: lists its {@link DraftService#stageDraft staged} drafts, lowest first. */
-  record Publish(List<Replacement> replacements, List<DroppedDraft> droppedDrafts)
+  /**
+   * Completes a rebase: lists its {@link DraftService#stageDraft staged} drafts, lowest first. It
+   * is a CONFLICT unless {@code expectations} hold. The leader checks those, and the log omits
+   * them.
+   */
+  record Publish(
+      List<Replacement> replacements,
+      List<DroppedDraft> droppedDrafts,
+      List<Expectation> expectations)
       implements DraftUpdate {
     public Publish {
       Limits.checkLimit(
@@ -26,10 +37,20 @@ public sealed interface DraftUpdate {
           Limits.MAX_STACK_DRAFT_COUNT);
       replacements = List.copyOf(replacements);
       droppedDrafts = List.copyOf(droppedDrafts);
+      Limits.checkLimit("expectations count", expectations.size(), Limits.MAX_STACK_DRAFT_COUNT);
+      expectations = List.copyOf(expectations);
+    }
+
+    public Publish(List<Replacement> replacements, List<DroppedDraft> droppedDrafts) {
+      this(replacements, droppedDrafts, List.of());
     }
 
     public Publish(List<Replacement> replacements) {
       this(replacements, List.of());
+    }
+
+    public Publish withoutExpectations() {
+      return new Publish(replacements, droppedDrafts);
     }
 
     /** Returns the drafts that the rebase replaces or drops. */
@@ -52,21 +73,37 @@ public sealed interface DraftUpdate {
    */
   record Replacement(ChangesetId source, ChangesetId draft) {}
 
+  /** The change of {@code source} has {@code openDraft}, or no open draft if that is null. */
+  record Expectation(ChangesetId source, @Nullable ChangesetId openDraft) {}
+
   default void writeTo(Encoder encoder) {
     switch (this) {
       case Abandon(ChangesetId draft) -> encoder.writeByte(1).writeDigest(draft.digest());
-      case Publish(List<Replacement> replacements, List<DroppedDraft> droppedDrafts) -> {
+      case Publish(
+              List<Replacement> replacements,
+              List<DroppedDraft> droppedDrafts,
+              List<Expectation> expectations) -> {
+        int type = !expectations.isEmpty() ? 4 : droppedDrafts.isEmpty() ? 2 : 3;
         encoder
-            .writeByte(droppedDrafts.isEmpty() ? 2 : 3)
+            .writeByte(type)
             .writeList(
                 replacements,
                 (each, output) ->
                     output.writeDigest(each.source().digest()).writeDigest(each.draft().digest()));
-        if (!droppedDrafts.isEmpty()) {
+        if (type >= 3) {
           encoder.writeList(
               droppedDrafts,
               (each, output) ->
                   output.writeDigest(each.source().digest()).writeVarint(each.baseSequence()));
+        }
+        if (type == 4) {
+          encoder.writeList(
+              expectations,
+              (each, output) ->
+                  output
+                      .writeDigest(each.source().digest())
+                      .writeOptional(
+                          each.openDraft(), (id, field) -> field.writeDigest(id.digest())));
         }
       }
     }
@@ -76,17 +113,27 @@ public sealed interface DraftUpdate {
     return switch (decoder.readByte()) {
       case 1 -> new Abandon(decoder.readChangesetId());
       case 2 -> new Publish(readReplacements(decoder));
-      case 3 ->
+      case 3 -> new Publish(readReplacements(decoder), readDroppedDrafts(decoder));
+      case 4 ->
           new Publish(
               readReplacements(decoder),
+              readDroppedDrafts(decoder),
               decoder.readList(
-                  input -> new DroppedDraft(input.readChangesetId(), input.readVarint())));
-      default -> throw new CorruptDataException("a draft update has an unknown type");
+                  "expectations count",
+                  Limits.MAX_STACK_DRAFT_COUNT,
+                  input ->
+                      new Expectation(
+                          input.readChangesetId(), input.readOptional(Decoder::readChangesetId))));
+      default -> throw new CorruptDataException(UNKNOWN_TYPE_MESSAGE);
     };
   }
 
   private static List<Replacement> readReplacements(Decoder decoder) {
     return decoder.readList(
         input -> new Replacement(input.readChangesetId(), input.readChangesetId()));
+  }
+
+  private static List<DroppedDraft> readDroppedDrafts(Decoder decoder) {
+    return decoder.readList(input -> new DroppedDraft(input.readChangesetId(), input.readVarint()));
   }
 }

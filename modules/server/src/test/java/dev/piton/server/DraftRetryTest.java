@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftService;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -30,13 +31,13 @@ class DraftRetryTest {
   private final InMemoryRepository repository = new InMemoryRepository();
   private final List<Attempt> attempts = new CopyOnWriteArrayList<>();
 
-  private Repository createFailingRepository() {
-    return (Repository)
+  private <T> T createFailingProxy(Class<T> type, T target) {
+    return type.cast(
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
-            new Class<?>[] {Repository.class},
+            new Class<?>[] {type},
             (_, method, arguments) -> {
-              if (method.getName().equals("createDraft")) {
+              if (List.of("createDraft", "stageDraft").contains(method.getName())) {
                 attempts.add(
                     new Attempt(
                         ((Caller) arguments[0]).draftKey(), ((Change) arguments[1]).base()));
@@ -45,14 +46,17 @@ class DraftRetryTest {
                   throw PitonException.unavailable("the leader changed");
                 }
               }
-              return method.invoke(repository, arguments);
-            });
+              return method.getName().equals("getDrafts")
+                  ? createFailingProxy(DraftService.class, repository.getDrafts())
+                  : method.invoke(target, arguments);
+            }));
   }
 
   @Test
   void attemptsOfOneCallShareTheirKeyAndBase(@TempDir Path directory) throws Exception {
     ChangesetId landed = repository.landFiles(FileEdit.writeText("f", "1")).changeset();
-    try (TestServer server = new TestServer(directory, createFailingRepository());
+    try (TestServer server =
+            new TestServer(directory, createFailingProxy(Repository.class, repository));
         HttpTransport transport = new HttpTransport(SSLContext.getDefault());
         PitonClient client =
             new PitonClient(
@@ -62,12 +66,16 @@ class DraftRetryTest {
                 transport)) {
       Caller caller = Caller.ofToken(server.token);
 
-      client.createDraft(
-          caller, Change.of(landed, AUTHOR, "m", List.of(FileEdit.writeText("f", "2"))));
+      ChangesetId draft =
+          client.createDraft(
+              caller, Change.of(landed, AUTHOR, "m", List.of(FileEdit.writeText("f", "2"))));
       client.revertChangeset(caller, landed, Revision.main(), AUTHOR);
+      client.rebaseDraft(caller, draft, Revision.main());
     }
 
-    assertThat(attempts).hasSize(4);
+    assertThat(attempts).hasSize(6);
+    assertThat(attempts.get(5)).isEqualTo(attempts.get(4));
+    assertThat(attempts.get(4).key()).isNotNull();
     assertThat(attempts.get(1)).isEqualTo(attempts.get(0));
     assertThat(attempts.get(3)).isEqualTo(attempts.get(2));
     assertThat(attempts.get(0).key()).isNotNull().isNotEqualTo(attempts.get(2).key());

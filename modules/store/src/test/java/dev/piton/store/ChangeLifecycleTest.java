@@ -8,6 +8,7 @@ import static dev.piton.store.Lands.landDraft;
 import static dev.piton.store.Lands.landOnTip;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
 import dev.piton.api.DraftEntry;
@@ -19,6 +20,7 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.Revision;
 import dev.piton.api.Scope;
+import dev.piton.api.SettledLandException;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -32,6 +34,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -162,6 +165,80 @@ class ChangeLifecycleTest extends ClusterTestBase {
     cluster.changeLeader(1, 0);
     cluster.setChangeRulesSupported(true);
     waitUntil(() -> listOpenIds().equals(List.of(other)));
+  }
+
+  @Test
+  void resolutionThatIsInFlightFailsTheRebaseOfItsStack() {
+    ChangesetId lower = createDraft("f");
+    ChangesetId upper = store.createDraft(ADMIN, createChange(lower, writeText("g", "1")));
+    ChangesetId onto = advanceMain();
+    DraftUpdate.Publish resolution = stageReplacement(lower, onto, "resolved");
+    DraftUpdate.Publish stale =
+        new DraftUpdate.Publish(
+            stageReplacement(lower, onto, "1").replacements(),
+            List.of(),
+            List.of(new DraftUpdate.Expectation(lower, lower)));
+    cluster.holdProposals();
+    CompletableFuture<Void> first =
+        CompletableFuture.runAsync(
+            () -> store.getDrafts().updateDrafts(ADMIN, resolution), Thread::startVirtualThread);
+    waitUntil(() -> cluster.getPendingCount() == 1);
+    CompletableFuture<ChangesetId> rebase =
+        CompletableFuture.supplyAsync(
+            () -> rebaseDraft(QUEUE, upper, onto), Thread::startVirtualThread);
+    waitUntil(() -> cluster.getPendingCount() == 2);
+    FutureTask<Boolean> publication =
+        new FutureTask<>(() -> store.getDrafts().updateDrafts(ADMIN, stale), true);
+    Thread thread = Thread.startVirtualThread(publication);
+    waitUntil(() -> thread.getState() == Thread.State.TIMED_WAITING);
+    cluster.releaseProposals();
+
+    first.join();
+    assertThatThrownBy(rebase::join).hasMessageContaining("has other content");
+    assertThatThrownBy(publication::get).hasMessageContaining("another open draft");
+    assertThat(listOpenIds()).containsExactly(resolution.replacements().getFirst().draft(), upper);
+  }
+
+  @Test
+  void publicationRejectsAParentThatWasAbandonedSinceItsStaging() {
+    ChangesetId source = createDraft("f");
+    ChangesetId onto = createDraft("g");
+    DraftUpdate.Publish publish = stageReplacement(source, onto, "1");
+    abandonDraft(onto);
+
+    assertFailsWith(
+        ErrorCode.INVALID_REQUEST, () -> store.getDrafts().updateDrafts(ADMIN, publish));
+    assertThat(listOpenIds()).containsExactly(source);
+  }
+
+  @Test
+  void lateEmptyRebaseKeepsANewerRebaseOpen() {
+    ChangesetId draft = createDraft("f");
+    ChangesetId withEdit = landOnTip(store, writeText("f", "1"));
+    ChangesetId rebased = rebaseDraft(ADMIN, draft, landOnTip(store, FileEdit.deleteFile("f")));
+
+    assertFailsWith(ErrorCode.INVALID_REQUEST, () -> rebaseDraft(QUEUE, draft, withEdit));
+    assertThat(listOpenIds()).containsExactly(rebased);
+  }
+
+  @Test
+  void leaderMarksOnlyARejectionThatHoldsForEveryAttempt() {
+    ChangesetId draft = createDraft("f");
+    abandonDraft(draft);
+
+    assertThatThrownBy(() -> landDraft(cluster.getStore(1), draft))
+        .isInstanceOf(SettledLandException.class);
+    assertThatThrownBy(() -> landDraft(store, ChangesetId.parse("1".repeat(64))))
+        .isExactlyInstanceOf(PitonException.class);
+  }
+
+  private DraftUpdate.Publish stageReplacement(
+      ChangesetId source, ChangesetId onto, String content) {
+    return new DraftUpdate.Publish(
+        List.of(
+            new DraftUpdate.Replacement(
+                source,
+                store.getDrafts().stageDraft(ADMIN, createChange(onto, writeText("f", content))))));
   }
 
   /** A repetition of any request that has succeeded has no effect, however late it is. */

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.Deadline;
 import dev.piton.api.DraftEntry;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
@@ -18,6 +19,11 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.api.Scope;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.PitonException;
+import dev.piton.store.replication.LeaderRouter;
+import dev.piton.store.replication.LogClient;
+import dev.piton.store.replication.StoreStateMachine;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -124,5 +130,27 @@ class DraftKeyTest extends ClusterTestBase {
     assertFailsWith(ErrorCode.INVALID_REQUEST, () -> landDraft(store, source));
     assertThat(listIds(DraftState.OPEN)).isEmpty();
     assertFailsWith(ErrorCode.INVALID_REQUEST, () -> landDraft(store, rebased));
+  }
+
+  @Test
+  void overloadAfterAnUnconfirmedAttemptDoesNotDenyIt() {
+    LeaderRouter router =
+        new LeaderRouter(
+            "0",
+            new LogClient("0", store.getLog(), (StoreStateMachine) cluster.getMachine(0)),
+            _ -> store);
+    Iterator<ErrorCode> codes =
+        List.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED).iterator();
+    for (ErrorCode expected : List.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE)) {
+      assertFailsWith(
+          expected,
+          () ->
+              router.routeRepeatable(
+                  () -> {
+                    throw new PitonException(codes.next(), "rejected");
+                  },
+                  _ -> true,
+                  Deadline.after(LogClient.COMMIT_TIMEOUT)));
+    }
   }
 }

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -147,6 +148,12 @@ final class InMemoryDrafts implements DraftService {
 
   private void publishDrafts(DraftUpdate.Publish publish) {
     publish.listSources().forEach(this::checkNotAbandoned);
+    if (!publish.replacements().stream().allMatch(each -> entries.containsKey(each.draft()))
+        && publish.expectations().stream()
+            .anyMatch(
+                each -> !Objects.equals(readStatus(each.source()).openDraft(), each.openDraft()))) {
+      throw new PitonException(ErrorCode.CONFLICT, "a change has another open draft");
+    }
     for (DraftUpdate.Replacement each : publish.replacements()) {
       listStack(each.draft()).stream()
           .filter(entries::containsKey)

@@ -25,6 +25,7 @@ import dev.piton.query.read.LogEntries.Header;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +76,7 @@ final class StackRebase implements StackMerge.DraftSink {
 
   /**
    * Returns the new top draft, or {@code onto} if no draft changes anything there. Returns null if
-   * another attempt with the caller's key was published first.
+   * another attempt with the caller's key, or a rebase of a lower draft, was published first.
    */
   @Nullable ChangesetId rebaseStack(List<RepositoryPath> requiredPaths) {
     ChangesetId result = stageStack(requiredPaths);
@@ -83,9 +84,7 @@ final class StackRebase implements StackMerge.DraftSink {
         || (!droppedDrafts.isEmpty()
             && closesEmptyStack(ontoStack.getTop().changeset(), resolutions))) {
       try {
-        repository
-            .getDrafts()
-            .updateDrafts(caller, new DraftUpdate.Publish(replacements, droppedDrafts));
+        publishDrafts();
       } catch (PitonException e) {
         if (e.getCode() == ErrorCode.CONFLICT) {
           return null;
@@ -102,6 +101,31 @@ final class StackRebase implements StackMerge.DraftSink {
    */
   static boolean closesEmptyStack(Changeset onto, List<FileEdit> resolutions) {
     return !onto.isDraft() || !resolutions.isEmpty();
+  }
+
+  /** {@link #checkSupersededDrafts} holds only while the lower changes keep their open drafts. */
+  private void publishDrafts() {
+    DraftStatus topStatus = statuses.get(stack.getTop().id());
+    List<DraftUpdate.Expectation> expectations =
+        topStatus == null || topStatus.state() != DraftState.OPEN
+            ? List.of()
+            : replacements.stream()
+                .map(replacement -> statuses.get(replacement.source()))
+                .filter(Objects::nonNull)
+                .filter(status -> !status.equals(topStatus))
+                .map(status -> new DraftUpdate.Expectation(status.draft(), status.openDraft()))
+                .toList();
+    DraftUpdate.Publish publish =
+        new DraftUpdate.Publish(replacements, droppedDrafts, expectations);
+    try {
+      repository.getDrafts().updateDrafts(caller, publish);
+    } catch (PitonException e) {
+      if (expectations.isEmpty()
+          || !String.valueOf(e.getMessage()).contains(DraftUpdate.UNKNOWN_TYPE_MESSAGE)) {
+        throw e;
+      }
+      repository.getDrafts().updateDrafts(caller, publish.withoutExpectations());
+    }
   }
 
   private void checkNotAbandoned() {

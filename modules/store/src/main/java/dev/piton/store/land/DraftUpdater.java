@@ -3,10 +3,12 @@ package dev.piton.store.land;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Deadline;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.LogClient;
@@ -16,7 +18,12 @@ import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.ObjectTable;
 import dev.piton.store.storage.Storage;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Abandons and publishes drafts. The state machine settles a race with a land or another update, so
@@ -28,6 +35,7 @@ public final class DraftUpdater {
   private final ChangeRules rules;
   private final LogClient logClient;
   private final Admission admission;
+  private final ChangeLocks locks = new ChangeLocks();
 
   public DraftUpdater(Storage storage, LogClient logClient, Admission admission) {
     this.objects = storage.getObjects();
@@ -117,8 +125,57 @@ public final class DraftUpdater {
           "every store must be upgraded before this draft is rebased or abandoned");
     }
     LogClient.awaitApplied(
-        logClient.proposeEntry(new StoreCommand.UpdateDrafts(update, usesChangeRules), null),
+        update instanceof DraftUpdate.Publish publish
+            ? proposePublish(publish, usesChangeRules)
+            : logClient.proposeEntry(new StoreCommand.UpdateDrafts(update, usesChangeRules), null),
         LogClient.COMMIT_TIMEOUT);
+  }
+
+  /** The lock lasts as long as the proposal, which can outlast its request. */
+  private CompletableFuture<LogClient.Outcome> proposePublish(
+      DraftUpdate.Publish publish, boolean usesChangeRules) {
+    Runnable release =
+        locks.acquireLock(
+            readChanges(
+                publish.expectations().stream().map(DraftUpdate.Expectation::source).toList()),
+            readChanges(publish.listSources()),
+            Deadline.after(LogClient.LEADER_TIMEOUT));
+    try {
+      OptionalLong term = logClient.getLeaderTerm();
+      checkExpectations(publish);
+      return logClient
+          .proposeEntry(
+              term,
+              new StoreCommand.UpdateDrafts(publish.withoutExpectations(), usesChangeRules),
+              null)
+          .whenComplete((_, _) -> release.run());
+    } catch (RuntimeException e) {
+      release.run();
+      throw e;
+    }
+  }
+
+  private Set<ChangesetId> readChanges(List<ChangesetId> drafts) {
+    return drafts.stream().map(draft -> index.readRow(draft).change()).collect(Collectors.toSet());
+  }
+
+  private void checkExpectations(DraftUpdate.Publish publish) {
+    if (publish.expectations().isEmpty()) {
+      return;
+    }
+    logClient.awaitReadIndex();
+    if (publish.replacements().stream().allMatch(each -> index.findRow(each.draft()) != null)) {
+      return; // An earlier attempt has succeeded.
+    }
+    for (DraftUpdate.Expectation expected : publish.expectations()) {
+      ChangesetId open =
+          index.readStatuses(List.of(expected.source()), objects).getFirst().openDraft();
+      if (!Objects.equals(open, expected.openDraft())) {
+        throw new PitonException(
+            ErrorCode.CONFLICT,
+            "the change of draft=" + expected.source() + " has another open draft");
+      }
+    }
   }
 
   /**

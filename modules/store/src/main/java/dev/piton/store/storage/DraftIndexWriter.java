@@ -104,7 +104,7 @@ public final class DraftIndexWriter {
           rows.forEach(row -> setState(row.id(), DraftState.ABANDONED, null));
         }
       }
-      case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements, _) -> {
+      case DraftUpdate.Publish(List<DraftUpdate.Replacement> replacements, _, _) -> {
         if (replacements.stream().noneMatch(each -> index.isAbandoned(each.source()))) {
           for (DraftUpdate.Replacement each : replacements) {
             replaceDraft(each, objects);

@@ -1,0 +1,19 @@
+# D35. A stack's rebase supersedes a concurrent resolution of a lower draft
+
+**Found by** an independent tester of recorded histories (a model).
+
+**How it showed.** Both requests got a 200, and the queue landed the content that the author had replaced.
+
+**Cause.** The check of D20 used states that were read before the merge.
+
+**Fix.** The publication names the open draft that it saw for each lower change. The leader compares them after a read index, under a lock
+that excludes other publications of those changes until its entry is applied. After a mismatch the rebase starts again, and so gives the 409
+of D20.
+
+**Failed and rejected attempts.** A new entry type would need an upgrade gate, and would end the return to 0.3.0. Reading the states again
+before the publication only narrows the race.
+
+**Cost.** One read index for the rebase of a stack, and a new form of a call between nodes. Through a node of 0.3.0 the rebase repeats the
+call without it, and has the old race.
+
+**Tests.** `ChangeLifecycleTest.resolutionThatIsInFlightFailsTheRebaseOfItsStack`.
