@@ -19,6 +19,7 @@ import threading
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 
 EXIT_CONFLICT, EXIT_UNAVAILABLE, EXIT_UNKNOWN = 3, 4, 5
 
@@ -93,10 +94,44 @@ def check_draft(draft, projects, options):
         return run_sandboxed(options.command, directory, options.share) == 0
 
 
+def is_requested(change: str, own_subject: str) -> bool:
+    """A change that has landed is requested again only by another subject's later rebase."""
+    landed = run_piton("drafts", "--change", change, "--state", "landed")["drafts"]
+    if not landed:
+        return True
+    land_time = parse_time(run_piton("log", "--rev", landed[0]["landed_as"], "-n", "1")["changesets"][0])
+    return any(
+        draft["subject"] != own_subject and parse_time(draft) > land_time
+        for state in ("open", "superseded")
+        for draft in run_piton("drafts", "--change", change, "--state", state)["drafts"]
+    )
+
+
+def parse_time(entry: dict[str, str]) -> datetime:
+    return datetime.fromisoformat(entry["time"].replace("Z", "+00:00"))
+
+
+def list_stack_changes(draft: str, projects: list[str]) -> list[str]:
+    """A rebase leaves its stack open, but another worker may have superseded a draft of it since."""
+    base = run_piton("drafts", "--paths", draft)["base"]
+    entries: dict[str, dict[str, str]] = {}
+    changes = []
+    for state in ("open", "superseded"):
+        if draft != base:
+            entries |= {entry["changeset"]: entry for entry in run_piton("drafts", "--state", state, *projects)["drafts"]}
+        while draft in entries:
+            changes.append(entries[draft]["change"])
+            draft = entries[draft]["parent"]
+    return changes
+
+
 def land_change(change, options):
     while drafts := run_piton("drafts", "--change", change)["drafts"]:
         draft = run_piton("rebase", "--draft", drafts[0]["changeset"])["changeset"]
         projects = list_projects(draft)
+        # The rebase of a stack applies a reverted lower draft again, and opens its change.
+        if not all(is_requested(each, options.subject) for each in {change, *list_stack_changes(draft, projects)}):
+            return "reverted"
         if not check_draft(draft, projects, options):
             return "failed"
         try:

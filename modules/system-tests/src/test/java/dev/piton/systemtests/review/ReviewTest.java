@@ -12,9 +12,11 @@ import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -30,6 +32,14 @@ class ReviewTest {
   private final HttpApi api = CLUSTER.getApi();
   private final HttpApi agent = new HttpApi(api.url(), AGENT_TOKEN);
   private final HttpApi queue = new HttpApi(api.url(), QUEUE_TOKEN);
+
+  /** A queue would check the drafts of other tests. */
+  @AfterEach
+  void abandonOpenDrafts() {
+    api.getJson("/v1/drafts")
+        .findValuesAsString("changeset")
+        .forEach(draft -> api.postJson("/v1/drafts/abandon", Map.of("draft", draft)));
+  }
 
   @Test
   void followsDraftsThroughFailover() throws Exception {
@@ -175,11 +185,9 @@ class ReviewTest {
         if test -e app/left && test -e app/right; then kill -PIPE $$; fi\
         """;
 
-    try (RunningCommand running =
-        TestCommand.of(
-                Distribution.getCheckout().resolve("examples/merge_queue.py"),
-                "--subject",
-                "queue",
+    assertThat(
+            runQueue(
+                2,
                 "--share",
                 barrier,
                 "--",
@@ -187,26 +195,54 @@ class ReviewTest {
                 "-c",
                 check,
                 barrier,
-                Distribution.getCheckout().resolve("target"))
+                Distribution.getCheckout().resolve("target")))
+        .contains(changes)
+        .containsOnlyOnce(" landed ")
+        .containsOnlyOnce(" failed");
+    assertThat(barrier.toFile().list())
+        .as("two passes, and one failure on top of the other draft")
+        .hasSize(3);
+    assertThat(api.getJson("/v1/list?path=app").findValuesAsString("path")).hasSize(2);
+  }
+
+  @Test
+  void queueAppliesARevertedChangeAgainOnlyForItsAuthor() {
+    String lower = createDraft("app/stack/lower");
+    Map<String, Object> change = new HashMap<>(createChange("app/stack/upper"));
+    change.put("base", lower);
+    JsonNode upper = agent.postJson("/v1/drafts", change).get("changeset");
+    JsonNode landed =
+        api.postJson("/v1/land", Map.of("draft", lower, "idempotency_key", "lower"))
+            .get("changeset");
+    JsonNode revert = api.postJson("/v1/revert", Map.of("changeset", landed)).get("changeset");
+    api.postJson("/v1/land", Map.of("draft", revert, "idempotency_key", "revert"));
+
+    assertThat(runQueue(1, "true")).endsWith(" reverted\n");
+    assertThat(runQueue(2, "true").lines()).allMatch(line -> line.endsWith(" reverted"));
+    agent.postJson("/v1/rebase", Map.of("draft", lower));
+    agent.postJson("/v1/drafts/abandon", Map.of("draft", upper));
+    assertThat(runQueue(1, "false")).isEqualTo(lower + " failed\n");
+  }
+
+  private static String runQueue(int outcomeCount, Object... arguments) {
+
+    try (RunningCommand running =
+        TestCommand.of(
+                Distribution.getCheckout().resolve("examples/merge_queue.py"),
+                Stream.concat(Stream.of("--subject", "queue"), Stream.of(arguments)).toArray())
             .withVariables(CLUSTER.getClientVariables())
             .withVariable("PITON_TOKEN", QUEUE_TOKEN)
             .withVariable(
                 "PATH", Distribution.getExecutable().getParent() + ":" + System.getenv("PATH"))
             .start()) {
       try {
-        Polling.waitUntil("two outcomes", () -> running.readStdout().lines().count() == 2);
+        Polling.waitUntil(
+            "the outcomes", () -> running.readStdout().lines().count() == outcomeCount);
       } finally {
         running.getHandle().descendants().forEach(ProcessHandle::destroyForcibly);
       }
-      assertThat(running.readStdout())
-          .contains(changes)
-          .containsOnlyOnce(" landed ")
-          .containsOnlyOnce(" failed");
+      return running.readStdout();
     }
-    assertThat(barrier.toFile().list())
-        .as("two passes, and one failure on top of the other draft")
-        .hasSize(3);
-    assertThat(api.getJson("/v1/list?path=app").findValuesAsString("path")).hasSize(2);
   }
 
   private static List<String> describeEntry(JsonNode entry) {
