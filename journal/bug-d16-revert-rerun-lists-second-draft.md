@@ -13,8 +13,10 @@ command takes that change's open draft, or derives the next key if it has none. 
 found three defects. With `--merge`, a conflict still used the old key and listed a second change. An open draft that had been rebased onto
 another draft was returned with that stack. And a draft whose files main had touched was returned on every run, so a loop of `revert` and
 `land --draft` never ended.
+A tester then showed that a reused draft, or its rebase, lacked a file that main had restored for a while. So the command now compares it
+with a new revert, and publishes that as its replacement.
 
-**Cost.** One read of the index, and two of changesets. A rerun that must rebase lists that rebase in the same change. A leader of 0.2.0
+**Cost.** One read of the index, and two of changesets. A rerun that must replace the draft lists the new one in the same change. A leader of 0.2.0
 keeps the old behavior.
 
-**Tests.** `WorkspaceCommandsTest.repeatedRevertKeepsOneOpenDraft`, and the three `repeatedRevert` tests of `RepeatedDraftTest`.
+**Tests.** `WorkspaceCommandsTest.repeatedRevertKeepsOneOpenDraft`, and the four `repeatedRevert` tests of `RepeatedDraftTest`.

@@ -5,14 +5,16 @@
 **How it showed.** Main had changed a file in another user's directory. Each `land` exited 0 with "run piton land again", and `commit`
 failed.
 
-**Cause.** Only a 413 or a 404 of the update settled the record.
+**Cause.** Only the move to the landed changeset, or its 413 or 404, settled the record.
 
-**Fix.** Any local failure but a cancellation settles it too. The state is first read again, which finishes an update that had recorded its
-intent. The record stays only if that fails, or if the state cannot be written.
+**Fix.** The state marks a land that has been reported but not moved to. `commit` then tries the move itself. If that still fails, it
+commits on the old base and drops the record. Such a draft repeats the landed edits, so their paths become `require_unchanged`, which keeps
+a queue from rebasing it. The commit is refused if a rebase would silently restore a landed edit that the user has undone.
 
-**Failed and rejected attempts.** Writing the state in memory without reading it again would pair the old base with the new files.
+**Failed and rejected attempts.** Dropping the record after any local error passed the script. A tester then showed that after a full disk,
+`update` merged from the base before the land: it erased an edit that undid the land, and a reverted edit landed again.
 
-**Cost.** After a passing error, such as a full disk, a rerun with further edits to the landed files conflicts, and needs `piton rebase`.
+**Cost.** `update`, `rebase`, `revert`, `discard` and a new `land` still need the move, or a `commit`, first.
 
-**Tests.** `PendingLandTest`: `localFailureOfTheUpdateSettlesTheLand`, and `failureOfAnyCallAfterTheLandLeavesNoFalseChange`, which fails
-each directory operation in turn.
+**Tests.** `PendingLandTest`: `commitWorksWhileTheUpdateAfterALandFails`, `editThatUndoesALandSurvivesItsFailedUpdate`, and
+`failureOfAnyCallAfterTheLandLeavesNoFalseChange`, which fails each directory operation in turn.

@@ -2,6 +2,7 @@ package dev.piton.workspace;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.Repository;
@@ -21,6 +22,7 @@ import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.WorkspaceScanner;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.BootId;
+import dev.piton.workspace.state.CommitAttempts;
 import dev.piton.workspace.state.ExposedEntry;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
@@ -432,6 +434,11 @@ public final class Workspace implements AutoCloseable {
   public void writeState(WorkspaceState newState) {
     locked.writeState(newState);
     state = newState;
+  }
+
+  /** See {@link CommitAttempts#recordAttempt}. */
+  public CommitAttempts recordCommitAttempt(String command, Change change) {
+    return CommitAttempts.recordAttempt(locked, state.generation(), command, change);
   }
 
   public void checkNoPendingLand() {

@@ -3,6 +3,7 @@ package dev.piton.workspace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
@@ -16,6 +17,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.commit.LandOutcome;
 import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.SystemCalls;
@@ -175,8 +177,67 @@ class PendingLandTest extends WorkspaceFixture {
   }
 
   @Test
-  void localFailureOfTheUpdateSettlesTheLand() throws IOException {
-    repository.landFiles(FileEdit.writeText("b", "main"));
+  void commitWorksWhileTheUpdateAfterALandFails() throws IOException {
+    SystemCalls calls = landWithFailingUpdate();
+    writeFile("a", "1");
+    writeFile("c", "1");
+    assertThatThrownBy(() ->
+            runCommand(calls, workspace -> Drafts.commitChanges(workspace, createCommit("n"))))
+        .hasMessageContaining("undo edits that landed");
+
+    writeFile("a", "3");
+    ChangesetId draft =
+        runCommand(calls, workspace -> Drafts.commitChanges(workspace, createCommit("n")));
+    assertThat(repository.readFiles(draft)).isEqualTo(readFiles());
+    assertThat(
+            Blobs.readText(
+                repository, repository.readChangeset(draft).description().requireUnchanged()))
+        .startsWith("a");
+    assertThat(hasPendingLand()).isFalse();
+  }
+
+  @Test
+  void editThatUndoesALandSurvivesItsFailedUpdate() throws IOException {
+    landWithFailingUpdate();
+    writeFile("a", "1");
+
+    assertThatThrownBy(() -> update(false)).hasMessageContaining("run piton land again");
+    ChangesetId draft = runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("n")));
+    assertThat(repository.readChangeset(draft).parent())
+        .isEqualTo(repository.readMain().changeset());
+    assertThat(repository.readFiles(draft)).containsEntry("a", "file:1");
+  }
+
+  /** Returns the system calls with which that update fails. */
+  private SystemCalls landWithFailingUpdate() {
+    repository.replaceFiles(Map.of(".gitignore", "file:ignored", "a", "file:1", "b", "symlink:a"));
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) ->
+            call == SystemCalls.Call.SYMLINKAT
+                ? -Errno.EACCES
+                : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+    assertThat(
+            runCommand(
+                    calls, workspace -> WorkspaceLander.landChanges(workspace, createCommit("m")))
+                .warning())
+        .contains("was not moved");
+    return calls;
+  }
+
+  @Test
+  void rerunReportsTheLandAlthoughItsScanFails() {
+    loseResponse(createCommit("m"));
+    // The workspace moves, and the record stays.
+    assertThatThrownBy(() ->
+            runCommand(workspace ->
+                WorkspaceLander.landChanges(
+                    workspace,
+                    createCommit("m"),
+                    _ -> {},
+                    _ -> {
+                      throw new IllegalStateException("killed");
+                    })))
+        .hasMessage("killed");
     AtomicBoolean hasLanded = new AtomicBoolean();
     repository.interceptNextLand(land -> {
       hasLanded.set(true);
@@ -184,19 +245,26 @@ class PendingLandTest extends WorkspaceFixture {
     });
     SystemCalls calls =
         (call, first, second, third, fourth, fifth) ->
-            hasLanded.get() && call == SystemCalls.Call.MKDIRAT
-                ? -Errno.EACCES
+            call == SystemCalls.Call.GETDENTS64 && hasLanded.get()
+                ? -Errno.EIO
                 : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
 
-    assertThat(
-            runCommand(
-                    calls, workspace -> WorkspaceLander.landChanges(workspace, createCommit("m")))
-                .warning())
-        .contains("stays at its base");
-    assertThat(hasPendingLand()).isFalse();
-    assertThat(land(createCommit("m")).result())
-        .isEqualTo(new LandResult.Landed(repository.readMain().changeset(), 3, true));
-    assertThat(readFiles()).isEqualTo(readMainFiles());
+    LandOutcome outcome =
+        runCommand(calls, workspace -> WorkspaceLander.landChanges(workspace, createCommit("m")));
+    assertThat(outcome.result()).isEqualTo(createReplay());
+    assertThat(outcome.warning()).contains("the scan for edits failed");
+  }
+
+  @Test
+  void rerunDoesNotReportAChangesetWhoseSequenceWasReused() {
+    land(createCommit("m"));
+    TestRepository restored = new TestRepository();
+    List.of("1", "other").forEach(content -> restored.landFiles(FileEdit.writeText("a", content)));
+
+    try (Workspace workspace = Workspace.open(getRoot(), () -> restored, SystemCalls.getNative())) {
+      assertThatThrownBy(() -> WorkspaceLander.landChanges(workspace, createCommit("m")))
+          .hasMessageContaining("no longer on main");
+    }
   }
 
   @Test

@@ -14,11 +14,13 @@ import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.query.RepositoryQueries;
+import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.commit.RevertDrafts;
 import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.files.Errno;
+import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
 import java.io.IOException;
 import java.util.List;
@@ -50,6 +52,68 @@ class RepeatedDraftTest extends WorkspaceFixture {
     }
     assertThat(listOpenDrafts()).isEmpty();
     assertThat(List.of(commitChanges("another message"))).isEqualTo(listOpenDrafts());
+  }
+
+  @Test
+  void rerunsOfCommitWithFurtherEditsKeepOneOpenDraft() throws IOException {
+    for (String content : List.of("3", "4")) {
+      writeFile("a", content);
+      // The draft is listed, and the workspace cannot move to it.
+      assertThatThrownBy(() ->
+              runCommand(
+                  createFailingCalls(),
+                  workspace -> Drafts.commitChanges(workspace, createCommit("m"))))
+          .isInstanceOf(SystemCallException.class);
+      assertThat(listOpenDrafts())
+          .map(repository::readFiles)
+          .containsExactly(Map.of("a", "file:" + content));
+    }
+    writeFile("a", "3");
+    ChangesetId draft = commitChanges("m");
+
+    assertThat(listOpenDrafts()).containsExactly(draft);
+    assertThat(repository.readFiles(draft)).isEqualTo(Map.of("a", "file:3"));
+    assertThat(listChanges()).isEmpty();
+    abandonOpenDraft();
+    assertThat(repository.getDrafts().listDrafts(DraftQuery.of(DraftState.SUPERSEDED)).drafts())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rerunOfCommitWithFurtherEditsNamesItsClosedDraft(boolean hasLanded) throws IOException {
+    writeFile("a", "3");
+    loseResponse(() -> commitChanges("m"));
+    ChangesetId draft = hasLanded ? landDraft(listOpenDrafts().getFirst()) : abandonOpenDraft();
+    long eventId = repository.getDrafts().readLastEventId();
+    writeFile("a", "4");
+
+    assertThatThrownBy(() -> commitChanges("m")).hasMessageContaining(draft.toString());
+    assertThat(repository.getDrafts().readLastEventId()).isEqualTo(eventId);
+    assertThat(listChanges()).containsExactly("M a");
+  }
+
+  @Test
+  void resolvedCommitIsValidatedBeforeItsRebaseIsListed() throws IOException {
+    writeFile("a", "draft");
+    ChangesetId draft = commitChanges("m");
+    repository.landFiles(FileEdit.writeText("a", "main"));
+    runCommand(
+        workspace -> new Rebases(workspace, queries, ADMIN).rebaseStack(Revision.main(), true));
+    writeFile("a", "resolved");
+    writeFile("b", "moved from a");
+
+    Map.of(
+            "need a message",
+            new CommitRequest(ADMIN, "author", null, List.of(), true),
+            "does not exist",
+            createResolution("a", "absent"))
+        .forEach((message, request) ->
+            assertThatThrownBy(() ->
+                    runCommand(
+                        workspace -> new Rebases(workspace, queries, ADMIN).finishRebase(request)))
+                .hasMessageContaining(message));
+    assertThat(listOpenDrafts()).containsExactly(draft);
   }
 
   @Test
@@ -120,14 +184,30 @@ class RepeatedDraftTest extends WorkspaceFixture {
   }
 
   @Test
+  void repeatedRevertCoversAFileThatTheFirstOneFoundRestored() {
+    repository.replaceFiles(Map.of("a", "file:1", "b", "file:1"));
+    ChangesetId reverted =
+        repository.replaceFiles(Map.of("a", "file:2", "b", "file:2")).changeset();
+    for (String content : List.of("file:1", "file:2")) {
+      repository.replaceFiles(Map.of("a", "file:2", "b", content));
+      ChangesetId draft =
+          new RevertDrafts(repository, queries, ADMIN, reverted, null, null).revertOnMain();
+      assertThat(listOpenDrafts()).containsExactly(draft);
+    }
+
+    landDraft(listOpenDrafts().getFirst());
+    assertThat(readMainFiles()).isEqualTo(Map.of("a", "file:1", "b", "file:1"));
+  }
+
+  @Test
   void repeatedRevertWithConflictsKeepsOneOpenDraft() {
-    ChangesetId first = revertOnMain();
+    revertOnMain();
     repository.replaceFiles(Map.of("a", "file:3"));
 
     assertThat(
             runCommand(workspace -> createRevert().moveToRevert(workspace, true)).conflictPaths())
         .isEqualTo(toPaths("a"));
-    assertThat(listOpenDrafts()).containsExactly(first);
+    assertThat(listOpenDrafts()).hasSize(1);
   }
 
   @Test
@@ -149,11 +229,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void revertWhoseUpdateFailsNamesItsDraft(boolean keepsConflicts) {
-    SystemCalls calls =
-        (call, first, second, third, fourth, fifth) ->
-            call == SystemCalls.Call.MKDIRAT && !listOpenDrafts().isEmpty()
-                ? -Errno.ENOSPC
-                : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+    SystemCalls calls = createFailingCalls();
 
     assertThatThrownBy(() ->
             runCommand(calls, workspace -> createRevert().moveToRevert(workspace, keepsConflicts)))
@@ -168,6 +244,13 @@ class RepeatedDraftTest extends WorkspaceFixture {
 
     landDraft(revertOnMain());
     assertThat(readMainFiles()).isEqualTo(Map.of("a", "file:1", "c", "file:1"));
+  }
+
+  private SystemCalls createFailingCalls() {
+    return (call, first, second, third, fourth, fifth) ->
+        call == SystemCalls.Call.MKDIRAT && !listOpenDrafts().isEmpty()
+            ? -Errno.ENOSPC
+            : SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
   }
 
   private void loseResponse(Runnable command) {

@@ -25,10 +25,15 @@ public final class CommitCommand implements Subcommand {
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       CommitRequest request = options.createRequest(invocation, workspace);
-      if (!Workspaces.createRebases(invocation, workspace).finishRebase(request)
-          || !workspace.getStatusOf(request.paths()).scan().changes().isEmpty()) {
-        Drafts.commitChanges(workspace, request);
-      }
+      Workspaces.runAfterRebase(
+          invocation,
+          workspace,
+          request,
+          hasRebased -> {
+            if (!hasRebased || !workspace.getStatusOf(request.paths()).scan().changes().isEmpty()) {
+              Drafts.commitChanges(workspace, request);
+            }
+          });
       Workspaces.printChangeset(invocation, json, workspace.getState().base());
       Workspaces.reportNewFiles(invocation, workspace);
     }

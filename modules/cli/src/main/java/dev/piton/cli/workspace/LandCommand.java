@@ -30,7 +30,7 @@ import tools.jackson.core.JacksonException;
     name = "land",
     description = {
       "Land the workspace's drafts and local changes on main, and print the new id.",
-      "After a crash or exit code 5, run it again: the change lands once."
+      "After exit code 5, or a crash before the id is printed, run it again: the change lands once."
     })
 public final class LandCommand implements Subcommand {
   @Option(
@@ -55,24 +55,28 @@ public final class LandCommand implements Subcommand {
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       CommitRequest request = options.createRequest(invocation, workspace);
-      Workspaces.createRebases(invocation, workspace).finishRebase(request);
-      Base base = workspace.getState().base();
-      LandOutcome outcome =
-          WorkspaceLander.landChanges(
-              workspace,
-              request,
-              earlier ->
-                  invocation.printWarning(
-                      "an earlier command's change landed as " + earlier.changeset()),
-              reported ->
-                  printResult(
-                      invocation, reported.result(), base.isDraft() ? base.changeset() : null));
-      if (outcome.warning() != null) {
-        invocation.printWarning(outcome.warning());
-      }
+      Workspaces.runAfterRebase(
+          invocation, workspace, request, _ -> landChanges(invocation, workspace, request));
       Workspaces.reportNewFiles(invocation, workspace);
       Workspaces.warnOfExposedFiles(invocation, workspace.getNewlyExposedPaths());
       Workspaces.warnOfSavedFiles(invocation, workspace);
+    }
+  }
+
+  private void landChanges(Invocation invocation, Workspace workspace, CommitRequest request) {
+    Base base = workspace.getState().base();
+    LandOutcome outcome =
+        WorkspaceLander.landChanges(
+            workspace,
+            request,
+            earlier ->
+                invocation.printWarning(
+                    "an earlier command's change landed as " + earlier.changeset()),
+            reported ->
+                printResult(
+                    invocation, reported.result(), base.isDraft() ? base.changeset() : null));
+    if (outcome.warning() != null) {
+      invocation.printWarning(outcome.warning());
     }
   }
 

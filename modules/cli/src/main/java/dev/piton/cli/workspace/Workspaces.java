@@ -13,6 +13,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Rebases;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,24 @@ final class Workspaces {
 
   static Rebases createRebases(Invocation invocation, Workspace workspace) {
     return new Rebases(workspace, invocation.getQueries(), invocation.getCaller());
+  }
+
+  /**
+   * Finishes any pending rebase, and passes {@code action} whether there was one. If that fails,
+   * the rebase stays listed, so a warning names it.
+   */
+  static void runAfterRebase(
+      Invocation invocation, Workspace workspace, CommitRequest request, Consumer<Boolean> action) {
+    boolean hasRebased = createRebases(invocation, workspace).finishRebase(request);
+    Base base = workspace.getState().base();
+    try {
+      action.accept(hasRebased);
+    } catch (RuntimeException e) {
+      if (hasRebased && base.isDraft()) {
+        invocation.printWarning("the rebase was completed as draft " + base.changeset());
+      }
+      throw e;
+    }
   }
 
   static CommandException describeConflict(String subject, ConflictException conflict) {

@@ -3,6 +3,7 @@ package dev.piton.query.merge;
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.query.ConflictException;
@@ -76,7 +77,7 @@ public final class DraftRewriter {
             .findFirst()
             .orElseThrow(() ->
                 PitonException.unavailable(
-                    "another rebase of draft=" + draft + " with the same key is in progress"));
+                    "another rebase of draft=" + draft + " or a lower one is in progress"));
     if (top.equals(onto.changeset())) {
       throw PitonException.invalidRequest(
           "draft="
@@ -108,10 +109,15 @@ public final class DraftRewriter {
 
   /** Returns the tree of a revert as a draft that is not listed, and cannot land. */
   public ChangesetId previewRevert(Caller caller, ChangesetId id, ChangesetId onto) {
+    return stageRevert(caller, id, onto, "preview");
+  }
+
+  /** Returns a revert that {@link DraftUpdate.Publish} can list. */
+  public ChangesetId stageRevert(Caller caller, ChangesetId id, ChangesetId onto, String author) {
     return repository
         .getDrafts()
         .stageDraft(
-            caller, buildRevert(caller, id, Snapshot.readSnapshot(repository, onto), "preview"));
+            caller, buildRevert(caller, id, Snapshot.readSnapshot(repository, onto), author));
   }
 
   private Change buildRevert(Caller caller, ChangesetId id, Snapshot onto, String author) {

@@ -14,11 +14,13 @@ import dev.piton.model.StoredObject;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,21 +47,29 @@ final class ChangeBuilder {
 
   static Change buildChange(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
     workspace.checkPathsExist(request.paths(), status.scan());
-    if (!status.scan().unsupportedPaths().isEmpty()) {
-      throw new WorkspaceException(
-          "these names are not UTF-8 or are too long; rename or ignore them: "
-              + WorkspaceException.describePaths(status.scan().unsupportedPaths()));
-    }
+    checkNames(status.scan());
     ConflictReview.checkResolved(workspace, status, request);
-    if (request.message() == null || request.message().isBlank()) {
-      throw new WorkspaceException("the local changes need a message (-m)");
-    }
+    checkMessage(request);
     return new Change(
         workspace.getState().base().changeset(),
         request.author(),
-        request.message(),
+        Objects.requireNonNull(request.message()),
         buildEdits(workspace, status, request.caller(), status.scan().changes()),
         request.requireUnchanged());
+  }
+
+  static void checkNames(ScanResult scan) {
+    if (!scan.unsupportedPaths().isEmpty()) {
+      throw new WorkspaceException(
+          "these names are not UTF-8 or are too long; rename or ignore them: "
+              + WorkspaceException.describePaths(scan.unsupportedPaths()));
+    }
+  }
+
+  static void checkMessage(CommitRequest request) {
+    if (request.message() == null || request.message().isBlank()) {
+      throw new WorkspaceException("the local changes need a message (-m)");
+    }
   }
 
   /** {@code changes} are among those of {@code status}. */

@@ -1,20 +1,31 @@
 package dev.piton.workspace.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftService;
+import dev.piton.api.DraftStatus;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
+import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
+import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
+import dev.piton.query.merge.PathValues;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.CommitAttempts;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateRequest;
 import java.util.ArrayList;
@@ -28,25 +39,33 @@ public final class Drafts {
 
   /** Makes a draft of the local changes, which becomes the workspace's base. */
   public static ChangesetId commitChanges(Workspace workspace, CommitRequest request) {
-    workspace.checkNoPendingLand();
+    UnmovedLand unmoved = WorkspaceLander.finishReportedLand(workspace, request);
     workspace.checkNoPendingRebase();
     WorkspaceStatus status = workspace.getStatusOf(request.paths());
     if (status.scan().changes().isEmpty()) {
       workspace.checkPathsExist(request.paths(), status.scan());
       throw new WorkspaceException(request.describeScope() + " has no changes to commit");
     }
-    return commitStatus(workspace, status, request);
+    Change change = ChangeBuilder.buildChange(workspace, status, request);
+    return commitChange(
+        workspace,
+        request,
+        unmoved == null
+            ? change
+            : unmoved.guardChange(workspace.getRepository(), request.caller(), change));
   }
 
   static ChangesetId commitStatus(
       Workspace workspace, WorkspaceStatus status, CommitRequest request) {
-    Change change = ChangeBuilder.buildChange(workspace, status, request);
-    // The generation changes with the base, so a command that is run again finds its draft.
-    Caller caller =
-        request.caller().withDraftKey(Long.toHexString(workspace.getState().generation()));
+    return commitChange(workspace, request, ChangeBuilder.buildChange(workspace, status, request));
+  }
+
+  private static ChangesetId commitChange(
+      Workspace workspace, CommitRequest request, Change change) {
+
     ChangesetId draft;
     try {
-      draft = workspace.getRepository().createDraft(caller, change);
+      draft = createOrReplaceDraft(workspace, request, change);
     } catch (PitonException e) {
       ChangesetId abandoned = StoredDraftKeys.findAbandonedDraft(e);
       throw abandoned == null
@@ -65,6 +84,47 @@ public final class Drafts {
             deriveDifferences(change)),
         state -> state.withoutUnresolvedPaths(selection::contains));
     return draft;
+  }
+
+  /** The draft of a rerun with other files replaces that of an earlier run, in one change. */
+  private static ChangesetId createOrReplaceDraft(
+      Workspace workspace, CommitRequest request, Change change) {
+    Repository repository = workspace.getRepository();
+    Caller caller = request.caller();
+    CommitAttempts attempts = workspace.recordCommitAttempt(request.computeCommandDigest(), change);
+    DraftService drafts = repository.getDrafts();
+    String prefix = StoredDraftKeys.BASE_INDEPENDENT_PREFIX;
+    // Staging lists nothing, and returns the listed draft that has the key.
+    DraftStatus status =
+        attempts.allKeys().size() == 1
+            ? null
+            : attempts.allKeys().stream()
+                .map(key -> drafts.stageDraft(caller.withDraftKey(prefix + key), change))
+                .flatMap(draft -> drafts.readStatuses(List.of(draft)).stream())
+                .findFirst()
+                .orElse(null);
+    if (status == null) {
+      return repository.createDraft(caller.withDraftKey(prefix + attempts.key()), change);
+    }
+    ChangesetId first = status.draft();
+    if (status.openDraft() != null && hasChange(repository, status.openDraft(), change)) {
+      return status.openDraft();
+    }
+    if (!status.landings().isEmpty()) {
+      throw new WorkspaceException(
+          "draft=%s of this command has already landed as %s; run piton rebase, then commit any remaining edits"
+              .formatted(first, status.landings().getLast().changeset()));
+    }
+    ChangesetId replacement = drafts.stageDraft(caller.ensureDraftKey(), change);
+    drafts.updateDrafts(
+        caller, new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(first, replacement))));
+    return replacement;
+  }
+
+  private static boolean hasChange(Repository repository, ChangesetId id, Change change) {
+    Changeset draft = repository.readChangeset(id);
+    return change.base().equals(draft.parent())
+        && EarlierLands.isSameChange(repository, draft, change);
   }
 
   /**
@@ -88,5 +148,25 @@ public final class Drafts {
     }
     differences.sort(Comparator.comparing(TreeDiff.Difference::path));
     return differences;
+  }
+
+  /**
+   * Returns the request's paths that are neither on disk nor deleted by the stack of {@code draft}.
+   */
+  static List<RepositoryPath> listAbsentPaths(
+      Workspace workspace, CommitRequest request, ChangesetId draft) {
+    List<RepositoryPath> paths = new ArrayList<>(request.paths());
+    try (LocalFiles files = workspace.openLocalFiles()) {
+      paths.removeIf(files::hasPath);
+    }
+    Repository repository = workspace.getRepository();
+    Changeset changeset = repository.readChangeset(draft);
+    while (!paths.isEmpty() && changeset.sequence() == null) {
+      changeset = repository.readChangeset(requireNonNull(changeset.parent()));
+      PathValues values = new PathValues(repository, changeset.root());
+      values.loadPaths(paths);
+      paths.removeIf(path -> values.getFile(path) != null || values.getDirectory(path) != null);
+    }
+    return paths;
   }
 }

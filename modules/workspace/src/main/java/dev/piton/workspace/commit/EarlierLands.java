@@ -68,7 +68,7 @@ public final class EarlierLands {
         .orElse(null);
   }
 
-  private static boolean isSameChange(Repository repository, Changeset changeset, Change change) {
+  static boolean isSameChange(Repository repository, Changeset changeset, Change change) {
     if (!changeset.description().author().equals(change.author())
         || changeset.files().getFileCount() != change.files().size()
         || !Blobs.readText(repository, changeset.description().message())

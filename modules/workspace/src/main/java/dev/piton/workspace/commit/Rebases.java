@@ -20,6 +20,7 @@ import dev.piton.query.read.Snapshot;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.LocalChange;
+import dev.piton.workspace.scan.ScanResult;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.PendingRebase;
@@ -167,6 +168,7 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
           }
         });
     checkSelected(request, paths);
+    checkRemainingChanges(request, rebase, status, paths);
     List<LocalChange> changes =
         status.scan().changes().stream().filter(change -> paths.contains(change.path())).toList();
     ChangeBuilder.buildEdits(workspace, status, caller, changes)
@@ -180,6 +182,26 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
     workspace.update(new UpdateRequest(new Revision.Id(result), List.of(), true, paths::contains));
     workspace.writePendingRebase(null);
     return true;
+  }
+
+  /** The commit of the other selected changes follows the listing, too late to reject them. */
+  private void checkRemainingChanges(
+      CommitRequest request,
+      PendingRebase rebase,
+      WorkspaceStatus status,
+      Set<RepositoryPath> conflictPaths) {
+    ScanResult scan = status.scan().selectPaths(request.paths());
+    if (request.isPartial()) {
+      workspace.checkPathsExist(
+          Drafts.listAbsentPaths(workspace, request, rebase.preview()).stream()
+              .filter(path -> conflictPaths.stream().noneMatch(conflict -> conflict.isWithin(path)))
+              .toList(),
+          scan);
+    }
+    if (scan.changes().stream().anyMatch(change -> !conflictPaths.contains(change.path()))) {
+      ChangeBuilder.checkNames(scan);
+      ChangeBuilder.checkMessage(request);
+    }
   }
 
   /** The server resolves a rebase whole, so a review of some of its files cannot complete it. */

@@ -4,18 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
 import dev.piton.api.StoredDraftKeys;
-import dev.piton.api.Tip;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Queries;
-import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
+import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
-import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.state.Base;
@@ -68,11 +67,9 @@ public final class RevertDrafts {
             recordDirectory == null ? null : recordDirectory.resolve(fileName));
   }
 
-  /** Returns a revert that can land on main's tip. An earlier one is rebased only if it cannot. */
+  /** Returns a revert that can land on main's tip. That is an earlier one if possible. */
   public ChangesetId revertOnMain() {
-    Tip tip = repository.readMain();
-    ChangesetId draft = findOrCreateDraft(getMainKey(), tip.changeset());
-    return hasTouchedFiles(draft, tip) ? rebaseDraft(draft, tip.changeset()) : draft;
+    return ensureOpenDraft(getMainKey(), repository.readMain().changeset(), true);
   }
 
   /** Moves {@code workspace} to a revert onto its draft, or else onto main's tip. */
@@ -86,14 +83,15 @@ public final class RevertDrafts {
     if (!keepsConflicts) {
       return rebases.moveToNewDraft(
           new DraftRewriter(repository).previewRevert(caller, reverted, onto),
-          () -> rebaseDraft(findOrCreateDraft(key, onto), onto));
+          () -> ensureOpenDraft(key, onto, false));
     }
     ChangesetId draft;
     try {
-      draft = rebaseDraft(findOrCreateDraft(key, onto), onto);
+      draft = ensureOpenDraft(key, onto, false);
     } catch (ConflictException _) {
       // A revert onto the changeset itself cannot conflict, and its rebase takes resolutions.
-      return rebases.rebaseDraft(findOrCreateDraft(key, reverted), new Revision.Id(onto), true);
+      return rebases.rebaseDraft(
+          ensureOpenDraft(key, reverted, false), new Revision.Id(onto), true);
     }
     return rebases.moveToListedDraft(draft, true);
   }
@@ -127,13 +125,8 @@ public final class RevertDrafts {
         }
         isAbandoned = true;
       }
-      ChangesetId openDraft =
-          isAbandoned
-              ? null
-              : repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft();
-      if (openDraft != null) {
-        // A rebase onto another draft would land that draft too.
-        return hasParent(draft, onto) || readParent(openDraft).isDraft() ? draft : openDraft;
+      if (!isAbandoned && findOpenDraft(draft) != null) {
+        return draft;
       }
       if (pending.hasEventSinceStart(draft)) {
         if (!isAbandoned && hasParent(draft, onto)) {
@@ -148,36 +141,68 @@ public final class RevertDrafts {
     }
   }
 
-  private ChangesetId rebaseDraft(ChangesetId draft, ChangesetId onto) {
-    return hasParent(draft, onto)
-        ? draft
-        : queries.rebaseDraft(caller, draft, new Revision.Id(onto));
+  /**
+   * An earlier draft lacks each file that main had restored at its base, and so would its rebase.
+   * It is therefore compared with a new revert, and replaced by that.
+   */
+  private ChangesetId ensureOpenDraft(String key, ChangesetId onto, boolean acceptsOlderBase) {
+    ChangesetId first = findOrCreateDraft(key, onto);
+    if (hasParent(first, onto)) {
+      return first;
+    }
+    ChangesetId staged =
+        new DraftRewriter(repository)
+            .stageRevert(
+                caller.ensureDraftKey(),
+                reverted,
+                onto,
+                repository.readChangeset(first).description().author());
+    List<FileChange> files = readFiles(staged);
+    ChangesetId open = findOpenDraft(first);
+    if (open != null
+        && readFiles(open).equals(files)
+        && (hasParent(open, onto) || (acceptsOlderBase && canLandOn(open, files, onto)))) {
+      return open;
+    }
+    repository
+        .getDrafts()
+        .updateDrafts(
+            caller, new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(first, staged))));
+    return staged;
+  }
+
+  private @Nullable ChangesetId findOpenDraft(ChangesetId draft) {
+    return repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft();
   }
 
   private boolean hasParent(ChangesetId draft, ChangesetId parent) {
     return parent.equals(repository.readChangeset(draft).parent());
   }
 
-  private Changeset readParent(ChangesetId draft) {
-    return repository.readChangeset(requireNonNull(repository.readChangeset(draft).parent()));
-  }
-
-  private boolean hasTouchedFiles(ChangesetId draft, Tip tip) {
-    Long baseSequence = readParent(draft).sequence();
-    if (baseSequence == null || baseSequence >= tip.sequence()) {
-      return baseSequence == null;
-    }
-    List<RepositoryPath> paths = new ArrayList<>();
+  private List<FileChange> readFiles(ChangesetId draft) {
+    List<FileChange> files = new ArrayList<>();
     repository
         .readChangeset(draft)
         .files()
         .iterateFiles(repository::readObject)
-        .forEachRemaining(file -> paths.add(file.path()));
-    return paths.stream()
-        .gather(Gatherers.windowFixed(HISTORY_BATCH_SIZE))
-        .anyMatch(batch ->
-            !repository
-                .readHistory(new HistoryQuery(batch, baseSequence, tip.sequence(), false, 1))
-                .isEmpty());
+        .forEachRemaining(files::add);
+    return files;
+  }
+
+  /** False for a draft on another draft, which would land with it. */
+  private boolean canLandOn(ChangesetId draft, List<FileChange> files, ChangesetId tip) {
+    Long baseSequence =
+        repository
+            .readChangeset(requireNonNull(repository.readChangeset(draft).parent()))
+            .sequence();
+    long tipSequence = repository.readChangeset(tip).getLandedSequence();
+    return baseSequence != null
+        && files.stream()
+            .map(FileChange::path)
+            .gather(Gatherers.windowFixed(HISTORY_BATCH_SIZE))
+            .allMatch(batch ->
+                repository
+                    .readHistory(new HistoryQuery(batch, baseSequence, tipSequence, false, 1))
+                    .isEmpty());
   }
 }

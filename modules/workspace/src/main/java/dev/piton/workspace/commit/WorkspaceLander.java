@@ -1,7 +1,5 @@
 package dev.piton.workspace.commit;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
@@ -11,7 +9,6 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
-import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
@@ -21,17 +18,14 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.query.merge.DraftRewriter;
-import dev.piton.query.merge.PathValues;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.files.SystemCallException;
-import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.LandRecord;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -57,6 +51,9 @@ public final class WorkspaceLander {
   /** Whether the recorded land has succeeded, and another run could do no more for it. */
   private boolean isComplete;
 
+  /** The recorded land, if it has succeeded and a local error kept the workspace at its base. */
+  private @Nullable LandRecord unmovedRecord;
+
   private WorkspaceLander(Workspace workspace, CommitRequest request) {
     this.workspace = workspace;
     this.request = request;
@@ -79,14 +76,41 @@ public final class WorkspaceLander {
     WorkspaceLander lander = new WorkspaceLander(workspace, request);
     LandOutcome outcome = lander.land(earlierReporter);
     reporter.accept(outcome);
-    if (lander.isComplete) {
-      try {
+    try {
+      if (lander.isComplete) {
         lander.dropRecord();
-      } catch (SystemCallException | WorkspaceException _) {
-        // The land stands. The next command names the record, and a land drops it.
+      } else if (lander.unmovedRecord != null) {
+        lander.markUnmoved(lander.unmovedRecord);
       }
+    } catch (SystemCallException | WorkspaceException _) {
+      // The land stands. The next command names the record, and a land drops it.
     }
     return outcome;
+  }
+
+  /**
+   * Precedes a commit, and throws if a land is pending and has not been reported. Returns a
+   * reported one to which the workspace still cannot move, or null.
+   */
+  static @Nullable UnmovedLand finishReportedLand(Workspace workspace, CommitRequest request) {
+    LandRecord record = workspace.getState().pendingLand();
+    LandResult.Landed landed =
+        record != null
+                && (UNMOVED_PREFIX + record.command()).equals(workspace.getState().landedMessage())
+            ? EarlierLands.findLand(workspace.getRepository(), record.request())
+            : null;
+    if (record != null && landed != null) {
+      WorkspaceLander lander = new WorkspaceLander(workspace, request);
+      var _ = lander.moveToLanded(record, landed);
+      workspace.reloadState();
+      if (lander.isComplete || lander.isAtChangeset(landed)) {
+        lander.dropRecord();
+      } else if (lander.unmovedRecord != null) {
+        return new UnmovedLand(landed.changeset(), collectPaths(record.request()));
+      }
+    }
+    workspace.checkNoPendingLand();
+    return null;
   }
 
   /**
@@ -142,18 +166,25 @@ public final class WorkspaceLander {
     if ((isRerunOf(pending.command()) && selectsAllPaths(pending))
         || (request.message() == null && !request.isPartial())) {
       LandOutcome outcome = sendRecord(pending, true);
-      if (outcome.result() instanceof LandResult.Landed && outcome.warning() != null) {
-        return new LandOutcome(
-            outcome.result(),
-            outcome.warning() + "; any edits made since the first attempt are not landed");
-      }
       return outcome.result() instanceof LandResult.Landed
-              && !workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
-          ? new LandOutcome(outcome.result(), "edits made since the first attempt are not landed")
+          ? new LandOutcome(outcome.result(), describeLaterEdits(outcome.warning()))
           : outcome;
     }
     LandResult earlier = settleEarlierLand(pending, earlierReporter);
     return earlier instanceof LandResult.Unknown ? new LandOutcome(earlier, null) : landRequest();
+  }
+
+  /** Follows a land, so it does not throw. */
+  private @Nullable String describeLaterEdits(@Nullable String warning) {
+    String notice = "edits made since the first attempt are not landed";
+    if (warning != null) {
+      return warning + "; any " + notice;
+    }
+    try {
+      return workspace.getStatusOf(request.paths()).scan().changes().isEmpty() ? null : notice;
+    } catch (PitonException | SystemCallException | WorkspaceException e) {
+      return describeLaterEdits("the scan for edits failed (" + e.getMessage() + ")");
+    }
   }
 
   private boolean selectsAllPaths(LandRecord record) {
@@ -235,7 +266,8 @@ public final class WorkspaceLander {
             || request.isResolved()
             || hasMessage(base.changeset(), message))) {
       if (request.isPartial()) {
-        workspace.checkPathsExist(listAbsentPaths(base.changeset()), status.scan());
+        workspace.checkPathsExist(
+            Drafts.listAbsentPaths(workspace, request, base.changeset()), status.scan());
       }
       checkRequireUnchanged(base.changeset());
       return sendNew(createDraftRequest(base.changeset()), message);
@@ -255,25 +287,6 @@ public final class WorkspaceLander {
     Repository repository = workspace.getRepository();
     return Blobs.readText(repository, repository.readChangeset(draft).description().message())
         .equals(message);
-  }
-
-  /**
-   * Returns the request's paths that are neither on disk nor deleted by the stack of {@code draft}.
-   */
-  private List<RepositoryPath> listAbsentPaths(ChangesetId draft) {
-    List<RepositoryPath> paths = new ArrayList<>(request.paths());
-    try (LocalFiles files = workspace.openLocalFiles()) {
-      paths.removeIf(files::hasPath);
-    }
-    Repository repository = workspace.getRepository();
-    Changeset changeset = repository.readChangeset(draft);
-    while (!paths.isEmpty() && changeset.sequence() == null) {
-      changeset = repository.readChangeset(requireNonNull(changeset.parent()));
-      PathValues values = new PathValues(repository, changeset.root());
-      values.loadPaths(paths);
-      paths.removeIf(path -> values.getFile(path) != null || values.getDirectory(path) != null);
-    }
-    return paths;
   }
 
   /** A draft is immutable, so it cannot take further paths at land time. */
@@ -391,15 +404,14 @@ public final class WorkspaceLander {
           : "local edits conflict with main at "
               + WorkspaceException.describePaths(update.conflictPaths());
     } catch (PitonException | SystemCallException | WorkspaceException e) {
-      boolean isPermanent =
+      isComplete =
           e instanceof PitonException failure
-              ? failure.getCode() == ErrorCode.TOO_LARGE || failure.getCode() == ErrorCode.NOT_FOUND
-              : !Thread.currentThread().isInterrupted();
-      isComplete = isPermanent && tryRecordFailedMove(record, landed);
-      if (isComplete && isAtChangeset(landed)) {
-        return "the workspace moved to it after an error ("
-            + e.getMessage()
-            + "); check piton status";
+              && (failure.getCode() == ErrorCode.TOO_LARGE
+                  || failure.getCode() == ErrorCode.NOT_FOUND);
+      if (isComplete) {
+        markUnmoved(record);
+      } else if (!(e instanceof PitonException)) {
+        unmovedRecord = record;
       }
       return "the workspace was not moved to it ("
           + e.getMessage()
@@ -410,17 +422,12 @@ public final class WorkspaceLander {
     }
   }
 
-  /** Returns false if the update is half done, or the state cannot be written. */
-  private boolean tryRecordFailedMove(LandRecord record, LandResult.Landed landed) {
-    try {
-      workspace.reloadState();
-      if (!isAtChangeset(landed)) {
-        workspace.writeState(
-            workspace.getState().withLandedMessage(UNMOVED_PREFIX + record.command()));
-      }
-      return true;
-    } catch (SystemCallException | WorkspaceException _) {
-      return false;
+  private void markUnmoved(LandRecord record) {
+    Base base = workspace.getState().base();
+    workspace.reloadState();
+    if (workspace.getState().base().equals(base)) {
+      workspace.writeState(
+          workspace.getState().withLandedMessage(UNMOVED_PREFIX + record.command()));
     }
   }
 
