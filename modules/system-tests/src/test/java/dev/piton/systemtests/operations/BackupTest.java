@@ -107,6 +107,16 @@ class BackupTest {
           .isEqualTo(summary.get("sequence").asLong() + 1);
       assertThat(restoredApi.getJson("/v1/drafts").get("after").asLong())
           .isGreaterThan(api.getJson("/v1/drafts").get("after").asLong());
+      api.postJson("/v1/drafts", createChange("lost"));
+      JsonNode lostPage = api.getJson("/v1/drafts?limit=1");
+      for (String target :
+          List.of(
+              "/v1/drafts?cursor=" + lostPage.get("next").asString(),
+              "/v1/drafts/watch?after=" + lostPage.get("after").asLong())) {
+        assertThat(restoredApi.sendRequest("GET", target, new byte[0]).statusCode())
+            .as(target)
+            .isEqualTo(400);
+      }
       assertThat(restoredApi.getJson("/v1/status").get("epoch"))
           .isNotEqualTo(api.getJson("/v1/status").get("epoch"));
       assertRejected(
