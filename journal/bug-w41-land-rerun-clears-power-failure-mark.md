@@ -9,6 +9,7 @@ it on main.
 built. And a landed edit that the disk had lost entirely got no mark, since it equalled the old base.
 
 **Fix.** After a reboot, every path of a pending land is marked. Its success clears the mark only where the disk has what landed.
+`status` lists those paths even if they equal the base; without that, another tester confirmed one unseen with `--resolved`.
 
 **Cost.** A land hashes its unresolved files once more. One that is edited between `land --resolved` and its rerun needs `--resolved` again.
 

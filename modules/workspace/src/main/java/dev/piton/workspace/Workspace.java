@@ -49,6 +49,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A complete workspace, locked until it is closed. Not thread-safe. */
@@ -299,8 +300,9 @@ public final class Workspace implements AutoCloseable {
     ScanResult scan = refreshMarks(_ -> false).selectPaths(paths);
     Set<RepositoryPath> recordedPaths = Set.copyOf(state.unresolvedPaths());
     Set<RepositoryPath> unresolvedPaths = new TreeSet<>(scan.uncertainMoves().keySet());
-    scan.changes().stream()
-        .map(LocalChange::path)
+    Stream.concat(
+            scan.changes().stream().map(LocalChange::path),
+            listPendingEdits().stream().map(FileEdit::path))
         .filter(recordedPaths::contains)
         .forEach(unresolvedPaths::add);
     PendingRebase rebase = findPendingRebase();

@@ -126,6 +126,44 @@ class ChangedIgnoreRulesTest extends WorkspaceFixture {
   }
 
   @Test
+  void exposedFileMayMoveToAnotherInodeInAnotherDirectory() throws IOException {
+    exposeFiles();
+    writeFile(".env", "another password");
+    writeFile("build/deep/output", "private");
+    deleteFile("svc/.env");
+    deleteFile("svc/build");
+
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void trackedFileThatMovesUnchangedIntoAnExposedDirectoryIsRenamed() throws IOException {
+    exposeFiles();
+    moveFile("svc/a", "svc/build/a");
+    assertThat(listChanges()).containsExactly("D svc/a", "A svc/build/a");
+
+    land(createCommit("m"));
+
+    assertThat(readMainFiles()).containsOnlyKeys("svc/build/a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 1", "renamed, 1", "a, edited"})
+  void trackedFileThatMovesIntoAnExposedDirectoryDoesNotLandAsADeletion(String name, String content)
+      throws IOException {
+    exposeFiles();
+    writeFile("svc/build/" + name, content);
+    assertThat(listChanges()).isEmpty();
+    deleteFile("svc/a");
+
+    assertThatThrownBy(() -> land(createCommit("m"))).hasMessageContaining("svc/build/" + name);
+    forcePath("svc/build/" + name);
+    land(createCommit("m"));
+
+    assertThat(readMainFiles()).containsOnlyKeys("svc/build/" + name);
+  }
+
+  @Test
   void newFileInAnExposedDirectoryIsLeftOutUntilTheDirectoryIsAdded() throws IOException {
     exposeFiles();
     writeFile("svc/build/later", "2");

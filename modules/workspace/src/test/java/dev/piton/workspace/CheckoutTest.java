@@ -313,11 +313,13 @@ class CheckoutTest {
             Map.of("a/x", "file:1", "a/y", "file:1", "b/z", "file:1", "new", "file:1"));
     repository.replaceFiles(versions.getFirst());
     checkOut(isInPlace);
+    boolean wasIncomplete = false;
     boolean wasReached = true;
     for (int callIndex = 0; wasReached; callIndex++) {
       Map<String, String> oldFiles = versions.get(callIndex % 2);
       Map<String, String> newFiles = versions.get(1 - callIndex % 2);
       repository.replaceFiles(newFiles);
+      Object inode = Files.getAttribute(target, "unix:ino");
       Failpoint failpoint = new Failpoint(fault, callIndex);
       wasReached =
           failpoint.runCommand(() ->
@@ -328,17 +330,48 @@ class CheckoutTest {
                   canExchange ? failpoint : rejectLinks(failpoint)));
       Map<String, String> actual = readFiles(target);
       if (!canExchange && !Files.exists(target.resolve(".piton/state"))) {
-        actual.values().removeIf(TestFiles.EMPTY_DIRECTORY::equals);
-        assertThat(Stream.of(oldFiles, newFiles))
-            .as("call %d", callIndex)
-            .anyMatch(files -> files.entrySet().containsAll(actual.entrySet()));
+        assertUnmixed(target, versions, callIndex);
+        wasIncomplete = true;
       } else {
         assertThat(actual).as("call %d", callIndex).isIn(oldFiles, newFiles);
+      }
+      if (isInPlace) {
+        Path workingDirectory = findDirectory(inode);
+        assertUnmixed(workingDirectory, versions, callIndex);
+        if (!wasReached || fault == Failpoint.Fault.INTERRUPT) {
+          assertThat(workingDirectory).as("call %d", callIndex).isEqualTo(target);
+        }
       }
       checkOut(isInPlace);
       assertThat(readFiles(target)).as("call %d", callIndex).isEqualTo(newFiles);
       assertThat(listNames(parent)).containsExactly("job");
     }
+    assertThat(wasIncomplete).isEqualTo(!canExchange && fault != Failpoint.Fault.INTERRUPT);
+  }
+
+  /** Only a root without a state may lack files. */
+  private static void assertUnmixed(Path root, List<Map<String, String>> versions, int callIndex)
+      throws IOException {
+    Map<String, String> actual = readFiles(root);
+    if (Files.exists(root.resolve(".piton/state"))) {
+      assertThat(versions).as("call %d", callIndex).contains(actual);
+    } else {
+      actual.values().removeIf(TestFiles.EMPTY_DIRECTORY::equals);
+      assertThat(versions)
+          .as("call %d", callIndex)
+          .anyMatch(files -> files.entrySet().containsAll(actual.entrySet()));
+    }
+  }
+
+  private Path findDirectory(Object inode) throws IOException {
+    try (Stream<Path> paths = Files.walk(parent, 2)) {
+      for (Path path : paths.toList()) {
+        if (Files.isDirectory(path) && Files.getAttribute(path, "unix:ino").equals(inode)) {
+          return path;
+        }
+      }
+    }
+    throw new AssertionError("no directory has inode=" + inode);
   }
 
   private static SystemCalls rejectLinks(SystemCalls calls) {

@@ -321,6 +321,7 @@ class UnresolvedMarksTest extends WorkspaceFixture {
 
     BootId.bindCurrent("next")
         .call(() -> {
+          assertThat(listUnresolved()).contains(damagedPath);
           assertThat(land(createCommit("m")).result()).isInstanceOf(LandResult.Landed.class);
           writeFile("intact", "edited");
           return assertThat(listUnresolved()).containsExactly(damagedPath);

@@ -16,7 +16,8 @@ import java.util.function.Function;
 
 /**
  * Drafts in every state, and two workspaces of {@code review}: {@code rebasing} shows the conflict
- * of a rebase, and {@code reviewing} has checked a draft out and added an ignored file.
+ * of a rebase, and {@code reviewing} has checked a draft out and added an ignored file. Since
+ * 0.4.0, a third, {@code exposing}, has an exposed file.
  */
 final class ReviewFixture {
   static final List<String> STATES = List.of("open", "superseded", "landed", "abandoned");
@@ -44,6 +45,13 @@ final class ReviewFixture {
         .inDirectory(reviewing)
         .runSuccessfully();
 
+    Path exposing = directory.resolve("exposing");
+    cluster.createCommand("checkout", exposing, "review").runSuccessfully();
+    Files.writeString(exposing.resolve("review/.gitignore"), "private\n");
+    Files.createDirectory(exposing.resolve("review/private"));
+    Files.writeString(exposing.resolve("review/private/key"), "private\n");
+    cluster.createCommand("discard", "review").inDirectory(exposing).runSuccessfully();
+
     Path rebasing = directory.resolve("rebasing");
     cluster.createCommand("checkout", rebasing, "review").runSuccessfully();
     Files.writeString(rebasing.resolve("review/text"), "draft\n");
@@ -65,6 +73,17 @@ final class ReviewFixture {
     // A draft that was made here would be the first objection.
     assertThat(createCommand.apply(new Object[] {"checkout", reviewing}).run().stderr())
         .contains("has local edits or untracked files");
+
+    Path exposing = directory.resolve("exposing");
+    if (Files.exists(exposing)) {
+      assertThat(
+              createCommand
+                  .apply(new Object[] {"status"})
+                  .inDirectory(exposing)
+                  .runSuccessfully()
+                  .getStdout())
+          .contains("exposed     review/private/key");
+    }
 
     Path rebasing = directory.resolve("rebasing");
     try {

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosted commands at the limits of the host's memory and of the job's container. */
@@ -107,7 +108,16 @@ class HostedFaultsTest {
 
     // The rules come from the target, so the old paths are not expanded.
     Files.write(stateFile, WorkspaceState.of(state.base(), deepPaths, state.generation()).encode());
+    assertThat(createScript(checkout).run().assertExitCode(1).stderr()).contains("untracked");
     createScript("mkdir out/.git; " + checkout + " --clean").runSuccessfully();
+
+    // The rules of every ancestor of a deep target are expanded.
+    Map<String, String> deepFiles = new HashMap<>();
+    deepPaths.subList(0, 8).forEach(path -> deepFiles.put(path.toString(), ""));
+    CLUSTER.getApi(CLUSTER.findLeader()).landFiles("Deep", deepFiles);
+    Files.write(directory.resolve("paths"), deepFiles.keySet());
+    CommandResult result = createScript("touch out/untracked; " + checkout + " $(cat paths)").run();
+    assertThat(result.assertExitCode(1).stderr()).contains("too large for the host cache");
 
     Files.write(
         directory.resolve("out/.piton/forced"),
@@ -163,6 +173,23 @@ class HostedFaultsTest {
     CommandResult result = createScript("\"$0\" checkout out small --clean --rev $NEW").run();
     assertThat(result.assertExitCode(1).stderr()).contains("too large for the host cache");
     assertThat(directory.resolve("out/small/a/file")).hasContent("old");
+    createScript("test $(find out -maxdepth 1 -name '0*' | wc -l) = 30000").runSuccessfully();
+  }
+
+  @Test
+  void targetThatIsTooLargeIsRejectedBeforeTheWorkspaceChanges() {
+    Map<String, String> files = new HashMap<>();
+    IntStream.range(0, 16_000).forEach(index -> files.put("flat/%0250d".formatted(index), ""));
+    CLUSTER.getApi(CLUSTER.findLeader()).landManyFiles("Flat", files);
+    createScript("\"$0\" checkout out small --rev $OLD; touch out/untracked").runSuccessfully();
+
+    CommandResult result = createScript("\"$0\" checkout out small flat --clean").run();
+
+    assertThat(result.assertExitCode(1).stderr()).contains("too large for the host cache");
+    assertThat(directory.resolve("out/small/a/file")).hasContent("old");
+    assertThat(directory.resolve("out/untracked")).exists();
+    assertThat(directory.resolve("out/flat")).doesNotExist();
+    createScript("\"$0\" checkout out small --clean").runSuccessfully();
   }
 
   @Test
@@ -421,6 +448,28 @@ class HostedFaultsTest {
         test "$(stat -c %g out/small/a/file) $(stat -c %a out/small/a)" = "4242 2555"
         """;
     createUnprivilegedScript(script).runSuccessfully();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"on, 1", "off, 1", "on, 60000"})
+  void substituteLeavesKeptFilesAsTheyWere(String daemonSetting, int fileCount) {
+    String script =
+        """
+        "$PITON" checkout out small --rev $OLD
+        mkdir -p out/small/cache/deep
+        cd out/small/cache
+        echo '*' >.gitignore
+        seq -f deep/%0200g $COUNT | xargs touch
+        chmod a-w . deep ../a
+        "$PITON" checkout ../.. small --keep-ignored --rev $NEW
+        test "$(cat ../*/file) $(stat -c %a . deep ../a | xargs)" = "newnew 555 555 555"
+        test "$(find deep -links 1 -type f | wc -l) $(ls ../../.piton | xargs)" = "$COUNT clock index state"
+        """;
+    createUnprivilegedScript(script)
+        .withVariable("PITON", daemonSetting.equals("on") ? launcher : Distribution.getExecutable())
+        .withVariable("PITON_DAEMON", daemonSetting)
+        .withVariable("COUNT", fileCount)
+        .runSuccessfully();
   }
 
   @Test

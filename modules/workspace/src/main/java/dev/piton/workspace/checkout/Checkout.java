@@ -177,7 +177,7 @@ public final class Checkout {
       }
     }
     try {
-      return replaceWhole(parent, name, workspace, isWorkspace);
+      return replaceWhole(parent, name, workspace, isWorkspace, allowsSubstitute);
     } catch (RuntimeException e) {
       if (!isWorkspace) {
         workspace.getRoot().removeEmptyDirectory(Layout.METADATA);
@@ -188,7 +188,11 @@ public final class Checkout {
 
   /** Fills a directory that has no usable state. It must be empty, or a workspace to clean. */
   private Base replaceWhole(
-      Directory parent, String name, LockedWorkspace workspace, boolean isWorkspace) {
+      Directory parent,
+      String name,
+      LockedWorkspace workspace,
+      boolean isWorkspace,
+      boolean allowsSubstitute) {
     boolean discardsAll = request.discardsLocalData() && isWorkspace;
     Consumer<Directory> stageChecked =
         staging -> {
@@ -213,7 +217,11 @@ public final class Checkout {
           transaction.commitDiscardingAll();
           workspace.checkRemovals();
         } else {
-          transaction.commit(false, _ -> {});
+          transaction.recordIntent(false, _ -> {});
+          if (!allowsSubstitute
+              || !new SubstituteRoot(workspace, transaction).tryPublishAll(parent, name)) {
+            transaction.applyIntent();
+          }
         }
       }
     }

@@ -5,25 +5,19 @@ import static java.util.Objects.requireNonNull;
 import dev.piton.api.Deadline;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
 import dev.piton.workspace.files.Directory;
-import dev.piton.workspace.files.DirectoryAccess;
 import dev.piton.workspace.files.DirectoryCursor;
-import dev.piton.workspace.files.FilePipeline;
-import dev.piton.workspace.files.FileStatus;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.IgnoreRules;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.DiscardedFiles;
 import dev.piton.workspace.state.DisplacedTree;
-import dev.piton.workspace.state.EntryCursor;
 import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.IndexEntry;
-import dev.piton.workspace.state.IndexReader;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
@@ -42,7 +36,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -182,14 +175,8 @@ final class WorkspaceReuse {
         transaction.recordIntent(false, writer -> plan.outgoing.forEach(writer::appendEntry));
         if (allowsSubstitute
             && subtree != null
-            && workspace.holdsWorkingDirectory(subtree.toString())
-            && canExchange(RepositoryPath.ROOT)
-            && StagingArea.trySubstitute(
-                parent,
-                name,
-                workspace,
-                substitute -> stageSubstitute(transaction.getStaging(), substitute),
-                transaction::applyIntent)) {
+            && new SubstituteRoot(workspace, transaction)
+                .tryPublishChanges(parent, name, plan, untracked.getKeptFiles())) {
           finishExchange(workspace, plan.linked);
         } else {
           transaction.applyIntent();
@@ -203,59 +190,16 @@ final class WorkspaceReuse {
     return base;
   }
 
-  /**
-   * Makes {@code substitute} the new workspace, of links to the kept files and to {@code staged}.
-   */
-  private boolean stageSubstitute(Directory staged, Directory substitute) {
-    try (Directory intent = staged.openDirectory(Layout.METADATA);
-        Directory metadata = substitute.ensureDirectory(Layout.METADATA)) {
-      if (!canRecreateDirectories(RepositoryPath.ROOT, metadata)) {
-        return false;
-      }
-      FileLinks.linkFiles(workspace.getRoot(), substitute, plan.linked);
-      FileLinks.linkFiles(staged, substitute, plan.incoming);
-      List<String> names =
-          new ArrayList<>(List.of(Layout.CHECKED_OUT_DRAFT, Layout.INDEX, Layout.STATE));
-      names.retainAll(intent.listNames());
-      try (FilePipeline pipeline = metadata.openPipeline()) {
-        pipeline.linkFiles(intent, RepositoryPath.ROOT, names);
-        pipeline.flush();
-      }
-      DisplacedTree.recordEntries(
-          metadata,
-          writer -> {
-            EntryCursor linked = new EntryCursor(plan.linked);
-            for (IndexEntry entry : plan.incoming) {
-              linked.advanceTo(entry.path(), writer::appendEntry);
-              writer.appendEntry(entry);
-            }
-            linked.forEachRemaining(writer::appendEntry);
-          });
-      return true;
-    }
-  }
-
   private boolean canExchange(RepositoryPath subtree) {
     return !untracked.hasKeptFileWithin(subtree) && !plan.hasMountPointWithin(subtree);
   }
 
   /** An exchange recreates each directory with the access that {@code newDirectory} just got. */
   private boolean canRecreateDirectories(RepositoryPath subtree, Directory newDirectory) {
-    Set<DirectoryAccess> accesses = new HashSet<>(Set.of(newDirectory.readAccess()));
-    EntrySpool.forEachBatch(
+    return SubstituteRoot.matchesEveryAccess(
+        workspace.getRoot(),
         ReusePlan.selectWithin(plan.directories, subtree),
-        batch -> {
-          try (var _ = MemoryCharge.openScope()) {
-            if (accesses.size() == 1) {
-              accesses.addAll(
-                  DirectoryAccess.readAll(
-                          workspace.getRoot(),
-                          new TreeSet<>(batch.stream().map(IndexEntry::path).toList()))
-                      .values());
-            }
-          }
-        });
-    return accesses.size() == 1;
+        newDirectory.readAccess()::equals);
   }
 
   private boolean tryExchange(Directory parent, String name, RepositoryPath subtree) {
@@ -402,41 +346,6 @@ final class WorkspaceReuse {
     }
     DisplacedTree.removeFiles(published);
     published.checkRemovals();
-    try {
-      refreshFingerprints(published, entries);
-    } catch (SystemCallException | PitonException _) {
-      // The checkout is complete. Without the fingerprints, the next command hashes those files.
-    }
-  }
-
-  /** Adding and removing a link changes a file's status, so its fingerprint is taken again. */
-  private void refreshFingerprints(LockedWorkspace published, Iterator<IndexEntry> entries) {
-    if (!entries.hasNext()) {
-      return;
-    }
-    WorkspaceState state = requireNonNull(published.recoverState());
-    try (IndexReader index =
-        new IndexReader(published.getMetadata(), Layout.INDEX, state.generation())) {
-      EntryCursor cursor = new EntryCursor(index::iterateEntries);
-      published.replaceIndex(
-          state,
-          writer -> {
-            TreeListing.visitFiles(
-                published.getRoot(),
-                published.getExecutableBit(),
-                entries,
-                file -> {
-                  IndexEntry entry =
-                      requireNonNull(cursor.advanceTo(file.getEntry().path(), writer::appendEntry));
-                  FileStatus status = file.getStatus();
-                  // Any later write moves the modification time, since that precedes the scan.
-                  writer.appendEntry(
-                      status != null && file.isUnchanged() && status.modifiedNanos() < startNanos
-                          ? entry.withStatus(status, Long.MAX_VALUE)
-                          : entry);
-                });
-            cursor.forEachRemaining(writer::appendEntry);
-          });
-    }
+    FileLinks.refreshFingerprints(published, entries, startNanos);
   }
 }

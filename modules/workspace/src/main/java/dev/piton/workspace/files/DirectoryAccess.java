@@ -42,6 +42,12 @@ public record DirectoryAccess(int ownerId, int groupId, int permissions, Digest 
     return accesses;
   }
 
+  public boolean equalsExceptPermissions(DirectoryAccess other) {
+    return ownerId == other.ownerId
+        && groupId == other.groupId
+        && attributes.equals(other.attributes);
+  }
+
   /** Returns whether a new file gets the same access in either directory. */
   public boolean hasSameInheritance(DirectoryAccess other) {
     return groupId == other.groupId

@@ -23,6 +23,7 @@ import dev.piton.workspace.state.WorkspaceState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -238,6 +239,20 @@ public final class WorkspaceScanner {
       result.uncertainMoves().putAll(moves.getUncertainMoves());
     }
     result.changes().sort(Comparator.comparing(LocalChange::path));
+    if (getResultCount() < MAX_RESULT_COUNT) {
+      try (LocalFiles files = new LocalFiles(root)) {
+        Map<RepositoryPath, RepositoryPath> moves =
+            ExposedEntries.findMoves(result, files, repository);
+        Map<RepositoryPath, FileStatus> renamedFiles =
+            exposed.removeRenamedFiles(moves, result.changes(), files);
+        renamedFiles.forEach(
+            (path, status) -> reportAddition(path, status, selection.contains(path)));
+        result.changes().sort(Comparator.comparing(LocalChange::path));
+        result.exposedPaths().removeIf(renamedFiles::containsKey);
+        moves.forEach(result.uncertainMoves()::putIfAbsent);
+        result.uncertainMoves().values().removeIf(renamedFiles::containsKey);
+      }
+    }
     return result;
   }
 
@@ -315,7 +330,7 @@ public final class WorkspaceScanner {
       }
     } else if (path != null) {
       // A forced file keeps its mark, for a discard to leave it out again.
-      exposed.tryAddEntry(scope.directory, path, status);
+      exposed.tryAddEntry(path, status);
     }
     if (path == null || mode == null) {
       // As in Git, sockets and pipes are invisible to a commit.
@@ -364,7 +379,7 @@ public final class WorkspaceScanner {
     }
     if (!isIgnored) {
       if (status.getFileMode() == null
-          || !exposed.tryAddEntry(scope.directory, path, status)
+          || !exposed.tryAddEntry(path, status)
           || status.isDirectory()) {
         return false;
       }

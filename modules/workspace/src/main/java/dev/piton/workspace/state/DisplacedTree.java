@@ -5,6 +5,7 @@ import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.files.Directory;
 import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.FilePipeline;
 import dev.piton.workspace.files.MemoryCharge;
 import dev.piton.workspace.files.SystemCallException;
@@ -102,10 +103,23 @@ public final class DisplacedTree {
 
   /** Leaves the unexpected files in {@code displaced} or in its {@link #DETACHED} directory. */
   private static void removeExpectedFiles(Directory displaced, ExecutableBit executableBit) {
+    try {
+      removeListedFiles(displaced, executableBit);
+    } catch (SystemCallException e) {
+      if (e.getErrno() != Errno.EACCES) {
+        throw e;
+      }
+      WriteAccess.makeTreeWritable(displaced);
+      removeListedFiles(displaced, executableBit);
+    }
+  }
+
+  private static void removeListedFiles(Directory displaced, ExecutableBit executableBit) {
     try (Directory metadata = displaced.findDirectory(Layout.METADATA)) {
       if (metadata == null || metadata.findStatus(Transaction.OUTGOING) == null) {
         return;
       }
+      KeptFiles.removeLinks(displaced, executableBit, metadata);
       detachFiles(displaced, metadata);
       try (Directory detached = metadata.findDirectory(DETACHED)) {
         if (detached != null) {

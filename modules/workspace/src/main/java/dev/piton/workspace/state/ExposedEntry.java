@@ -9,7 +9,7 @@ import dev.piton.workspace.files.FileStatus;
 import java.util.List;
 
 /** A file or directory with the mark {@link PathMarks#EXPOSED}, as the last full scan found it. */
-public record ExposedEntry(RepositoryPath path, Inode inode, Inode parentInode) {
+public record ExposedEntry(RepositoryPath path, Inode inode) {
   static final String FILE_NAME = "exposed-inodes";
 
   /** Identifies a file across renames, edits in place and reboots. */
@@ -54,12 +54,11 @@ public record ExposedEntry(RepositoryPath path, Inode inode, Inode parentInode) 
   }
 
   private static ExposedEntry readFrom(Decoder decoder) {
-    return new ExposedEntry(decoder.readPath(), Inode.readFrom(decoder), Inode.readFrom(decoder));
+    return new ExposedEntry(decoder.readPath(), Inode.readFrom(decoder));
   }
 
   private void writeTo(Encoder encoder) {
     encoder.writePath(path);
     inode.writeTo(encoder);
-    parentInode.writeTo(encoder);
   }
 }

@@ -145,6 +145,22 @@ final class WriteAccess {
     }
   }
 
+  static void makeTreeWritable(Directory directory) {
+    FileStatus status = directory.getStatus();
+    if (isOwnedReadOnly(directory, status)) {
+      directory.setPermissions(status.getPermissions() | OWNER_WRITE);
+    }
+    try (var _ = MemoryCharge.openScope()) {
+      for (String name : directory.listNames()) {
+        try (Directory child = directory.findDirectory(name)) {
+          if (child != null) {
+            makeTreeWritable(child);
+          }
+        }
+      }
+    }
+  }
+
   static void restoreInterrupted(LockedWorkspace workspace) {
     byte[] bytes = Directories.findContent(workspace.getMetadata(), FILE_NAME);
     try (DirectoryCursor cursor = new DirectoryCursor(workspace.getRoot())) {

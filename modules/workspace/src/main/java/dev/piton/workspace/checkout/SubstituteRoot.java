@@ -1,0 +1,248 @@
+package dev.piton.workspace.checkout;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.piton.model.RepositoryPath;
+import dev.piton.workspace.files.Directories;
+import dev.piton.workspace.files.Directory;
+import dev.piton.workspace.files.DirectoryAccess;
+import dev.piton.workspace.files.DirectoryCursor;
+import dev.piton.workspace.files.FilePipeline;
+import dev.piton.workspace.files.FileStatus;
+import dev.piton.workspace.files.MemoryCharge;
+import dev.piton.workspace.state.DisplacedTree;
+import dev.piton.workspace.state.EntryCursor;
+import dev.piton.workspace.state.EntrySpool;
+import dev.piton.workspace.state.IndexEntry;
+import dev.piton.workspace.state.IndexReader;
+import dev.piton.workspace.state.KeptFiles;
+import dev.piton.workspace.state.Layout;
+import dev.piton.workspace.state.LockedWorkspace;
+import dev.piton.workspace.state.RootExchange;
+import dev.piton.workspace.state.Transaction;
+import dev.piton.workspace.state.TreeListing;
+import dev.piton.workspace.state.WorkspaceState;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Applies a transaction, whose intent is recorded, behind a substitute; see {@link RootExchange}. A
+ * kill can make the substitute permanent, so it has a link to every file of the result, and every
+ * directory's access. The methods that publish return false, having changed nothing, if there can
+ * be no such substitute. Not thread-safe.
+ */
+final class SubstituteRoot {
+  private final LockedWorkspace workspace;
+  private final Transaction transaction;
+
+  SubstituteRoot(LockedWorkspace workspace, Transaction transaction) {
+    this.workspace = workspace;
+    this.transaction = transaction;
+  }
+
+  /** The workspace, which is the child {@code name} of {@code parent}, is empty. */
+  boolean tryPublishAll(Directory parent, String name) {
+    // Beside the metadata, one entry appears by one rename.
+    if (transaction.getStaging().listNames().size() <= 2) {
+      return false;
+    }
+    try (EntrySpool files = new EntrySpool(workspace, "linked")) {
+      AtomicLong startNanos = new AtomicLong();
+      boolean isPublished =
+          tryPublish(
+              parent,
+              name,
+              (substitute, metadata) -> {
+                startNanos.set(workspace.readClockNanos());
+                listStagedFiles(files);
+                FileLinks.linkFiles(transaction.getStaging(), substitute, files);
+                DisplacedTree.recordEntries(metadata, writer -> files.forEach(writer::appendEntry));
+                return true;
+              });
+      if (isPublished) {
+        DisplacedTree.removeFiles(workspace);
+        FileLinks.refreshFingerprints(workspace, files.iterator(), startNanos.get());
+      }
+      return isPublished;
+    }
+  }
+
+  /** The caller removes the substitute, which ends as a {@link DisplacedTree}. */
+  boolean tryPublishChanges(
+      Directory parent, String name, ReusePlan plan, List<TreeListing.Untracked> keptFiles) {
+    return !plan.hasMountPointWithin(RepositoryPath.ROOT)
+        && tryPublish(
+            parent,
+            name,
+            (substitute, metadata) -> linkChanges(substitute, metadata, plan, keptFiles));
+  }
+
+  /** {@code linkFiles} receives the substitute and its metadata directory. */
+  private boolean tryPublish(
+      Directory parent, String name, BiPredicate<Directory, Directory> linkFiles) {
+    return StagingArea.trySubstitute(
+        parent,
+        name,
+        workspace,
+        substitute -> {
+          try (var _ = MemoryCharge.openScope();
+              Directory metadata = substitute.ensureDirectory(Layout.METADATA)) {
+            checkExchangeSupport(metadata);
+            linkMetadata(metadata);
+            return linkFiles.test(substitute, metadata);
+          }
+        },
+        transaction::applyIntent);
+  }
+
+  /** Throws before a whole workspace is linked in vain. */
+  private static void checkExchangeSupport(Directory directory) {
+    List<String> names = List.of("first", "second");
+    names.forEach(name -> directory.ensureDirectory(name).close());
+    directory.renameChild(
+        names.getFirst(), directory, names.getLast(), Directory.RenameMode.EXCHANGE);
+    names.forEach(directory::discardEmptyDirectory);
+  }
+
+  private void linkMetadata(Directory metadata) {
+    try (Directory intent = transaction.getStaging().openDirectory(Layout.METADATA)) {
+      List<String> names =
+          new ArrayList<>(List.of(Layout.CHECKED_OUT_DRAFT, Layout.INDEX, Layout.STATE));
+      names.retainAll(intent.listNames());
+      try (FilePipeline pipeline = metadata.openPipeline()) {
+        pipeline.linkFiles(intent, RepositoryPath.ROOT, names);
+        pipeline.flush();
+      }
+    }
+  }
+
+  private void listStagedFiles(EntrySpool files) {
+    try (Directory intent = transaction.getStaging().openDirectory(Layout.METADATA);
+        IndexReader index =
+            new IndexReader(
+                intent,
+                Layout.INDEX,
+                WorkspaceState.decode(requireNonNull(Directories.findContent(intent, Layout.STATE)))
+                    .generation())) {
+      scanAndReserveMemory(
+          transaction.getStaging(),
+          index.iterateEntries(),
+          file -> {
+            FileStatus status = file.getStatus();
+            files.appendEntry(
+                status != null && file.isUnchanged()
+                    ? file.getEntry().withContentStatus(status)
+                    : file.getEntry());
+          });
+    }
+  }
+
+  /** A host must fail before the publication, after which it lists the same directories. */
+  private void scanAndReserveMemory(
+      Directory root, Iterator<IndexEntry> entries, Consumer<TreeListing.Tracked> listener) {
+    try (var _ = MemoryCharge.openScope()) {
+      MemoryCharge.holdTransientBytes(
+          2
+              * TreeListing.scanFiles(
+                      root, workspace.getExecutableBit(), entries, listener, (_, _) -> {})
+                  .getPeakBytes());
+    }
+  }
+
+  private boolean linkChanges(
+      Directory substitute,
+      Directory metadata,
+      ReusePlan plan,
+      List<TreeListing.Untracked> keptFiles) {
+    Directory root = workspace.getRoot();
+    Predicate<DirectoryAccess> isReproducible = metadata.readAccess()::equalsExceptPermissions;
+    try (KeptFiles kept = new KeptFiles(workspace)) {
+      if (!matchesEveryAccess(root, plan.directories, isReproducible)
+          || !kept.tryAddTrees(keptFiles)
+          || !matchesEveryAccess(root, kept.getDirectories(), isReproducible)) {
+        return false;
+      }
+      FileLinks.linkFiles(root, substitute, kept.getFiles());
+      FileLinks.linkFiles(root, substitute, plan.linked);
+      FileLinks.linkFiles(transaction.getStaging(), substitute, plan.incoming);
+      if (!tryCopyPermissions(substitute, plan.directories)
+          || !tryCopyPermissions(substitute, kept.getDirectories())) {
+        return false;
+      }
+      if (!keptFiles.isEmpty()) {
+        scanAndReserveMemory(substitute, kept.getFiles().iterator(), _ -> {});
+        kept.recordLinks(metadata);
+      }
+    }
+    DisplacedTree.recordEntries(
+        metadata,
+        writer -> {
+          EntryCursor linked = new EntryCursor(plan.linked);
+          for (IndexEntry entry : plan.incoming) {
+            linked.advanceTo(entry.path(), writer::appendEntry);
+            writer.appendEntry(entry);
+          }
+          linked.forEachRemaining(writer::appendEntry);
+        });
+    return true;
+  }
+
+  /**
+   * Returns whether each of {@code directories} that exists below {@code root} has an expected
+   * access.
+   */
+  static boolean matchesEveryAccess(
+      Directory root, Iterable<IndexEntry> directories, Predicate<DirectoryAccess> isExpected) {
+    return matchesEveryBatch(
+        directories,
+        paths -> DirectoryAccess.readAll(root, paths).values().stream().allMatch(isExpected));
+  }
+
+  private static boolean matchesEveryBatch(
+      Iterable<IndexEntry> entries, Predicate<SortedSet<RepositoryPath>> predicate) {
+    AtomicBoolean isMatch = new AtomicBoolean(true);
+    EntrySpool.forEachBatch(
+        entries,
+        batch -> {
+          try (var _ = MemoryCharge.openScope()) {
+            isMatch.set(
+                isMatch.get()
+                    && predicate.test(
+                        new TreeSet<>(batch.stream().map(IndexEntry::path).toList())));
+          }
+        });
+    return isMatch.get();
+  }
+
+  private boolean tryCopyPermissions(Directory substitute, Iterable<IndexEntry> directories) {
+    return matchesEveryBatch(
+        directories,
+        paths -> {
+          Map<RepositoryPath, DirectoryAccess> originals =
+              DirectoryAccess.readAll(workspace.getRoot(), paths);
+          try (DirectoryCursor cursor = new DirectoryCursor(substitute)) {
+            for (var copy : DirectoryAccess.readAll(substitute, paths).entrySet()) {
+              DirectoryAccess expected = originals.getOrDefault(copy.getKey(), copy.getValue());
+              Directory directory =
+                  expected.equals(copy.getValue()) ? null : cursor.findDirectory(copy.getKey());
+              if (directory != null) {
+                directory.setPermissions(expected.permissions());
+                if (!directory.readAccess().equals(expected)) {
+                  return false;
+                }
+              }
+            }
+          }
+          return true;
+        });
+  }
+}
