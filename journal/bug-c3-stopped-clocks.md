@@ -6,7 +6,7 @@
 
 **Cause.** Compare that run with one that has no pause and no land. Both nodes have the same memory, clock readings and messages, so they give the same answer. No rule that skips the round trip is right in both.
 
-**Fix.** `StoreBackend` always passes `VisibilityPolicy.OFF`. A declaration is still parsed. The scheduler, its log entry and the caches' side remain, because a leader of 0.2.0 may have the mode on during an upgrade. 68fa969 is the last commit with the mode. The code that only an enabled leader reaches has not been deleted.
+**Fix.** No leader starts a schedule, and that code is deleted. A declaration is still parsed. The log entry, the wait for an earlier schedule, and the followers' and caches' sides remain, because a leader of 0.2.0 may have the mode on during an upgrade. 68fa969 is the last commit with the mode. Its scheduler remains in the tests, as the leader against which `VisibilitySimulationTest` runs the caches' side.
 
 **Rejected.** Four partial rules: take no credit; return the newest announced tip from upstream; discard samples after a suspend; reject a host's horizon in the past. They leave equal pauses stale. A lease expires by the stopped clock. A land that waits for every region cache stops when one dies.
 

@@ -2,8 +2,6 @@ package dev.piton.api;
 
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,22 +16,8 @@ public record VisibilityPolicy(long delayNanos, Map<Integer, Long> minRoundTripN
   /** No region reads locally: a batch is visible once it is applied, and no clock is read. */
   public static final VisibilityPolicy OFF = new VisibilityPolicy(0, Map.of());
 
-  /** Covers a read index, the hops through a central cache, the poll interval and their jitter. */
-  private static final Duration DELAY_MARGIN = Duration.ofMillis(80);
-
   public VisibilityPolicy {
     minRoundTripNanos = Map.copyOf(minRoundTripNanos);
-  }
-
-  /** Returns the policy for the regions that declare {@code minRoundTrips}. */
-  public static VisibilityPolicy of(Map<Integer, Duration> minRoundTrips) {
-    if (minRoundTrips.isEmpty()) {
-      return OFF;
-    }
-    Map<Integer, Long> nanos = new HashMap<>();
-    minRoundTrips.forEach((region, roundTrip) -> nanos.put(region, roundTrip.toNanos()));
-    return new VisibilityPolicy(
-        Collections.max(nanos.values()) / 2 + DELAY_MARGIN.toNanos(), nanos);
   }
 
   public boolean isEnabled() {

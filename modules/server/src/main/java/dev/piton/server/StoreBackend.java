@@ -2,7 +2,6 @@ package dev.piton.server;
 
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
-import dev.piton.api.VisibilityPolicy;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.LogStatus;
@@ -77,8 +76,6 @@ final class StoreBackend implements Backend {
             StoreSettings.getDatabaseDirectory(stateDirectory),
             config.name(),
             config.getDiskReserveBytes(),
-            // A new leader waits out and replaces a policy that release 0.2.0 has stored.
-            VisibilityPolicy.OFF,
             fatalErrorHandler);
     ReplicatedLogOptions logOptions = StoreSettings.createLogOptions(config, stateDirectory);
     FileOperations.createDirectory(stateDirectory);

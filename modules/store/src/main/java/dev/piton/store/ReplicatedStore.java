@@ -15,7 +15,6 @@ import dev.piton.api.MainRequest;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
-import dev.piton.api.VisibilityPolicy;
 import dev.piton.api.Want;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.LogStatus;
@@ -86,7 +85,6 @@ final class ReplicatedStore implements Store {
     this.storage = storage;
     counters = new StoreCounters();
     machine = new StoreStateMachine(storage, counters, options.fatalErrorHandler());
-    machine.setConfiguredPolicy(options.visibilityPolicy());
     log = logFactory.openLog(machine);
     logClient = new LogClient(options.nodeId(), log, machine);
     router = new LeaderRouter(options.nodeId(), logClient, peers);
@@ -147,11 +145,7 @@ final class ReplicatedStore implements Store {
     try {
       return openWithStorage(
           new StoreOptions(
-              options.dataDirectory(),
-              options.nodeId(),
-              options.diskReserveBytes(),
-              options.visibilityPolicy(),
-              handler),
+              options.dataDirectory(), options.nodeId(), options.diskReserveBytes(), handler),
           logFactory,
           peers);
     } catch (IOException | RuntimeException e) {
@@ -299,11 +293,6 @@ final class ReplicatedStore implements Store {
     Tip tip = machine.saveCheckpoint(directory);
     visibleMain.awaitVisible(tip.sequence());
     return tip;
-  }
-
-  @Override
-  public void setVisibilityPolicy(VisibilityPolicy policy) {
-    machine.setConfiguredPolicy(policy);
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
-import dev.piton.api.VisibilityPolicy;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
@@ -67,9 +66,6 @@ public interface Store extends Repository, FeedSource, AutoCloseable {
    * returns its tip. Call {@link #readMain} first to include every acknowledged write.
    */
   Tip saveCheckpoint(Path directory) throws IOException;
-
-  /** Replaces {@link StoreOptions#visibilityPolicy}. */
-  void setVisibilityPolicy(VisibilityPolicy policy);
 
   /** Commits an entry without effect, which shows whether each follower can write. Leader only. */
   void commitEmptyEntry();

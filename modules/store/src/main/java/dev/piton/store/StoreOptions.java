@@ -1,6 +1,5 @@
 package dev.piton.store;
 
-import dev.piton.api.VisibilityPolicy;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
@@ -9,7 +8,6 @@ import java.util.function.Consumer;
  *
  * @param dataDirectory holds the database; on the Raft log's file system, so that hard links work
  * @param diskReserveBytes the free disk space below which writes are rejected
- * @param visibilityPolicy the policy of local reads that the store replicates while it leads
  * @param fatalErrorHandler called at most once, on any thread, when the store cannot continue. The
  *     process should exit; after a {@link dev.piton.consensus.CorruptLogException} it may discard
  *     its state and the log's, and recover from its peers
@@ -18,5 +16,4 @@ public record StoreOptions(
     Path dataDirectory,
     String nodeId,
     long diskReserveBytes,
-    VisibilityPolicy visibilityPolicy,
     Consumer<Throwable> fatalErrorHandler) {}

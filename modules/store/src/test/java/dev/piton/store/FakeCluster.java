@@ -2,7 +2,6 @@ package dev.piton.store;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.VisibilityPolicy;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.ConsensusException.Reason;
@@ -84,7 +83,6 @@ final class FakeCluster implements AutoCloseable {
                 getDataDirectory(index),
                 Integer.toString(index),
                 diskReserveBytes,
-                VisibilityPolicy.OFF,
                 fatalError::complete),
             replica::attachMachine,
             id -> getStore(Integer.parseInt(id)));

@@ -3,7 +3,6 @@ package dev.piton.store;
 import static dev.piton.testing.Conditions.waitUntil;
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.VisibilityPolicy;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.TlsOptions;
 import dev.piton.consensus.Voter;
@@ -113,11 +112,7 @@ final class RaftCluster implements AutoCloseable {
             snapshotThresholdBytes);
     StoreOptions options =
         new StoreOptions(
-            directory.resolve(nodeId).resolve("database"),
-            nodeId,
-            0,
-            VisibilityPolicy.OFF,
-            fatalErrors::add);
+            directory.resolve(nodeId).resolve("database"), nodeId, 0, fatalErrors::add);
     stores.put(
         nodeId, Store.open(options, machine -> Replica.open(logOptions, machine), this::getStore));
   }

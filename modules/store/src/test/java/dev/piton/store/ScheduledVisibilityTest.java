@@ -6,7 +6,6 @@ import static dev.piton.store.Lands.assertFailsWith;
 import static dev.piton.store.Lands.createChange;
 import static dev.piton.store.Lands.createRequest;
 import static dev.piton.store.Lands.landOnBase;
-import static dev.piton.store.Lands.startLand;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,11 +21,13 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.MainRequest;
 import dev.piton.api.VisibilityPolicy;
+import dev.piton.api.visibility.PolicyRecord;
 import dev.piton.io.RawClock;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.store.replication.StoreCommand;
 import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,7 +35,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Every bound here is a least duration, which a slow machine cannot break. */
@@ -50,13 +50,14 @@ class ScheduledVisibilityTest extends ClusterTestBase {
         store.createDraft(
             ADMIN, createChange(GENESIS, writeText("f", "1"), writeText("[id]", "1")));
     LandRequest request = new LandRequest.OfDraft("key", draft);
-    setPolicy(POLICY);
     Store follower = cluster.getStore(1);
     long startNanos = RawClock.readNanos();
     Map<String, CompletableFuture<Long>> writes = new HashMap<>();
-    writes.put("land", startTimed(() -> store.land(ADMIN, request)));
+    proposePolicy();
+    writes.put("land", startHeldLand(request).thenApply(_ -> RawClock.readNanos()));
+    commitHeldProposals();
     assertThat(awaitFeedEvent(follower).isPending()).isTrue();
-
+    cluster.releaseProposals();
     writes.put("replay", startTimed(() -> follower.land(ADMIN, request)));
     writes.put(
         "conflict",
@@ -109,9 +110,10 @@ class ScheduledVisibilityTest extends ClusterTestBase {
 
   @Test
   void leaderWithoutThePolicyWaitsForEarlierSchedulesToExpire() {
-    setPolicy(POLICY);
+    proposePolicy();
+    commitHeldProposals();
+    waitUntil(() -> cluster.getPendingCount() > 0);
     long startNanos = RawClock.readNanos();
-    assertThat(store.readMain(MainRequest.TIP_ONLY).schedule()).isNotNull();
     cluster.changeLeader(1, 0);
 
     CompletableFuture<Long> read = startTimed(cluster.getLeader()::readMain);
@@ -126,24 +128,34 @@ class ScheduledVisibilityTest extends ClusterTestBase {
 
   @Test
   void restartedStoreKeepsThePolicy() throws IOException {
-    setPolicy(POLICY);
-    CompletableFuture<LandResult> land =
-        startLand(store, createRequest(GENESIS, writeText("f", "1")));
+    proposePolicy();
+    CompletableFuture<LandResult> land = startHeldLand(createRequest(GENESIS, writeText("f", "1")));
+    commitHeldProposals();
     awaitFeedEvent(cluster.getStore(2));
     cluster.stopStore(2);
     cluster.startStore(2);
 
     assertThat(cluster.getStore(2).getStatus().localRegionCount()).isOne();
+    cluster.releaseProposals();
     assertThat(cluster.getStore(2).readRecentTip().sequence()).isOne();
     assertThat(land.join()).isInstanceOf(LandResult.Landed.class);
   }
 
-  /** Configures the first leader only. */
-  private void setPolicy(VisibilityPolicy policy) {
-    store.setVisibilityPolicy(policy);
-    waitUntil(() ->
-        IntStream.range(0, 3)
-            .allMatch(index -> cluster.getStore(index).getStatus().localRegionCount() == 1));
+  /** Holds the entry with which a leader of release 0.2.0 turns local reads on. */
+  private void proposePolicy() {
+    store.commitEmptyEntry(); // Begins the history, so that a land is one held entry.
+    cluster.holdProposals();
+    byte[] entry = new StoreCommand.SetVisibility(new PolicyRecord(1, POLICY)).encode();
+    var _ = cluster.proposeEntry(entry);
+  }
+
+  /** Keeps holding the entry that turns the policy off. */
+  private void commitHeldProposals() {
+    FakeCluster log = cluster;
+    synchronized (log) {
+      log.releaseProposals();
+      log.holdProposals();
+    }
   }
 
   private static FeedEvent awaitFeedEvent(Store replica) {

@@ -5,6 +5,7 @@ import static dev.piton.api.visibility.VisibilityFixtures.convertMillis;
 import dev.piton.api.VisibilityPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +82,13 @@ record Scenario(
     for (int region = 1; region < paths.size(); region++) {
       roundTrips.put(region, Duration.ofNanos(getDeclaredNanos(region)));
     }
-    return VisibilityPolicy.of(roundTrips);
+    if (roundTrips.isEmpty()) {
+      return VisibilityPolicy.OFF;
+    }
+    Map<Integer, Long> nanos = new HashMap<>();
+    roundTrips.forEach((region, roundTrip) -> nanos.put(region, roundTrip.toNanos()));
+    return new VisibilityPolicy(
+        Collections.max(nanos.values()) / 2 + Duration.ofMillis(80).toNanos(), nanos);
   }
 
   /** Any delay, any subset of the regions and any lower declaration must be safe too. */

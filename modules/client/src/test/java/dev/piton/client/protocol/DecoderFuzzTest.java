@@ -117,7 +117,7 @@ class DecoderFuzzTest {
     Schedule schedule =
         new Schedule(
             seed >>> 2,
-            VisibilityPolicy.of(Map.of(1, Duration.ofMillis(80), 2, Duration.ZERO)),
+            new VisibilityPolicy(120_000_000, Map.of(1, 80_000_000L, 2, 0L)),
             sequence >>> 2,
             sequence >>> 2,
             tip,

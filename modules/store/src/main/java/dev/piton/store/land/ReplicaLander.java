@@ -87,9 +87,7 @@ public final class ReplicaLander implements AutoCloseable {
       conflict.paths().forEach(RequestContext.getCurrent()::addParsedPath);
     }
     try {
-      if (result instanceof LandResult.Landed landed) {
-        visibleMain.awaitAcknowledgeable(landed.sequence());
-      } else if (result instanceof LandResult.Conflict) {
+      if (!(result instanceof LandResult.Unknown)) {
         visibleMain.awaitStoredStateAcknowledgeable();
       }
       return result;

@@ -6,7 +6,6 @@ import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Tip;
-import dev.piton.api.VisibilityPolicy;
 import dev.piton.api.visibility.PolicyRecord;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.ReplicatedStateMachine;
@@ -114,11 +113,6 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   public AppliedTips getTips() {
     return visibility.getAppliedTips();
-  }
-
-  /** Sets the policy of local reads that this store replicates while it leads. */
-  public void setConfiguredPolicy(VisibilityPolicy policy) {
-    visibility.getScheduler().setConfiguredPolicy(policy);
   }
 
   Visibility getVisibility() {
@@ -303,7 +297,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       case StoreCommand.Collect collect -> collect.expectedIndex() != getAppliedIndex();
       case StoreCommand.UpdateDrafts _, StoreCommand.SupersedeDrafts _ -> false;
       case StoreCommand.SetVisibility(PolicyRecord policy) ->
-          !policy.isSuccessorOf(visibility.getScheduler().getAppliedPolicy());
+          !policy.isSuccessorOf(visibility.getTerminator().getAppliedPolicy());
     };
   }
 
@@ -327,13 +321,13 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void onLeaderStart(long term) {
-    visibility.getScheduler().onLeaderStart();
+    visibility.getTerminator().onLeaderStart();
     leaderTerm = OptionalLong.of(term);
   }
 
   @Override
   public void onLeaderStop() {
-    visibility.getScheduler().onLeaderStop();
+    visibility.getTerminator().onLeaderStop();
     leaderTerm = OptionalLong.empty();
   }
 

@@ -2,9 +2,8 @@ package dev.piton.store.replication;
 
 import dev.piton.api.Tip;
 import dev.piton.api.visibility.PolicyRecord;
-import dev.piton.api.visibility.VisibilityScheduler;
+import dev.piton.api.visibility.PolicyTerminator;
 import dev.piton.io.RawClock;
-import java.security.SecureRandom;
 
 /**
  * The applied tips that this store may show. While the replicated policy is off, that is every one.
@@ -13,13 +12,11 @@ import java.security.SecureRandom;
 public final class Visibility {
   private final AppliedTips appliedTips;
   private final AppliedTips visibleTips = new AppliedTips(Tip.GENESIS);
-  private final VisibilityScheduler scheduler;
+  private final PolicyTerminator terminator;
 
   Visibility(PolicyRecord policy, Tip tip) {
     appliedTips = new AppliedTips(tip);
-    scheduler =
-        new VisibilityScheduler(
-            RawClock::readNanos, () -> new SecureRandom().nextLong(), policy, tip);
+    terminator = new PolicyTerminator(RawClock::readNanos, policy);
     if (!isScheduled()) {
       publishVisibleTip(tip);
     }
@@ -33,17 +30,16 @@ public final class Visibility {
     return visibleTips;
   }
 
-  VisibilityScheduler getScheduler() {
-    return scheduler;
+  PolicyTerminator getTerminator() {
+    return terminator;
   }
 
   boolean isScheduled() {
-    return scheduler.getAppliedPolicy().policy().isEnabled();
+    return terminator.getAppliedPolicy().policy().isEnabled();
   }
 
   /** Calls of this and {@link #applyPolicy} must not overlap. */
   void applyTip(Tip tip) {
-    scheduler.onBatchApplied(tip);
     if (!isScheduled()) {
       publishVisibleTip(tip);
     }
@@ -55,7 +51,7 @@ public final class Visibility {
     if (!policy.policy().isEnabled()) {
       publishVisibleTip(tip);
     }
-    scheduler.onPolicyApplied(policy);
+    terminator.onPolicyApplied(policy);
   }
 
   synchronized void publishVisibleTip(Tip tip) {

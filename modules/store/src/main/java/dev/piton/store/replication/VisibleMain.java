@@ -2,18 +2,15 @@ package dev.piton.store.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.piton.api.ClockWait;
 import dev.piton.api.Deadline;
 import dev.piton.api.Horizon;
 import dev.piton.api.MainRequest;
 import dev.piton.api.MainUnavailableException;
-import dev.piton.api.Schedule;
 import dev.piton.api.Tip;
 import dev.piton.api.TipBundle;
 import dev.piton.api.VisibilityPolicy;
 import dev.piton.api.visibility.PolicyRecord;
-import dev.piton.api.visibility.VisibilityScheduler;
-import dev.piton.io.RawClock;
+import dev.piton.api.visibility.PolicyTerminator;
 import dev.piton.model.PitonException;
 import dev.piton.store.storage.MainTable;
 import dev.piton.store.storage.Storage;
@@ -35,12 +32,11 @@ public final class VisibleMain implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(VisibleMain.class);
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(100);
 
-  /** For a schedule that is about to start, or a batch that is about to be published. */
   private static final Duration SCHEDULE_RETRY_INTERVAL = Duration.ofMillis(5);
 
   private final MainTable main;
   private final Visibility visibility;
-  private final VisibilityScheduler scheduler;
+  private final PolicyTerminator terminator;
   private final LogClient logClient;
   private final LeaderRouter router;
   private final long startSequence;
@@ -51,7 +47,7 @@ public final class VisibleMain implements AutoCloseable {
       Storage storage, StoreStateMachine machine, LogClient logClient, LeaderRouter router) {
     main = storage.getMain();
     visibility = machine.getVisibility();
-    scheduler = visibility.getScheduler();
+    terminator = visibility.getTerminator();
     this.logClient = logClient;
     this.router = router;
     startSequence = logClient.getTip().sequence();
@@ -71,7 +67,7 @@ public final class VisibleMain implements AutoCloseable {
         }
       }
       return router.routeRepeatable(
-          () -> readAsLeader(horizon),
+          this::readAsLeader,
           leader -> leader.readMain(MainRequest.TIP_ONLY.withHorizon(horizon)),
           Deadline.after(LogClient.LEADER_TIMEOUT));
     } catch (PitonException e) {
@@ -83,16 +79,9 @@ public final class VisibleMain implements AutoCloseable {
     }
   }
 
-  private TipBundle readAsLeader(@Nullable Horizon horizon) {
-    VisibilityScheduler.Read read = scheduler.beginRead();
+  private TipBundle readAsLeader() {
     logClient.awaitReadIndex();
-    if (read != null) {
-      scheduler.findResponseNanos(read, horizon).ifPresent(VisibleMain::sleepUntil);
-      Schedule schedule = scheduler.finishRead(read);
-      if (schedule != null) {
-        return new TipBundle(schedule.visibleTip(), List.of(), schedule);
-      }
-    } else if (!visibility.isScheduled()) {
+    if (!visibility.isScheduled()) {
       return TipBundle.of(getTip());
     }
     throw PitonException.unavailable("the leader is waiting for earlier local reads to expire");
@@ -155,25 +144,13 @@ public final class VisibleMain implements AutoCloseable {
     }
   }
 
-  /** On the leader, returns once a response to a write may depend on what the database holds. */
-  public void awaitStoredStateAcknowledgeable() {
-    if (visibility.isScheduled()) {
-      awaitAcknowledgeable(main.readTip().sequence());
-    }
-  }
-
   /**
-   * On the leader, returns once every read that begins later includes {@code sequence}. Throws
+   * On the leader, returns once a response to a write may depend on what the database holds. Throws
    * UNAVAILABLE if the leadership ends first.
    */
-  public void awaitAcknowledgeable(long sequence) {
+  public void awaitStoredStateAcknowledgeable() {
     Deadline deadline = Deadline.after(LogClient.LEADER_TIMEOUT);
     while (visibility.isScheduled()) {
-      OptionalLong nanos = scheduler.findAcknowledgementNanos(sequence);
-      if (nanos.isPresent()) {
-        sleepUntil(nanos.getAsLong());
-        return;
-      }
       if (!logClient.isLeader() || deadline.isExpired()) {
         throw PitonException.unavailable("the leader changed before the write became visible");
       }
@@ -182,17 +159,13 @@ public final class VisibleMain implements AutoCloseable {
   }
 
   public VisibilityPolicy getAppliedPolicy() {
-    return scheduler.getAppliedPolicy().policy();
-  }
-
-  private static void sleepUntil(long nanos) {
-    ClockWait.sleepUntil(RawClock::readNanos, nanos);
+    return terminator.getAppliedPolicy().policy();
   }
 
   private void replicatePolicy() {
     // Read first: in a later term, another leader's schedule may not have expired yet.
     OptionalLong term = logClient.getLeaderTerm();
-    PolicyRecord proposal = scheduler.findProposal();
+    PolicyRecord proposal = terminator.findProposal();
     if (proposal == null || !logClient.listOutdatedVoters().isEmpty()) {
       Deadline.after(visibility.isScheduled() ? LogClient.RETRY_INTERVAL : IDLE_INTERVAL)
           .sleepUntilExpired();
@@ -201,7 +174,7 @@ public final class VisibleMain implements AutoCloseable {
     LogClient.awaitApplied(
         logClient.proposeEntry(term, new StoreCommand.SetVisibility(proposal), null),
         LogClient.COMMIT_TIMEOUT);
-    LOG.info("regions with local reads: {}", proposal.policy().minRoundTripNanos().keySet());
+    LOG.info("local reads are off");
   }
 
   /** A read with no horizon returns only once everything committed before it is visible. */

@@ -9,14 +9,15 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store's part of scheduled visibility: it follows the replicated policy, and as the leader
- * assigns visibility times and changes the policy. Thread-safe, with no I/O and no waits.
+ * The store of release 0.2.0, against which the caches' side is tested: it follows the replicated
+ * policy, and as the leader assigns visibility times and changes the policy. Thread-safe, with no
+ * I/O and no waits.
  *
  * <p>At most one schedule has an effect at a time. Before a leader starts one, or proposes another
  * policy, it waits until no cache can serve reads from an earlier one. Meanwhile no response may
  * name a new batch. While the applied policy is off and stays off, the clock is not read.
  */
-public final class VisibilityScheduler {
+final class VisibilityScheduler {
   /** A read of main at the leader. It must begin before its read index is requested. */
   public record Read(long scheduleId, long startNanos) {}
 
