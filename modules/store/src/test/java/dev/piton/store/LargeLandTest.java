@@ -108,7 +108,7 @@ class LargeLandTest extends ClusterTestBase {
     // The scope is checked between the reads of the tip and of the base, and this one is slow.
     // It runs twice within the land's timeout, so it must take only a small part of that.
     List<RepositoryPath> landPaths =
-        new ArrayList<>(Collections.nCopies(100_000, RepositoryPath.of("other")));
+        new ArrayList<>(Collections.nCopies(500_000, RepositoryPath.of("other")));
     landPaths.add(RepositoryPath.ROOT);
     Caller caller = new Caller("subject", new Scope(landPaths, false), "");
     FutureTask<LandResult> land =

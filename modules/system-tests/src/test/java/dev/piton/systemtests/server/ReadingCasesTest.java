@@ -95,7 +95,7 @@ class ReadingCasesTest {
   @Test
   void pagesOfSiblingsComeFromOneChangesetWhileMergesLand() {
     Map<String, String> files = createFiles("wide/", 150_000);
-    writer.landManyFiles("wide", files);
+    writer.landFiles("wide", files);
     List<JsonNode> entries =
         readPages("/v1/list?path=wide&limit=10000", "entries", createLander("wide/"));
     assertThat(entries.stream().map(entry -> entry.get("path").asString()).toList())

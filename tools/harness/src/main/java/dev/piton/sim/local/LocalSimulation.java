@@ -32,7 +32,6 @@ import dev.piton.sim.run.WarmUp;
 import dev.piton.sim.trace.FaultTarget;
 import dev.piton.sim.trace.TraceEvent;
 import dev.piton.sim.trace.TraceSummary;
-import dev.piton.sim.trace.VoterChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -167,7 +166,7 @@ public final class LocalSimulation {
     int spareCount =
         summary.getFaults().stream()
             .flatMap(fault -> Stream.ofNullable(fault.voterChange()))
-            .mapToInt(VoterChange::addedCount)
+            .mapToInt(MissedVoterChange::countSpares)
             .max()
             .orElse(0);
     return new ClusterShape(
@@ -267,6 +266,24 @@ public final class LocalSimulation {
       runner.auditDrafts(stores);
       faults.recordNodeExits(nodes);
       history.writeRecord(end);
+      compareStores();
+    }
+  }
+
+  /** The report lists a store that has exited. */
+  private void compareStores() throws IOException, InterruptedException {
+    Map<String, PitonClient> clients = new LinkedHashMap<>();
+    try {
+      for (NodeProcess store : nodes.subList(0, options.storeCount())) {
+        if (store.isRunning()) {
+          clients.put(
+              store.getName(),
+              PitonClient.connect(store.node().url().toString(), cluster.getToken()));
+        }
+      }
+      MainAudit.compareStores(clients);
+    } finally {
+      clients.values().forEach(PitonClient::close);
     }
   }
 

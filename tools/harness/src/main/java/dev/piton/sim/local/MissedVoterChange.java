@@ -13,32 +13,45 @@ import java.util.List;
  * The fault {@code change-voters}: the voters change while {@code absentVoter} is dead or cut off,
  * and a second fault hits the others as it returns. It needs exclusive use of all stores.
  */
-record MissedVoterChange(
-    StoreMembership membership,
-    SimulatedNetwork network,
-    NodeProcess absentVoter,
-    VoterChange change,
-    Duration duration) {
+final class MissedVoterChange {
   /** The stale voters get this long, once they run, to elect a leader that lacks entries. */
   private static final Duration STALE_ELECTION_PERIOD = Duration.ofSeconds(4);
 
+  private final StoreMembership membership;
+  private final SimulatedNetwork network;
+  private final NodeProcess absentVoter;
+  private final VoterChange change;
+  private final Duration duration;
+  private SimulatedNetwork.NetworkFault partition = () -> {};
+
+  MissedVoterChange(
+      StoreMembership membership,
+      SimulatedNetwork network,
+      NodeProcess absentVoter,
+      VoterChange change,
+      Duration duration) {
+    this.membership = membership;
+    this.network = network;
+    this.absentVoter = absentVoter;
+    this.change = change;
+    this.duration = duration;
+  }
+
+  /** Returns the spare stores that {@code change} needs, of which the last is a temporary voter. */
+  static int countSpares(VoterChange change) {
+    return change.addedCount() == 0 ? 0 : change.addedCount() + 1;
+  }
+
   /** Returns once the initial voters are restored. */
   void runFault() throws IOException, InterruptedException {
-    SimulatedNetwork.NetworkFault partition = () -> {};
-    if (change.absence() == FaultAction.PARTITION) {
-      partition =
-          network.startPartition(
-              endpoint -> endpoint.name().equals(absentVoter.getName()), TraceEvent.Direction.BOTH);
-    } else {
-      absentVoter.kill();
-    }
+    startAbsence();
     try {
       changeVoters();
       Thread.sleep(duration);
       if (change.aftermath() == FaultAction.KILL) {
-        killLeader(partition);
+        killLeader();
       } else {
-        loseDisks(partition);
+        loseDisks();
       }
     } finally {
       partition.heal();
@@ -49,14 +62,43 @@ record MissedVoterChange(
     }
   }
 
-  /** While a voter is absent, the stores refuse to grow to an odd number, which this requires. */
+  private void startAbsence() throws IOException, InterruptedException {
+    if (change.absence() == FaultAction.PARTITION) {
+      partition =
+          network.startPartition(
+              endpoint -> endpoint.name().equals(absentVoter.getName()), TraceEvent.Direction.BOTH);
+    } else {
+      absentVoter.kill();
+    }
+  }
+
+  private void endAbsence() throws IOException {
+    partition.heal();
+    absentVoter.startIfStopped();
+  }
+
+  /**
+   * The stores must refuse that growth while a voter is absent. So it returns while a temporary
+   * voter is added, and then misses that voter's replacement by {@code store}.
+   */
+  private void growToOddCount(NodeProcess store) throws IOException, InterruptedException {
+    NodeProcess temporaryVoter = membership.getSpares().getLast();
+    membership.requireRefusedAddition(temporaryVoter, listOtherVoters());
+    endAbsence();
+    membership.addVoter(temporaryVoter, listOtherVoters());
+    Tasks.runAll(membership.getVoters(), NodeProcess::waitUntilReady);
+    startAbsence();
+    membership.addVoter(store, listOtherVoters());
+    membership.removeVoter(temporaryVoter, listOtherVoters());
+  }
+
   private void changeVoters() throws IOException, InterruptedException {
     List<NodeProcess> spares = List.copyOf(membership.getSpares());
     for (int index = 0; index < VoterChange.MAX_CHANGE_COUNT; index++) {
       if (index < change.addedCount() && membership.getVoters().size() % 2 == 1) {
         membership.addVoter(spares.get(index), listOtherVoters());
       } else if (index < change.addedCount()) {
-        membership.requireRefusedAddition(spares.get(index), listOtherVoters());
+        growToOddCount(spares.get(index));
       }
       if (index < change.removedCount()) {
         membership.removeVoter(listOtherVoters().getFirst(), listOtherVoters());
@@ -64,12 +106,10 @@ record MissedVoterChange(
     }
   }
 
-  private void killLeader(SimulatedNetwork.NetworkFault partition)
-      throws IOException, InterruptedException {
+  private void killLeader() throws IOException, InterruptedException {
     NodeProcess leader = StoreMembership.requireLeader(listOtherVoters());
     leader.kill();
-    partition.heal();
-    absentVoter.startIfStopped();
+    endAbsence();
     List<NodeProcess> survivors =
         membership.getVoters().stream().filter(voter -> !voter.equals(leader)).toList();
     // A voter that restarts may have to wait for the dead one, as the recovery gate documents.
@@ -83,8 +123,7 @@ record MissedVoterChange(
    * Stops the other voters. The largest minority of the voters returns first, without its data, so
    * for a while no running store knows of the change.
    */
-  private void loseDisks(SimulatedNetwork.NetworkFault partition)
-      throws IOException, InterruptedException {
+  private void loseDisks() throws IOException, InterruptedException {
     List<NodeProcess> damagedVoters =
         listOtherVoters().stream()
             .filter(membership.getInitialVoters()::contains)
@@ -92,8 +131,7 @@ record MissedVoterChange(
             .toList();
     Tasks.runAll(listOtherVoters(), NodeProcess::kill);
     Tasks.runAll(damagedVoters, voter -> voter.restart(change.aftermath(), 0));
-    partition.heal();
-    absentVoter.startIfStopped();
+    endAbsence();
     Tasks.runAll(damagedVoters, NodeProcess::waitUntilListening);
     absentVoter.waitUntilListening();
     Thread.sleep(STALE_ELECTION_PERIOD);

@@ -6,6 +6,7 @@ import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
 import dev.piton.api.Tip;
 import dev.piton.model.Changeset;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
@@ -15,10 +16,14 @@ import dev.piton.sim.history.HistoryRecord.Phase;
 import dev.piton.sim.history.HistoryWriter;
 import dev.piton.sim.trace.Operation;
 import dev.piton.sim.trace.TraceEvent;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Reads main back after a replay, for the checks of durability and of unknown outcomes. */
 public final class MainAudit {
@@ -39,6 +44,47 @@ public final class MainAudit {
       if (!e.getCode().isTransient()) {
         throw e;
       }
+    }
+  }
+
+  /**
+   * Throws unless all {@code stores} serve the same main. A store that has diverged serves none, so
+   * clients that fail over would not show it. If no store serves main, the report fails the run.
+   */
+  public static void compareStores(Map<String, ? extends Repository> stores)
+      throws IOException, InterruptedException {
+    Map<String, Tip> tips = new ConcurrentSkipListMap<>();
+    Tasks.runAll(
+        stores.entrySet(),
+        store -> {
+          try {
+            tips.put(store.getKey(), Tasks.retryTransient(store.getValue()::readMain));
+          } catch (PitonException e) {
+            if (!e.getCode().isTransient()) {
+              throw e;
+            }
+          }
+        });
+    if (tips.isEmpty()) {
+      return;
+    } else if (tips.size() < stores.size()) {
+      throw new IOException(
+          "of stores=%s, only %s serve main".formatted(stores.keySet(), tips.keySet()));
+    }
+    // A land whose outcome was unknown may still commit.
+    long sequence = tips.values().stream().mapToLong(Tip::sequence).max().orElseThrow();
+    Map<String, ChangesetId> ids = new TreeMap<>();
+    for (var store : stores.entrySet()) {
+      try {
+        ids.put(
+            store.getKey(), Tasks.retryTransient(() -> store.getValue().resolveSequence(sequence)));
+      } catch (PitonException e) {
+        throw new IOException(
+            "store=%s lacks sequence=%d of main".formatted(store.getKey(), sequence), e);
+      }
+    }
+    if (Set.copyOf(ids.values()).size() > 1) {
+      throw new IOException("main differs at sequence=%d: changesets=%s".formatted(sequence, ids));
     }
   }
 
