@@ -36,6 +36,14 @@ public interface ReplicatedStateMachine extends SnapshotVerifier {
     return new StateHistory();
   }
 
+  /**
+   * Returns the immutable record {@code key}, with which a peer repairs its snapshot. Runs on any
+   * thread.
+   */
+  default byte[] readRecord(byte[] key) throws IOException {
+    throw new IOException("the state machine serves no records");
+  }
+
   /** Applies committed entries. Indexes ascend, with gaps where Raft has entries of its own. */
   void applyEntries(List<CommittedEntry> entries) throws IOException;
 

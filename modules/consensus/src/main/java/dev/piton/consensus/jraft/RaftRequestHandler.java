@@ -17,6 +17,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.google.protobuf.Message;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.jraft.workaround.CoveredAppends;
 import dev.piton.consensus.jraft.workaround.FlowControl;
 import dev.piton.consensus.jraft.workaround.MemoryLog;
@@ -43,6 +44,7 @@ final class RaftRequestHandler implements RequestHandler {
   private final FlowControl flowControl;
   private final MemoryLog memoryLog;
   private final BooleanSupplier acceptsEntries;
+  private final ReplicatedStateMachine machine;
 
   /** A vote either precedes a probe's response, which then shows its term, or obeys its fence. */
   private final Object voteLock = new Object();
@@ -52,7 +54,9 @@ final class RaftRequestHandler implements RequestHandler {
       RecoveryGate gate,
       ReplicaStorage storage,
       Lifecycle lifecycle,
-      BooleanSupplier acceptsEntries) {
+      BooleanSupplier acceptsEntries,
+      ReplicatedStateMachine machine) {
+    this.machine = machine;
     this.acceptsEntries = acceptsEntries;
     this.raftNode = raftNode;
     this.node = raftNode.node;
@@ -65,8 +69,10 @@ final class RaftRequestHandler implements RequestHandler {
 
   @Override
   public CompletableFuture<byte[]> handleRequest(MessageType type, byte[] body) throws IOException {
-    checkAvailable(!lifecycle.isStopped(), "has stopped");
-    checkAvailable(type == MessageType.PROBE || gate.acceptsMessages(), "is probing its peers");
+    if (type != MessageType.READ_RECORD) {
+      checkAvailable(!lifecycle.isStopped(), "has stopped");
+      checkAvailable(type == MessageType.PROBE || gate.acceptsMessages(), "is probing its peers");
+    }
     return switch (type) {
       case PROBE -> CompletableFuture.completedFuture(handleProbe(body));
       case HEARTBEAT, APPEND_ENTRIES -> handleAppend(AppendEntriesRequest.parseFrom(body));
@@ -82,6 +88,7 @@ final class RaftRequestHandler implements RequestHandler {
       case READ_INDEX -> handleReadIndex(ReadIndexRequest.parseFrom(body));
       case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequest.parseFrom(body));
       case READ_SNAPSHOT -> CompletableFuture.completedFuture(readSnapshot(body));
+      case READ_RECORD -> CompletableFuture.completedFuture(machine.readRecord(body));
       case HANDSHAKE, RESPONSE, ERROR -> throw new IOException("type=" + type + " is no request");
     };
   }

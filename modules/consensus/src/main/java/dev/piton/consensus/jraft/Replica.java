@@ -178,7 +178,8 @@ public final class Replica implements ReplicatedLog {
           ? e
           : new IOException("cannot start Raft in dataDirectory=" + options.dataDirectory(), cause);
     }
-    server.start(new RaftRequestHandler(raftNode, gate, storage, lifecycle, this::acceptsEntries));
+    server.start(
+        new RaftRequestHandler(raftNode, gate, storage, lifecycle, this::acceptsEntries, machine));
     gateThread.start();
     // Each has a thread, since the later two wait for locks that the library holds during disk I/O.
     scheduleMaintenance(() -> {

@@ -9,6 +9,7 @@ import dev.piton.consensus.transport.MutualTls;
 import dev.piton.consensus.transport.TransportClient;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,23 @@ public final class PeerSurvey {
   /** Returns the responses by node id, within a few seconds. */
   public static Map<String, PeerState> probePeers(ReplicatedLogOptions options)
       throws IOException, InterruptedException {
+    Map<String, PeerState> states = new HashMap<>();
+    for (var response :
+        callPeers(options, MessageType.PROBE, Prober.encodeAnonymousRequest()).entrySet()) {
+      states.put(response.getKey(), PeerState.decode(response.getValue()));
+    }
+    return states;
+  }
+
+  /** Returns the values that peers have for the record {@code key}. */
+  public static List<byte[]> readRecords(ReplicatedLogOptions options, byte[] key)
+      throws IOException, InterruptedException {
+    return List.copyOf(callPeers(options, MessageType.READ_RECORD, key).values());
+  }
+
+  private static Map<String, byte[]> callPeers(
+      ReplicatedLogOptions options, MessageType type, byte[] request)
+      throws IOException, InterruptedException {
     Set<String> peerIds =
         options.voters().stream()
             .map(Voter::nodeId)
@@ -32,21 +50,20 @@ public final class PeerSurvey {
             new MutualTls(options.tls()),
             new AddressBook(null, options.voters()),
             new Incarnations(options.nodeId(), null, _ -> {}))) {
-      byte[] request = Prober.encodeAnonymousRequest();
+
       Map<String, CompletableFuture<byte[]>> calls = new HashMap<>();
-      peerIds.forEach(
-          id -> calls.put(id, client.callPeer(id, MessageType.PROBE, request, Prober.TIMEOUT)));
-      Map<String, PeerState> states = new HashMap<>();
+      peerIds.forEach(id -> calls.put(id, client.callPeer(id, type, request, Prober.TIMEOUT)));
+      Map<String, byte[]> responses = new HashMap<>();
       for (var call : calls.entrySet()) {
         while (!call.getValue().isDone()) {
           Thread.sleep(10);
           client.expireCalls();
         }
         if (!call.getValue().isCompletedExceptionally()) {
-          states.put(call.getKey(), PeerState.decode(call.getValue().resultNow()));
+          responses.put(call.getKey(), call.getValue().resultNow());
         }
       }
-      return states;
+      return responses;
     }
   }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Finds files in a replica's data directory by their names alone, so it works on a damaged one. */
 public record ReplicaFiles(Path directory) {
@@ -14,6 +15,29 @@ public record ReplicaFiles(Path directory) {
     return listFiles("snapshots").reversed().stream()
         .findFirst()
         .map(path -> path.resolve(StoredSnapshot.FILES_NAME));
+  }
+
+  /**
+   * Renews the checksums of the snapshot's files {@code names}, which date from the save and so may
+   * be those of damaged content. The replica must be closed.
+   */
+  public static void renewChecksums(Path filesDirectory, Set<String> names) throws IOException {
+    Path manifestFile = filesDirectory.resolveSibling(StoredSnapshot.MANIFEST_NAME);
+    SnapshotManifest manifest = SnapshotManifest.decode(ChecksummedFile.read(manifestFile));
+    List<SnapshotFile> files = new ArrayList<>();
+    for (SnapshotFile file : manifest.files()) {
+      files.add(
+          names.contains(file.name())
+              ? SnapshotFile.describeFile(filesDirectory.resolve(file.name()))
+              : file);
+    }
+    if (!files.equals(manifest.files())) {
+      ChecksummedFile.write(
+          manifestFile,
+          new SnapshotManifest(
+                  manifest.position(), manifest.lastDataIndex(), manifest.membership(), files)
+              .encode());
+    }
   }
 
   /** Returns whether no entry has been compacted. */

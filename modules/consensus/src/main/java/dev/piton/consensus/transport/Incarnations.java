@@ -115,7 +115,8 @@ public final class Incarnations {
    * release before 0.3.0 does neither, so its probes are rejected too.
    */
   void checkCurrent(MessageType type, String peerId, long peerProcessId) throws IOException {
-    if ((type != MessageType.PROBE || peerProcessId == UNKNOWN_PROCESS_ID)
+    if (type != MessageType.READ_RECORD
+        && (type != MessageType.PROBE || peerProcessId == UNKNOWN_PROCESS_ID)
         && !isCurrent(peerId, peerProcessId)) {
       throw new IOException("another process has registered as peerId=" + peerId);
     }

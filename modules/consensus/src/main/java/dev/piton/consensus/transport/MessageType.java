@@ -14,7 +14,9 @@ public enum MessageType {
   READ_INDEX(7, TrafficClass.CONTROL),
   INSTALL_SNAPSHOT(8, TrafficClass.CONTROL),
   PROBE(9, TrafficClass.CONTROL),
-  READ_SNAPSHOT(10, TrafficClass.SNAPSHOT);
+  READ_SNAPSHOT(10, TrafficClass.SNAPSHOT),
+  /** No part of Raft, so any process may send it. Unknown before release 0.4.0. */
+  READ_RECORD(11, TrafficClass.SNAPSHOT);
 
   /** Each traffic class has its own connection, so that heartbeats never queue behind bulk data. */
   enum TrafficClass {

@@ -77,7 +77,7 @@ public final class StoreRecovery {
       CorruptLogException damage)
       throws IOException, InterruptedException {
     try (StorePeers peers = new StorePeers(configSource.get(), transport);
-        Witness witness = new Witness()) {
+        Witness witness = new Witness(stateDirectory)) {
       for (int probeCount = 0; ; probeCount++) {
         NodeConfig config = configSource.get();
         peers.updatePeers(config);

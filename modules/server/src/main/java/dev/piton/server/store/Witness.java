@@ -1,15 +1,24 @@
 package dev.piton.server.store;
 
+import dev.piton.api.Deadline;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.jraft.Replica;
+import dev.piton.consensus.recovery.PeerSurvey;
+import dev.piton.consensus.storage.ReplicaFiles;
+import dev.piton.io.FileOperations;
 import dev.piton.store.storage.CheckpointFiles;
+import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +31,15 @@ final class Witness implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
 
   private @Nullable ReplicatedLog log;
+  private final Path databaseDirectory;
   private StatelessMachine machine = new StatelessMachine();
   private boolean isLogDamaged;
+  private Deadline nextRepair = Deadline.after(Duration.ZERO);
+
+  Witness(Path stateDirectory) {
+    databaseDirectory =
+        StorageVerifier.getCheckpointDirectory(StoreSettings.getDatabaseDirectory(stateDirectory));
+  }
 
   /**
    * Returns true unless the log is incomplete or has proved damaged, even if it cannot start now.
@@ -34,7 +50,10 @@ final class Witness implements AutoCloseable {
 
   /** Starts an intact log, again if it has failed. */
   void keepRunning(ReplicatedLogOptions options) {
-    if (machine.hasFailed) {
+    if (log != null && machine.failure != null) {
+      if (machine.failure instanceof CorruptLogException && nextRepair.isExpired()) {
+        repairSnapshot(options);
+      }
       close();
     }
     if (log != null) {
@@ -50,6 +69,49 @@ final class Witness implements AutoCloseable {
     }
   }
 
+  /**
+   * A witness finds damage only when it leads and a follower needs its snapshot, so no other store
+   * may be able to send one. It serves its own records to other witnesses until it closes its log.
+   */
+  private void repairSnapshot(ReplicatedLogOptions options) {
+    long startNanos = System.nanoTime();
+    try {
+      Path snapshot =
+          new ReplicaFiles(options.dataDirectory())
+              .findSnapshot()
+              .orElseThrow(() -> new IOException("it has none"));
+      Set<String> intactNames = new HashSet<>();
+      for (Path file : FileOperations.listDirectory(snapshot)) {
+        String name = file.getFileName().toString();
+        if (name.endsWith(".blob")
+            && CheckpointFiles.repairBlobFile(file, key -> readPeerRecords(options, key))) {
+          intactNames.add(name);
+        }
+      }
+      close();
+      ReplicaFiles.renewChecksums(snapshot, intactNames);
+    } catch (IOException e) {
+      LOG.warn("the damaged store cannot repair its snapshot: {}", e.getMessage());
+    }
+    // A repair reads the whole snapshot, and the store does not vote meanwhile.
+    nextRepair = Deadline.after(Duration.ofNanos(4 * (System.nanoTime() - startNanos)));
+  }
+
+  private static List<byte[]> readPeerRecords(ReplicatedLogOptions options, byte[] key)
+      throws IOException {
+    try {
+      List<byte[]> values = PeerSurvey.readRecords(options, key);
+      LOG.warn(
+          "the snapshot's record with key={} is damaged; other witnesses have copy_count={}",
+          HexFormat.of().formatHex(key),
+          values.size());
+      return values;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the store is stopping", e);
+    }
+  }
+
   @Override
   public void close() {
     if (log != null) {
@@ -58,8 +120,13 @@ final class Witness implements AutoCloseable {
     }
   }
 
-  private static final class StatelessMachine implements ReplicatedStateMachine {
-    private volatile boolean hasFailed;
+  private final class StatelessMachine implements ReplicatedStateMachine {
+    private volatile @Nullable Throwable failure;
+
+    @Override
+    public byte[] readRecord(byte[] key) throws IOException {
+      return CheckpointFiles.readRecord(databaseDirectory, key);
+    }
 
     @Override
     public boolean hasState() {
@@ -105,7 +172,7 @@ final class Witness implements AutoCloseable {
 
     @Override
     public void onFatalError(Throwable cause) {
-      hasFailed = true;
+      failure = cause;
     }
   }
 }

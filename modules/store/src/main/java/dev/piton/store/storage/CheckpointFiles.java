@@ -6,11 +6,13 @@ import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.SystemError;
 import dev.piton.io.FileOperations;
 import dev.piton.model.Decoder;
+import dev.piton.model.ObjectId;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
@@ -40,6 +42,12 @@ public final class CheckpointFiles {
   private static final int MANIFEST_BLOCK_BYTES = 32 << 10;
   private static final int MANIFEST_RECORD_HEADER_BYTES = 7;
 
+  /** Finds other copies of the value of an object's record. */
+  @FunctionalInterface
+  public interface RecordSource {
+    List<byte[]> findValues(byte[] key) throws IOException;
+  }
+
   private CheckpointFiles() {}
 
   /**
@@ -55,16 +63,17 @@ public final class CheckpointFiles {
       } catch (RocksDBException e) {
         throw classifyFailure(file, e);
       }
-    } else if (name.endsWith(".blob") && !isIntactBlobFile(file)) {
+    } else if (name.endsWith(".blob") && !repairBlobFile(file, _ -> List.of())) {
       throw new CorruptLogException("database file=" + file + " fails its checksums");
     }
   }
 
   /**
-   * RocksDB has no call that verifies a blob file's records. The layout is that of its
+   * Returns whether {@code file} is intact, after restoring each damaged value that {@code source}
+   * has. RocksDB has no call that verifies a blob file's records. The layout is that of its
    * blob_log_format.h.
    */
-  private static boolean isIntactBlobFile(Path file) throws IOException {
+  public static boolean repairBlobFile(Path file, RecordSource source) throws IOException {
     try (var input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 256 << 10))) {
       // The header has no checksum. After the version and the column family, it has only unused
@@ -92,7 +101,9 @@ public final class CheckpointFiles {
           input.readFully(buffer, 0, length);
           checksum.update(buffer, 0, length);
         }
-        if (maskChecksum(checksum) != header.getInt(28)) {
+        if (maskChecksum(checksum) != header.getInt(28)
+            && !restoreValue(
+                file, Files.size(file) - BLOB_FOOTER_BYTES - remainingBytes, header, source)) {
           return false;
         }
         remainingBytes -= BLOB_RECORD_HEADER_BYTES + keyAndValueBytes;
@@ -102,6 +113,42 @@ public final class CheckpointFiles {
       return false;
     } catch (IOException e) {
       throw CorruptLogException.classifyReadFailure(file, e);
+    }
+  }
+
+  /**
+   * Writes only a value with the record's length and checksum, so it restores the original bytes.
+   */
+  private static boolean restoreValue(
+      Path file, long recordOffset, ByteBuffer header, RecordSource source) throws IOException {
+    long keyOffset = recordOffset + BLOB_RECORD_HEADER_BYTES;
+    byte[] key = new byte[Math.toIntExact(header.getLong(0))];
+    try (var input = new RandomAccessFile(file.toFile(), "r")) {
+      input.seek(keyOffset);
+      input.readFully(key);
+    }
+    for (byte[] value : source.findValues(key)) {
+      var checksum = new CRC32C();
+      checksum.update(key);
+      checksum.update(value);
+      if (value.length == header.getLong(8) && maskChecksum(checksum) == header.getInt(28)) {
+        try (var output = new RandomAccessFile(file.toFile(), "rwd")) {
+          output.seek(keyOffset + key.length);
+          output.write(value);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the value of the object's record {@code key} from the RocksDB files in {@code
+   * directory}.
+   */
+  public static byte[] readRecord(Path directory, byte[] key) throws IOException {
+    try (Database database = Database.openReadOnly(directory, _ -> {})) {
+      return new ObjectTable(database).readObject(ObjectId.fromKey(key, 0)).encoded();
     }
   }
 

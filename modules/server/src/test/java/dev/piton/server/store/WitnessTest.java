@@ -1,0 +1,173 @@
+package dev.piton.server.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.VisibilityPolicy;
+import dev.piton.cluster.ClusterShape;
+import dev.piton.cluster.LocalCluster;
+import dev.piton.consensus.ReplicatedLogOptions;
+import dev.piton.consensus.jraft.Replica;
+import dev.piton.consensus.storage.ReplicaFiles;
+import dev.piton.io.FileOperations;
+import dev.piton.model.BlobId;
+import dev.piton.model.Digest;
+import dev.piton.model.PitonException;
+import dev.piton.store.Store;
+import dev.piton.store.StoreOptions;
+import dev.piton.testing.InMemoryRepository;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three stores in this process, on real Raft with a small snapshot threshold. */
+@Timeout(120)
+class WitnessTest {
+  private static final int BLOB_BYTES = 8192;
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  private Path getStateDirectory(int index) {
+    return directory.resolve("state-" + index);
+  }
+
+  private ReplicatedLogOptions createOptions(int index) {
+    ReplicatedLogOptions base =
+        StoreSettings.createLogOptions(
+            cluster.readConfig("store-" + index), getStateDirectory(index));
+    return new ReplicatedLogOptions(
+        base.dataDirectory(),
+        base.nodeId(),
+        base.bindAddress(),
+        base.voters(),
+        base.tls(),
+        Set.of(),
+        base.electionTimeout(),
+        BLOB_BYTES);
+  }
+
+  private Store openStore(int index) throws IOException {
+    var options =
+        new StoreOptions(
+            StoreSettings.getDatabaseDirectory(getStateDirectory(index)),
+            "store-" + index,
+            0,
+            VisibilityPolicy.OFF,
+            _ -> {});
+    return Store.open(
+        options,
+        machine -> Replica.open(createOptions(index), machine),
+        _ -> {
+          throw PitonException.unavailable("this store does not lead");
+        });
+  }
+
+  private static boolean isSuccessful(Runnable call) {
+    try {
+      call.run();
+      return true;
+    } catch (PitonException e) {
+      Deadline.after(Duration.ofMillis(20)).sleepUntilExpired();
+      return false;
+    }
+  }
+
+  private static byte[] createContent(int seed) {
+    byte[] content = new byte[BLOB_BYTES];
+    new Random(seed).nextBytes(content);
+    return content;
+  }
+
+  private static void uploadBlob(List<Store> stores, byte[] content) {
+    BlobId id = new BlobId(Digest.compute(content));
+    while (stores.stream()
+        .noneMatch(store ->
+            isSuccessful(() ->
+                store.putBlob(InMemoryRepository.ADMIN, id, new ByteArrayInputStream(content))))) {
+      assertThat(Thread.currentThread().isInterrupted()).isFalse();
+    }
+  }
+
+  private void flipBit(int index, byte[] content) throws IOException {
+    for (Path file :
+        FileOperations.listDirectory(getStateDirectory(index).resolve("database/current"))) {
+      int offset =
+          file.toString().endsWith(".blob")
+              ? Files.readString(file, ISO_8859_1).indexOf(new String(content, ISO_8859_1))
+              : -1;
+      if (offset >= 0) {
+        try (var output = new RandomAccessFile(file.toFile(), "rw")) {
+          output.seek(offset);
+          output.write(content[0] ^ 1);
+        }
+        return;
+      }
+    }
+    throw new AssertionError("no blob file has the content");
+  }
+
+  /** Returns once each store has saved a snapshot of all that it had before. */
+  private static void awaitSnapshots(List<Store> stores) {
+    long index =
+        stores.stream()
+            .mapToLong(store -> store.getLog().getStatus().lastLogIndex())
+            .max()
+            .orElseThrow();
+    while (stores.stream().anyMatch(store -> store.getLog().getStatus().snapshotIndex() <= index)) {
+      uploadBlob(stores, createContent(-1));
+    }
+  }
+
+  @Test
+  void witnessesRepairTheSnapshotThatTheOnlyIntactStoreNeeds() throws IOException {
+    cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
+    try (Store first = openStore(0);
+        Store second = openStore(1)) {
+      List<Store> stores = List.of(first, second);
+      try (Store lagging = openStore(2)) {
+        while (!Stream.of(first, second, lagging)
+            .allMatch(store -> isSuccessful(store::readMain))) {
+          assertThat(Thread.currentThread().isInterrupted()).isFalse();
+        }
+      }
+      uploadBlob(stores, createContent(0));
+      uploadBlob(stores, createContent(1));
+      awaitSnapshots(stores);
+      awaitSnapshots(stores);
+      awaitSnapshots(stores);
+    }
+    for (int index = 0; index < 2; index++) {
+      flipBit(index, createContent(index));
+      // As if the damage had preceded the save.
+      Path snapshot =
+          new ReplicaFiles(createOptions(index).dataDirectory()).findSnapshot().orElseThrow();
+      ReplicaFiles.renewChecksums(snapshot, Set.of(snapshot.toFile().list()));
+    }
+
+    try (Witness first = new Witness(getStateDirectory(0));
+        Witness second = new Witness(getStateDirectory(1));
+        Store lagging = openStore(2)) {
+      do {
+        first.keepRunning(createOptions(0));
+        second.keepRunning(createOptions(1));
+      } while (!isSuccessful(lagging::readMain));
+
+      for (byte[] content : List.of(createContent(0), createContent(1))) {
+        assertThat(lagging.readObject(new BlobId(Digest.compute(content))).decode())
+            .isEqualTo(content);
+      }
+    }
+  }
+}
