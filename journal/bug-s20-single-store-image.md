@@ -22,3 +22,8 @@ A cluster of one store starts about 3 s later.
 ## Test
 
 `MembershipTest.voterWithADiskFromWhenItRanAloneCatchesUp`.
+
+## A second reading
+
+The argument holds for a store that no peer reaches. A token for the first start would not help, since an old node directory has it too. It did not hold
+for a contact before a restart, or for a handshake in progress: see [S20c](bug-s20c-contact-is-forgotten.md).

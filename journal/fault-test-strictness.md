@@ -1,0 +1,38 @@
+# The strictness of the stores' fault tests
+
+A review (a model) listed fault tests that had been loosened. This is their state, checked by a model that had not changed them.
+
+| Test | State |
+|---|---|
+| `RandomFaultTest`, `ReplicationTest`, `CrashTest`, `CheckedLoad`, `DeployedClusterTest`, hangs of up to 9 s | Restored in 0.3.0 |
+| `ReadingCasesTest` lands 150,000 files in one attempt; `LargeLandTest` has its long delay | Restored. Each passed once, at a load average of about 70 on 32 cores |
+| `change-voters` with two additions | Loses two disks of five again; see below |
+| `FleetRoutingTest` allows 3 requests a job, not 2.8 | Unchanged. The old limit fails, at 2.87. It bounds the cost of routing, which the same commit raised on purpose with earlier hedges and more probes |
+| `OutdatedVoterTest` | As strict. Its steps and assertions are unchanged. It only adds that a voter precedes 0.3.0, which is true of one that runs 0.1.0 |
+
+## A missed change of the voters
+
+Since S8, the stores refuse a fifth voter while one is absent, so the fault stayed at four voters and lost one disk. It still requires that refusal. Then
+the target returns while a temporary fifth voter is added, and misses that voter's replacement. It again has a stale membership and lacks lands when
+the two other initial voters lose their disks. With `kill` and `wipe`, and with `partition` and `rollback`, one run each passed every validator.
+
+## The stores at the end of a run
+
+A client that fails over does not show a store that differs. `piton sim run` now ends by reading main from each running store, and fails unless all have
+the same changeset at the highest sequence.
+
+## A fault on a store every 16 s
+
+The schedule that once failed had been replaced by one that pauses after a damaged disk. These runs have no pause. Each has 12 faults of 1 to 5 s, from
+second 4, on the leader or a follower, in the trace `faults` (`--scale 0.01 --hosts 3 --job-rate 10 --duration 200`) without its own faults. Each ran once.
+
+| Stores | Faults | Violations | Longest stall of lands |
+|---|---|---|---|
+| 3 | corrupt, pause, pause, wipe, corrupt, pause, partition, partition, kill, kill, pause, corrupt | 0 | 1.3 s |
+| 5 | corrupt, 12 times | 0 | 1.2 s |
+
+## A lost election
+
+guarantees.md once said "repeated at once, without a backoff", and consensus.md gave 125 to 375 ms. The row describes a mechanism of the failover within
+5 s, and "at once" was in contrast to the exponential backoff that [failover.md](failover.md) removed. The random delay is how Raft ends a split vote, and lets
+the winner's heartbeat arrive before a loser tries again. So the code stays, and the sentence gives the delay and again promises that it has no backoff.
