@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Exclusive use of a node's data directory, whose marker file records format version and epoch.
@@ -115,7 +116,10 @@ public final class DataDirectory implements AutoCloseable {
           "format_version=%d is newer than this release's %d; upgrade the node"
               .formatted(marker.get().formatVersion(), FORMAT_VERSION));
     }
-    boolean isSameEpoch = marker.get().epoch().equals(epoch);
+    boolean isSameEpoch =
+        marker.get().epoch().equals(epoch)
+            || (copy.equals(Optional.of(new Marker(FORMAT_VERSION, epoch)))
+                && isDamagedEpoch(marker.get().epoch(), epoch));
     if (!isSameEpoch && role == Role.STORE) {
       throw new ConfigException(
           markerFile,
@@ -123,6 +127,15 @@ public final class DataDirectory implements AutoCloseable {
               .formatted(marker.get().epoch(), epoch));
     }
     return isSameEpoch;
+  }
+
+  /** Epochs are random, so two never have most of their digits in common. */
+  private static boolean isDamagedEpoch(String actual, String expected) {
+    return actual.length() == expected.length()
+        && IntStream.range(0, actual.length())
+                .filter(index -> actual.charAt(index) != expected.charAt(index))
+                .count()
+            <= expected.length() / 4;
   }
 
   private static void writeMarker(Path markerFile, String epoch) throws IOException {

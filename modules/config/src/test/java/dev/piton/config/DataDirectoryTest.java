@@ -59,6 +59,15 @@ class DataDirectoryTest {
   }
 
   @Test
+  void storeRepairsAFlippedBitInItsEpoch() throws IOException {
+    createState(Role.STORE);
+    Path marker = directory.resolve("format.toml");
+    Files.writeString(marker, Files.readString(marker).replace("\"a", "\"c"));
+    DataDirectory.open(directory, Role.STORE, EPOCH).close();
+    assertThat(marker).content().contains(EPOCH);
+  }
+
+  @Test
   void cacheRejectsDirectoryOfStore() throws IOException {
     createState(Role.STORE);
     assertRejectedAndUntouched(Role.HOST, OTHER_EPOCH, "holds a store's data");
