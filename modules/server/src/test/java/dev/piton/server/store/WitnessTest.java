@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.Deadline;
-import dev.piton.api.VisibilityPolicy;
 import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.consensus.ReplicatedLogOptions;
@@ -64,7 +63,6 @@ class WitnessTest {
             StoreSettings.getDatabaseDirectory(getStateDirectory(index)),
             "store-" + index,
             0,
-            VisibilityPolicy.OFF,
             _ -> {});
     return Store.open(
         options,
