@@ -22,6 +22,9 @@ Mapping every name of a mirror's tree would rename a file that came from Git wit
 Choosing by content fails if two such files are equal. The test then found that Git shows no difference where a file moves onto an equal one, so
 unchanged spellings are now examined too.
 
+A second tester of the fixes (a model) showed two more inputs. A hashed name hid its prefix, so the import now remembers the long names that it reads.
+The lost commits of a full export have no trailer, so the extension `git.follows_export` marks every import that descends from an exported commit.
+
 ## Cost
 
 A commit with the trailer is compared with its parent once more. After each commit with a substituted name, the import reads the landed paths again.
@@ -30,4 +33,5 @@ The mirror of another cluster is now imported with its original names too.
 ## Test
 
 `ImportAfterRestoreTest.restoresTheNamesThatTheExportSubstituted` (seeded; 299 seeds passed once) and
-`continuesAfterASurvivingLandOfASubstitutedName`. Both failed before the fix.
+`continuesAfterASurvivingLandOfASubstitutedName`. `restoresLongNamesAndThoseOfAFullExport` has the later inputs.
+Each failed before its fix.

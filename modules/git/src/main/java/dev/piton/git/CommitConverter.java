@@ -76,8 +76,9 @@ record CommitConverter(
           commit.parents().isEmpty() ? null : git.readTreeId(commit.parents().getFirst());
       Map<String, byte[]> longNames = new HashMap<>();
       GitTreeDiff diff = new GitTreeDiff(git, parentTree, commit.tree(), omissions, longNames);
+      boolean followsExport = hasExportedBase || resumePoint.followsExport();
       List<Difference> restored =
-          ChangesetTrailer.findChangeset(commit.message()) == null
+          !followsExport && ChangesetTrailer.findChangeset(commit.message()) == null
               ? null
               : substitutedFiles.restorePaths(diff);
       FileListBuilder builder = new FileListBuilder(diff, appliedPaths);
@@ -86,6 +87,9 @@ record CommitConverter(
         addUnchangedLandedFiles(diff, builder.overlaps);
       }
       Map<String, String> extensions = LongNames.createExtensions(longNames);
+      if (followsExport) {
+        extensions.put(ResumePoint.FOLLOWS_EXPORT_EXTENSION, "");
+      }
       if (restored != null) {
         extensions.put(ResumePoint.SUBSTITUTED_EXTENSION, "");
       }

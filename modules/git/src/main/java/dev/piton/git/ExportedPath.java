@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -48,13 +49,15 @@ final class ExportedPath {
   }
 
   /** Returns the path whose substitute an import reads as {@code path}, or {@code path} if none. */
-  static RepositoryPath findOriginal(RepositoryPath path) {
+  static RepositoryPath findOriginal(RepositoryPath path, Map<String, byte[]> longNames) {
     if (!path.toString().contains("%")) {
       return path;
     }
     List<String> originalNames = new ArrayList<>();
     for (String component : path.getComponents()) {
-      String name = new String(GitNames.unescapeName(component), ISO_8859_1);
+      String name =
+          new String(
+              longNames.getOrDefault(component, GitNames.unescapeName(component)), ISO_8859_1);
       String original = removePrefix(name);
       if (original.equals(name)) {
         originalNames.add(component);

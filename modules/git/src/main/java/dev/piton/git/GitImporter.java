@@ -147,7 +147,11 @@ public final class GitImporter {
               fileExecutor);
       ImportVerifier verifier =
           new ImportVerifier(
-              git, repository, blobs, resumePoint, new UnverifiedPaths(resumePoint.landedPaths()));
+              git,
+              repository,
+              blobs,
+              resumePoint,
+              new UnverifiedPaths(resumePoint.landedPaths(), git.getLongNames()));
       if (base != null && !Objects.equals(base, verifiedCommit)) {
         verifier.verifyResumption(base);
         verifiedCommit = base;

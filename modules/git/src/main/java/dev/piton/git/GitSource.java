@@ -38,6 +38,8 @@ final class GitSource implements AutoCloseable {
   private final String replacementsDigest;
   private final Map<Thread, ObjectReader> readers = new ConcurrentHashMap<>();
 
+  private final Map<String, byte[]> longNames = new ConcurrentHashMap<>();
+
   private GitSource(Repository repository) throws IOException {
     this.repository = repository;
     this.grafts = Grafts.read(repository);
@@ -131,6 +133,11 @@ final class GitSource implements AutoCloseable {
     return grafts.isGrafted(root) && !isShallow(root)
         ? "a graft or a replace ref ends the history at commit " + root.name()
         : "the branch is older, rewritten or unrelated";
+  }
+
+  /** Returns the Git names of the trees read so far that Piton hashes, by hashed name. Mutable. */
+  Map<String, byte[]> getLongNames() {
+    return longNames;
   }
 
   boolean isShallow(ObjectId commit) {

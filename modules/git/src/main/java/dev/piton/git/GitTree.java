@@ -96,6 +96,7 @@ record GitTree(Map<String, Entry> entries, Map<String, byte[]> longNames) {
         entries.put(name, new Entry(entry.file(), entry.tree(), true));
       }
     }
+    git.getLongNames().putAll(longNames);
     return new GitTree(entries, longNames);
   }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastCommit the newest imported commit; null if there is none
  * @param lastImportedSequence the changeset of {@code lastCommit}; 0 if there is none
  * @param replacementsDigest of the replace refs with which it was imported; null if not recorded
+ * @param followsExport whether {@code lastCommit} descends from a commit that this cluster exported
  * @param firstLandedSequence the oldest changeset that did not come from Git; null if there is none
  * @param landedPaths the files that such changesets touched, the only ones at which main can differ
  *     from {@code lastCommit}
@@ -34,6 +35,7 @@ record ResumePoint(
     @Nullable GitCommitId lastCommit,
     long lastImportedSequence,
     @Nullable String replacementsDigest,
+    boolean followsExport,
     @Nullable Long firstLandedSequence,
     NavigableSet<RepositoryPath> landedPaths) {
   /** Carries firstLandedSequence forward, so a main that only imports is never scanned. */
@@ -46,6 +48,8 @@ record ResumePoint(
    */
   static final String SUBSTITUTED_EXTENSION = "git.substituted";
 
+  static final String FOLLOWS_EXPORT_EXTENSION = "git.follows_export";
+
   private static final int MAX_PAGE_SIZE = 1000;
   private static final int MAX_FETCHED_PATH_COUNT = 1000;
 
@@ -53,6 +57,7 @@ record ResumePoint(
     GitCommitId lastCommit = null;
     long lastImportedSequence = 0;
     String replacementsDigest = null;
+    boolean followsExport = false;
     Long firstLandedSequence = null;
     NavigableSet<RepositoryPath> landedPaths = new TreeSet<>();
     long oldestSequence = 1;
@@ -75,6 +80,7 @@ record ResumePoint(
           lastCommit = description.gitCommit();
           lastImportedSequence = changeset.getLandedSequence();
           replacementsDigest = description.extensions().get(REPLACEMENTS_EXTENSION);
+          followsExport = description.extensions().containsKey(FOLLOWS_EXPORT_EXTENSION);
           String firstLanded = description.extensions().get(FIRST_LANDED_EXTENSION);
           oldestSequence = firstLanded == null ? sequence + 1 : Long.parseLong(firstLanded);
         }
@@ -85,6 +91,7 @@ record ResumePoint(
         lastCommit,
         lastImportedSequence,
         replacementsDigest,
+        followsExport,
         firstLandedSequence,
         landedPaths);
   }

@@ -26,7 +26,8 @@ record SubstitutedFiles(Repository repository, ResumePoint resumePoint) {
     diff.visitDifferences(difference -> addAmbiguousFiles(diff, difference, differences));
     if (differences.stream()
         .map(Difference::path)
-        .allMatch(path -> ExportedPath.findOriginal(path).equals(path))) {
+        .allMatch(
+            path -> ExportedPath.findOriginal(path, diff.source().getLongNames()).equals(path))) {
       return null;
     }
     diff.visitDifferences(differences::add);
@@ -34,7 +35,7 @@ record SubstitutedFiles(Repository repository, ResumePoint resumePoint) {
     Map<RepositoryPath, GitFile> newFiles = new HashMap<>();
     for (Difference difference : differences) {
       RepositoryPath path = difference.path();
-      RepositoryPath original = ExportedPath.findOriginal(path);
+      RepositoryPath original = ExportedPath.findOriginal(path, diff.source().getLongNames());
       if (difference.oldFile() != null) {
         if (original.equals(path)
             || hasOwnSpelling(diff, path)
@@ -70,7 +71,8 @@ record SubstitutedFiles(Repository repository, ResumePoint resumePoint) {
       differences.add(difference);
     }
     for (RepositoryPath alias : aliases) {
-      if (!alias.equals(path) && ExportedPath.findOriginal(alias).equals(path)) {
+      if (!alias.equals(path)
+          && ExportedPath.findOriginal(alias, diff.source().getLongNames()).equals(path)) {
         GitFile oldFile = diff.findFile(diff.oldTree(), alias);
         if (oldFile != null && hasOwnSpelling(diff, path)) {
           addAmbiguousFiles(
@@ -88,7 +90,7 @@ record SubstitutedFiles(Repository repository, ResumePoint resumePoint) {
    * own.
    */
   private boolean hasOwnSpelling(GitTreeDiff diff, RepositoryPath path) throws IOException {
-    RepositoryPath original = ExportedPath.findOriginal(path);
+    RepositoryPath original = ExportedPath.findOriginal(path, diff.source().getLongNames());
     return diff.findFile(diff.oldTree(), path) != null
         && hasMainFile(path)
         && (original.equals(path) || !hasMainFile(original) || hasOwnSpelling(diff, original));

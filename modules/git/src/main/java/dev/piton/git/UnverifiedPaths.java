@@ -1,6 +1,7 @@
 package dev.piton.git;
 
 import dev.piton.model.RepositoryPath;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -11,13 +12,15 @@ import java.util.stream.Collectors;
 final class UnverifiedPaths {
   private final Set<RepositoryPath> landedPaths;
   private final Set<RepositoryPath> landedOriginals;
+  private final Map<String, byte[]> longNames;
 
-  UnverifiedPaths(Set<RepositoryPath> landedPaths) {
+  UnverifiedPaths(Set<RepositoryPath> landedPaths, Map<String, byte[]> longNames) {
+    this.longNames = longNames;
     this.landedPaths = landedPaths;
     this.landedOriginals =
         landedPaths.stream()
-            .filter(landed -> !ExportedPath.findOriginal(landed).equals(landed))
-            .map(UnverifiedPaths::removeSubstitutions)
+            .filter(landed -> !ExportedPath.findOriginal(landed, longNames).equals(landed))
+            .map(this::removeSubstitutions)
             .collect(Collectors.toSet());
   }
 
@@ -36,8 +39,8 @@ final class UnverifiedPaths {
     return false;
   }
 
-  private static RepositoryPath removeSubstitutions(RepositoryPath path) {
-    RepositoryPath original = ExportedPath.findOriginal(path);
+  private RepositoryPath removeSubstitutions(RepositoryPath path) {
+    RepositoryPath original = ExportedPath.findOriginal(path, longNames);
     return original.equals(path) ? path : removeSubstitutions(original);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports are deterministic, so a second import of the same commits stands for a restore. */
@@ -140,5 +141,36 @@ class ImportAfterRestoreTest extends GitFixture {
 
     assertThat(git.runGit("grep", "-h", "", "main").lines()).containsExactly("3", "1");
     assertThat(restored.readMain().root()).isEqualTo(readTip().root());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "183, true", "200, true", "200, false"})
+  void restoresLongNamesAndThoseOfAFullExport(int length, boolean hasTrailers) throws Exception {
+    String path = GitNames.escapeName(("%git%" + "\u00e9".repeat(length)).getBytes(ISO_8859_1));
+    InMemoryRepository restored = new InMemoryRepository();
+    git.addCommits(formatFile(hasTrailers ? "%git%" + "\u00e9".repeat(length) : "a", "1"));
+    for (InMemoryRepository target : List.of(repository, restored)) {
+      importMain(target);
+    }
+    if (!hasTrailers) {
+      InMemoryRepository lost = repository;
+      repository = restored;
+      repository.landFiles(writeText(path, "1"));
+      git = exportMain();
+      repository = lost;
+      String substitute =
+          git.runGit("ls-tree", "--name-only", "main").lines().findFirst().orElseThrow();
+      git.addCommits(formatFile(substitute, "2"), formatFile(substitute, "3"));
+    }
+    repository.landFiles(writeText(path, "2"));
+    repository.landFiles(writeText(path, "3"));
+    if (hasTrailers) {
+      exportToMirror();
+    }
+
+    assertThat(importMain(restored).importedCount()).isEqualTo(2);
+
+    assertThat(restored.readMain().root()).isEqualTo(readTip().root());
+    assertThat(importMain(restored).importedCount()).isZero();
   }
 }
