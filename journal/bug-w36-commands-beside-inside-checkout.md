@@ -13,10 +13,14 @@ displaced or deleted directory.
 checkout, and one in `ROOT/.piton/displaced/PATH`, deleted or not, changes to `ROOT/PATH`. That is the directory which its caller had entered,
 so such a command now acts on the workspace where [W35](bug-w35-land-from-displaced-root.md) refused it.
 
+Another tester showed that a JVM fails at its start if an exchange has just deleted its working directory. A JVM for one of the daemon's commands
+now starts in `/`, as the daemon does. With `PITON_JAVA_OPTIONS`, which may have relative paths, it does not, and can still fail that way.
+
 **Failed attempts.** Repeating the launcher's first `getcwd` until it was stable: 41 of 1,500 commands still failed. A stress test of 240
 commands passed without the fix, so the tests block a command and move its directory.
 
 **Cost.** One `openat` for each component of the working directory, in every command.
 
-**Test.** `CallerContextTest.commandUsesThePathThatTheLauncherFound` and `commandInADisplacedDirectoryActsOnItsWorkspace`. The two
+**Test.** `CallerContextTest.commandUsesThePathThatTheLauncherFound`, `jvmStartsAlthoughAnExchangeDeletesItsWorkingDirectory` and
+ `commandInADisplacedDirectoryActsOnItsWorkspace`. The two
 windows inside the launcher, `realpath` and the mount check, have no point at which a test can block it; only the tester's script covers them.

@@ -170,7 +170,10 @@ int main(int argument_count, char **arguments) {
     if (exit_code != COMMAND_NOT_STARTED) return exit_code;
   }
   if (has_working_directory) setenv("PITON_WORKING_DIRECTORY", working_directory, true);
-  execv(java_script, arguments);
+  /* A JVM cannot start in a directory that an exchange deletes. Its options may have relative paths. */
+  bool needs_only_path = has_working_directory && arguments[1] != NULL && can_use_daemon(arguments + 1) &&
+                         getenv("PITON_JAVA_OPTIONS") == NULL;
+  if (!needs_only_path || chdir("/") == 0) execv(java_script, arguments);
   fprintf(stderr, "piton: cannot run %s: %m\n", java_script);
   return 1;
 }

@@ -80,14 +80,17 @@ static bool is_being_exchanged(char *working_directory) {
   return false;
 }
 
-/* An exchange moves ROOT/PATH to ROOT/.piton/displaced/PATH, and deletes it. Changes to ROOT/PATH from there. */
+/* An exchange moves ROOT/PATH to ROOT/.piton/PHASE/PATH, and deletes it. Changes to ROOT/PATH from there. */
 static bool try_leave_displaced(const char *path) {
-  static const char DISPLACED[] = "/.piton/displaced";
-  const char *start = strstr(path, DISPLACED), *rest = start == NULL ? NULL : start + strlen(DISPLACED);
-  if (rest == NULL || (*rest != '\0' && *rest != '/')) return false;
-  char new_path[PATH_MAX];
-  strcpy(mempcpy(new_path, path, (size_t)(start - path)), rest);
-  return chdir(new_path) == 0;
+  static const char *const PHASES[] = {"/.piton/exchanging", "/.piton/displaced", "/.piton/superseded"};
+  for (size_t index = 0; index < LENGTH(PHASES); index++) {
+    const char *start = strstr(path, PHASES[index]), *rest = start == NULL ? NULL : start + strlen(PHASES[index]);
+    if (rest == NULL || (*rest != '\0' && *rest != '/')) continue;
+    char new_path[PATH_MAX];
+    strcpy(mempcpy(new_path, path, (size_t)(start - path)), rest);
+    return chdir(new_path) == 0;
+  }
+  return false;
 }
 
 /* As getcwd, after leaving a displaced directory. */

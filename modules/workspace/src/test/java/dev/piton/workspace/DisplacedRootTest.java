@@ -12,7 +12,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DisplacedRootTest extends WorkspaceFixture {
   @ParameterizedTest
-  @ValueSource(strings = {"other/.piton/displaced", ".piton-staging-0/1-exchange-2"})
+  @ValueSource(
+      strings = {
+        "other/.piton/displaced",
+        "other/.piton/exchanging",
+        "other/.piton/superseded",
+        ".piton-staging-0/1-exchange-2"
+      })
   void rootThatACheckoutMovedIsNoWorkspace(String path) throws IOException {
     checkOut(Map.of("a", "file:1", "d/b", "file:2"));
     deleteFile("a");

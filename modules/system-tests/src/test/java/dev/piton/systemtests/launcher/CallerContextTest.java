@@ -66,6 +66,22 @@ class CallerContextTest {
     assertThat(result.stderr()).contains("is hidden by a mount");
   }
 
+  /** The wrapper of {@code nproc} runs between the launcher and the JVM. */
+  @Test
+  void jvmStartsAlthoughAnExchangeDeletesItsWorkingDirectory() {
+    createScript(
+            """
+            set -e
+            export PITON_DAEMON=off
+            unset PITON_JAVA_OPTIONS
+            "$0" checkout out src
+            printf '#!/bin/sh\\ncd %s; mv out/src old; cp -a old out/src; rm -r old; echo 2' "$PWD" >nproc
+            chmod +x nproc
+            PATH=$PWD:$PATH env -C out/src "$0" status
+            """)
+        .runSuccessfully();
+  }
+
   @Test
   void jvmStaysInAnUnreadableWorkingDirectory() {
     createScript(
@@ -73,7 +89,7 @@ class CallerContextTest {
             mkdir -m 300 private
             cd private
             [ "$(id -u)" != 0 ] || set -- setpriv --bounding-set=-all
-            PITON_DAEMON=off "$@" "$0" checkout parent/out src
+            PITON_DAEMON=off PITON_JAVA_OPTIONS=-ea "$@" "$0" checkout parent/out src
             chmod 700 .
             """)
         .runSuccessfully();
@@ -253,21 +269,32 @@ class CallerContextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"rm a", "rm -r ../../displaced"})
-  void commandInADisplacedDirectoryActsOnItsWorkspace(String removal) {
+  @CsvSource({
+    "displaced, rm a",
+    "displaced, rm -r ../../displaced",
+    "exchanging, rm a",
+    "superseded, rm a"
+  })
+  void commandInADisplacedDirectoryActsOnItsWorkspace(String name, String removal) {
     String script =
         """
         set -e
         "$0" checkout out src
-        cp -a out displaced
-        mv displaced out/.piton
+        cp -a out copy
+        mv copy out/.piton/$NAME
+        printf '\\3src\\0' >out/.piton/$NAME/.piton/exchange
         touch out/src/new
-        cd out/.piton/displaced/src
+        cd out/.piton/$NAME/src
         $REMOVAL
         "$0" status
         """;
 
-    assertThat(createScript(script).withVariable("REMOVAL", removal).runSuccessfully().getStdout())
+    assertThat(
+            createScript(script)
+                .withVariable("NAME", name)
+                .withVariable("REMOVAL", removal)
+                .runSuccessfully()
+                .getStdout())
         .contains("src/new")
         .doesNotContain("deleted");
   }

@@ -6,6 +6,7 @@ import dev.piton.workspace.files.Directory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The names in a workspace's metadata directory. */
@@ -53,7 +54,8 @@ public final class Layout {
    */
   public static boolean isDisplacedRoot(Path root) {
     Path parent = root.getParent();
-    return root.endsWith(METADATA + "/" + DisplacedTree.NAME)
+    return Stream.of(Transaction.EXCHANGING, DisplacedTree.NAME, Transaction.SUPERSEDED)
+            .anyMatch(name -> root.endsWith(METADATA + "/" + name))
         || (parent != null && String.valueOf(parent.getFileName()).startsWith(STAGING_PREFIX));
   }
 

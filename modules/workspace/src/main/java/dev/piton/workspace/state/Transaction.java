@@ -35,7 +35,7 @@ public final class Transaction implements AutoCloseable {
   static final String INSTALLING = "installing";
   static final String EXCHANGING = "exchanging";
   static final String OUTGOING = "outgoing";
-  private static final String SUPERSEDED = "superseded";
+  static final String SUPERSEDED = "superseded";
   static final String DISCARD_ALL = "discard-all";
   static final String MERGED = "merged";
   private static final long OUTGOING_GENERATION = 1;
