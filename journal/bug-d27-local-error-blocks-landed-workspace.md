@@ -7,14 +7,14 @@ failed.
 
 **Cause.** Only the move to the landed changeset, or its 413 or 404, settled the record.
 
-**Fix.** The state marks a land that has been reported but not moved to. `commit` then tries the move itself. If that still fails, it
-commits on the old base and drops the record. Such a draft repeats the landed edits, so their paths become `require_unchanged`, which keeps
-a queue from rebasing it. The commit is refused if a rebase would silently restore a landed edit that the user has undone.
+**Fix.** The state marks a land that has been reported but not moved to. `commit` then tries the move itself. If that still fails, it lists
+the later edits as a draft on the landed changeset, and leaves the workspace as it is. An edit of a file that main has changed is refused.
 
 **Failed and rejected attempts.** Dropping the record after any local error passed the script. A tester then showed that after a full disk,
 `update` merged from the base before the land: it erased an edit that undid the land, and a reverted edit landed again.
+A commit on the old base repeated the landed edits, and another tester showed that its rebase applied them again after a revert.
 
-**Cost.** `update`, `rebase`, `revert`, `discard` and a new `land` still need the move, or a `commit`, first.
+**Cost.** `update`, `rebase`, `revert`, `discard` and a new `land` still need the move first.
 
 **Tests.** `PendingLandTest`: `commitWorksWhileTheUpdateAfterALandFails`, `editThatUndoesALandSurvivesItsFailedUpdate`, and
 `failureOfAnyCallAfterTheLandLeavesNoFalseChange`, which fails each directory operation in turn.

@@ -9,6 +9,9 @@
 **Fix.** `CommitAttempts` records each run's key before it is sent. A rerun with other files looks up the earlier keys, and publishes its
 files as the replacement of a draft that it finds, as a rebase does. If that has landed or was abandoned, it exits 1 and says so.
 
+The records last until the command succeeds: a first version tied them to the generation, which a `discard` or an `update` changes. After
+a move to another base, a draft is replaced only if it is open, shares a file with the commit, and is not in its stack.
+
 **Still open.** An attempt that reaches the leader only after the edit and the rerun lists its own draft.
 
 **Failed and rejected attempts.** One key for all runs closes that gap. But a random one failed

@@ -443,6 +443,10 @@ public final class Workspace implements AutoCloseable {
     return CommitAttempts.recordAttempt(locked, state.generation(), command, change);
   }
 
+  public void deleteCommitAttempts(String command) {
+    CommitAttempts.deleteAttempts(locked, command);
+  }
+
   public void checkNoPendingLand() {
     if (state.pendingLand() != null) {
       throw new WorkspaceException("an earlier land is not settled; run piton land again");

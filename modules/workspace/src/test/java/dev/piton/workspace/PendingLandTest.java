@@ -3,7 +3,6 @@ package dev.piton.workspace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
@@ -181,19 +180,20 @@ class PendingLandTest extends WorkspaceFixture {
     SystemCalls calls = landWithFailingUpdate();
     writeFile("a", "1");
     writeFile("c", "1");
-    assertThatThrownBy(() ->
-            runCommand(calls, workspace -> Drafts.commitChanges(workspace, createCommit("n"))))
-        .hasMessageContaining("undo edits that landed");
-
-    writeFile("a", "3");
-    ChangesetId draft =
+    ChangesetId undo =
         runCommand(calls, workspace -> Drafts.commitChanges(workspace, createCommit("n")));
-    assertThat(repository.readFiles(draft)).isEqualTo(readFiles());
-    assertThat(
-            Blobs.readText(
-                repository, repository.readChangeset(draft).description().requireUnchanged()))
-        .startsWith("a");
-    assertThat(hasPendingLand()).isFalse();
+    assertThat(repository.readChangeset(undo).parent())
+        .isEqualTo(repository.readMain().changeset());
+    assertThat(repository.readFiles(undo))
+        .containsEntry("a", "file:1")
+        .containsEntry("c", "file:1");
+
+    writeFile("a", "2");
+    for (CommitRequest request : List.of(createCommit("o"), createCommitOf("p", "c"))) {
+      ChangesetId draft = runCommand(calls, workspace -> Drafts.commitChanges(workspace, request));
+      assertThat(repository.readChangeset(draft).files().getFileCount()).isEqualTo(1);
+      assertThat(repository.readFiles(draft)).containsAllEntriesOf(readMainFiles());
+    }
   }
 
   @Test

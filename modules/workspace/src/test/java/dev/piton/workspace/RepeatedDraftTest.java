@@ -22,6 +22,7 @@ import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.files.Errno;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
+import dev.piton.workspace.update.UpdateRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,33 @@ class RepeatedDraftTest extends WorkspaceFixture {
                         workspace -> new Rebases(workspace, queries, ADMIN).finishRebase(request)))
                 .hasMessageContaining(message));
     assertThat(listOpenDrafts()).containsExactly(draft);
+  }
+
+  @Test
+  void rerunOfCommitFindsItsDraftAfterADiscardAndAnUpdate() throws IOException {
+    writeFile("a", "3");
+    writeFile("b", "discarded");
+    loseResponse(() -> commitChanges("m"));
+    discardPaths("b");
+    repository.landFiles(FileEdit.writeText("c", "1"));
+    update(false);
+    ChangesetId draft = commitChanges("m");
+    assertThat(listOpenDrafts()).containsExactly(draft);
+
+    update(false);
+    writeFile("a", "4");
+    assertThat(List.of(commitChanges("m"), draft)).isEqualTo(listOpenDrafts());
+  }
+
+  @Test
+  void commitOnTheDraftOfAFailedRunKeepsThatOpen() throws IOException {
+    writeFile("a", "3");
+    loseResponse(() -> commitChanges("m"));
+    ChangesetId lower = listOpenDrafts().getFirst();
+    runCommand(workspace -> workspace.update(UpdateRequest.of(new Revision.Id(lower), false)));
+    writeFile("a", "4");
+
+    assertThat(List.of(commitChanges("m"), lower)).isEqualTo(listOpenDrafts());
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.piton.cli.framework.Subcommand;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
+import dev.piton.workspace.state.Base;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -30,11 +31,16 @@ public final class CommitCommand implements Subcommand {
           workspace,
           request,
           hasRebased -> {
-            if (!hasRebased || !workspace.getStatusOf(request.paths()).scan().changes().isEmpty()) {
-              Drafts.commitChanges(workspace, request);
+            Base result =
+                hasRebased && workspace.getStatusOf(request.paths()).scan().changes().isEmpty()
+                    ? workspace.getState().base()
+                    : new Base(Drafts.commitChanges(workspace, request), null);
+            Workspaces.printChangeset(invocation, json, result);
+            if (!result.equals(workspace.getState().base())) {
+              invocation.printWarning(
+                  "the workspace still cannot move to its last land, so it keeps its base and its edits");
             }
           });
-      Workspaces.printChangeset(invocation, json, workspace.getState().base());
       Workspaces.reportNewFiles(invocation, workspace);
     }
   }

@@ -151,7 +151,8 @@ class CallerFidelityTest {
   @ValueSource(strings = {"on", "off"})
   void landWhoseOutputFailsIsNoRejection(String daemonSetting) {
     createScript(
-            "\"$0\" checkout out && cd out && echo 1 >daemon-$PITON_DAEMON && \"$0\" land -m m >/dev/full",
+            "\"$0\" checkout out && cd out && echo 1 >daemon-$PITON_DAEMON && \"$0\" land -m m >/dev/full;"
+                + " code=$?; echo 2 >daemon-$PITON_DAEMON; \"$0\" land -m m --json | grep -q '\"replayed\":true' && exit $code",
             daemonSetting)
         .run()
         .assertExitCode(5);

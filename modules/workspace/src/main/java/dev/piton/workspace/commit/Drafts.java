@@ -22,6 +22,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.model.TreeValue;
 import dev.piton.query.merge.PathValues;
+import dev.piton.query.read.DraftStack;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.scan.WorkspaceStatus;
@@ -30,14 +31,20 @@ import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates a workspace's stack of drafts. */
 public final class Drafts {
   private Drafts() {}
 
-  /** Makes a draft of the local changes, which becomes the workspace's base. */
+  /**
+   * Makes a draft of the local changes, which becomes the workspace's base unless there is an
+   * {@link UnmovedLand}.
+   */
   public static ChangesetId commitChanges(Workspace workspace, CommitRequest request) {
     UnmovedLand unmoved = WorkspaceLander.finishReportedLand(workspace, request);
     workspace.checkNoPendingRebase();
@@ -47,12 +54,12 @@ public final class Drafts {
       throw new WorkspaceException(request.describeScope() + " has no changes to commit");
     }
     Change change = ChangeBuilder.buildChange(workspace, status, request);
-    return commitChange(
-        workspace,
-        request,
-        unmoved == null
-            ? change
-            : unmoved.guardChange(workspace.getRepository(), request.caller(), change));
+    return unmoved == null
+        ? commitChange(workspace, request, change)
+        : listDraft(
+            workspace,
+            request,
+            unmoved.moveChange(workspace.getRepository(), request.caller(), change));
   }
 
   static ChangesetId commitStatus(
@@ -63,17 +70,7 @@ public final class Drafts {
   private static ChangesetId commitChange(
       Workspace workspace, CommitRequest request, Change change) {
 
-    ChangesetId draft;
-    try {
-      draft = createOrReplaceDraft(workspace, request, change);
-    } catch (PitonException e) {
-      ChangesetId abandoned = StoredDraftKeys.findAbandonedDraft(e);
-      throw abandoned == null
-          ? e
-          : new WorkspaceException(
-              "draft=%s of an earlier attempt of this command was abandoned, so no draft was created; to propose the change again, use another message"
-                  .formatted(abandoned));
-    }
+    ChangesetId draft = listDraft(workspace, request, change);
     PathSelection selection = PathSelection.of(request.paths());
     workspace.moveBase(
         new UpdateRequest(
@@ -83,7 +80,21 @@ public final class Drafts {
             selection::contains,
             deriveDifferences(change)),
         state -> state.withoutUnresolvedPaths(selection::contains));
+    workspace.deleteCommitAttempts(request.computeCommandDigest());
     return draft;
+  }
+
+  private static ChangesetId listDraft(Workspace workspace, CommitRequest request, Change change) {
+    try {
+      return createOrReplaceDraft(workspace, request, change);
+    } catch (PitonException e) {
+      ChangesetId abandoned = StoredDraftKeys.findAbandonedDraft(e);
+      throw abandoned == null
+          ? e
+          : new WorkspaceException(
+              "draft=%s of an earlier attempt of this command was abandoned, so no draft was created; to propose the change again, use another message"
+                  .formatted(abandoned));
+    }
   }
 
   /** The draft of a rerun with other files replaces that of an earlier run, in one change. */
@@ -94,13 +105,12 @@ public final class Drafts {
     CommitAttempts attempts = workspace.recordCommitAttempt(request.computeCommandDigest(), change);
     DraftService drafts = repository.getDrafts();
     String prefix = StoredDraftKeys.BASE_INDEPENDENT_PREFIX;
-    // Staging lists nothing, and returns the listed draft that has the key.
     DraftStatus status =
         attempts.allKeys().size() == 1
             ? null
-            : attempts.allKeys().stream()
-                .map(key -> drafts.stageDraft(caller.withDraftKey(prefix + key), change))
-                .flatMap(draft -> drafts.readStatuses(List.of(draft)).stream())
+            : attempts.allKeys().reversed().stream()
+                .map(key -> findEarlierDraft(repository, caller.withDraftKey(prefix + key), change))
+                .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
     if (status == null) {
@@ -119,6 +129,48 @@ public final class Drafts {
     drafts.updateDrafts(
         caller, new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(first, replacement))));
     return replacement;
+  }
+
+  /**
+   * Staging lists nothing, and returns the listed draft that has the key. One of another base
+   * counts only if it is evidently the same work.
+   */
+  private static @Nullable DraftStatus findEarlierDraft(
+      Repository repository, Caller keyed, Change change) {
+    DraftService drafts = repository.getDrafts();
+    ChangesetId id;
+    try {
+      id = drafts.stageDraft(keyed, change);
+    } catch (PitonException e) {
+      ChangesetId abandoned = StoredDraftKeys.findAbandonedDraft(e);
+      Changeset draft = abandoned == null ? null : repository.readChangeset(abandoned);
+      if (draft == null
+          || change.base().equals(draft.parent())
+          || EarlierLands.isSameChange(repository, draft, change)) {
+        throw e;
+      }
+      return null;
+    }
+    DraftStatus status = drafts.readStatuses(List.of(id)).stream().findFirst().orElse(null);
+    Changeset draft = repository.readChangeset(id);
+    if (status == null || change.base().equals(draft.parent())) {
+      return status;
+    }
+    Set<RepositoryPath> paths = new HashSet<>();
+    draft
+        .files()
+        .iterateFiles(repository::readObject)
+        .forEachRemaining(file -> paths.add(file.path()));
+    List<ChangesetId> lowerDrafts =
+        DraftStack.readStack(repository, change.base()).drafts().stream()
+            .map(lower -> lower.id())
+            .toList();
+    return status.openDraft() != null
+            && change.files().stream().anyMatch(edit -> paths.contains(edit.path()))
+            && drafts.readStatuses(lowerDrafts).stream()
+                .noneMatch(lower -> lower.change().equals(status.change()))
+        ? status
+        : null;
   }
 
   private static boolean hasChange(Repository repository, ChangesetId id, Change change) {

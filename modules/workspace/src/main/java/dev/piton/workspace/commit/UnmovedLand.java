@@ -2,60 +2,68 @@ package dev.piton.workspace.commit;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
-import dev.piton.api.query.ConflictException;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
-import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.merge.PathValues;
 import dev.piton.workspace.state.WorkspaceException;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 
-/** A reported land of {@code paths}, to whose {@code changeset} the workspace cannot move. */
+/**
+ * A reported land to whose {@code changeset} the workspace cannot move. {@code paths} are its files
+ * that the commit selects.
+ */
 record UnmovedLand(ChangesetId changeset, Set<RepositoryPath> paths) {
   /**
-   * {@code change} repeats the landed edits, so only its author may rebase it. Throws if that
-   * rebase would silently restore a landed edit that was undone since.
+   * Returns the edits that {@code change}, on the workspace's old base, makes to {@link
+   * #changeset}. A draft that repeated the landed ones would apply them again after a revert.
    */
-  Change guardChange(Repository repository, Caller caller, Change change) {
-    if (!paths.isEmpty() && losesEdit(repository, caller, change)) {
+  Change moveChange(Repository repository, Caller caller, Change change) {
+    Map<RepositoryPath, FileEdit> edits = new TreeMap<>();
+    change.files().stream()
+        .filter(edit -> !paths.contains(edit.path()))
+        .forEach(edit -> edits.put(edit.path(), edit));
+    PathValues base = readValues(repository, change.base(), edits.keySet());
+    PathValues landed = readValues(repository, changeset, edits.keySet());
+    List<RepositoryPath> stalePaths =
+        edits.keySet().stream()
+            .filter(path -> !Objects.equals(base.getFile(path), landed.getFile(path)))
+            .toList();
+    if (!stalePaths.isEmpty()) {
       throw new WorkspaceException(
-          "the local changes may undo edits that landed as "
-              + changeset
-              + ", to which the workspace cannot move; remove the cause, and run piton land again");
+          "the workspace cannot move to %s, which has changed %s; remove the cause, and run piton land again"
+              .formatted(changeset, WorkspaceException.describePaths(stalePaths)));
+    }
+    edits.replaceAll((path, edit) ->
+        edit instanceof FileEdit.Write write
+                && write.copyFrom() != null
+                && paths.contains(write.copyFrom())
+            ? new FileEdit.Write(path, write.content(), write.mode(), null)
+            : edit);
+    PathValues local =
+        readValues(repository, repository.getDrafts().stageDraft(caller, change), paths);
+    landed.loadPaths(paths);
+    paths.stream()
+        .filter(path -> !Objects.equals(local.getFile(path), landed.getFile(path)))
+        .forEach(path -> edits.put(path, FileEdit.of(path, local.getFile(path), null)));
+    if (edits.isEmpty()) {
+      throw new WorkspaceException("the local changes have already landed as " + changeset);
     }
     return new Change(
-        change.base(),
+        changeset,
         change.author(),
         change.message(),
-        change.files(),
-        Stream.concat(change.requireUnchanged().stream(), paths.stream())
-            .sorted()
-            .distinct()
-            .toList());
+        List.copyOf(edits.values()),
+        change.requireUnchanged());
   }
 
-  private boolean losesEdit(Repository repository, Caller caller, Change change) {
-    ChangesetId draft = repository.getDrafts().stageDraft(caller, change);
-    ChangesetId rebased = changeset;
-    Set<RepositoryPath> cleanPaths = new HashSet<>(paths);
-    try {
-      rebased = new DraftRewriter(repository).previewRebase(caller, draft, changeset, List.of());
-    } catch (ConflictException e) {
-      // The author reviews a conflicting file. Any other must be as it landed.
-      e.getPaths().forEach(cleanPaths::remove);
-    }
-    PathValues actual = readValues(repository, rebased);
-    PathValues expected = readValues(repository, draft);
-    return cleanPaths.stream()
-        .anyMatch(path -> !Objects.equals(actual.getFile(path), expected.getFile(path)));
-  }
-
-  private PathValues readValues(Repository repository, ChangesetId id) {
+  private static PathValues readValues(
+      Repository repository, ChangesetId id, Set<RepositoryPath> paths) {
     PathValues values = new PathValues(repository, repository.readChangeset(id).root());
     values.loadPaths(paths);
     return values;

@@ -106,7 +106,11 @@ public final class WorkspaceLander {
       if (lander.isComplete || lander.isAtChangeset(landed)) {
         lander.dropRecord();
       } else if (lander.unmovedRecord != null) {
-        return new UnmovedLand(landed.changeset(), collectPaths(record.request()));
+        return new UnmovedLand(
+            landed.changeset(),
+            collectPaths(record.request()).stream()
+                .filter(PathSelection.of(request.paths())::contains)
+                .collect(Collectors.toSet()));
       }
     }
     workspace.checkNoPendingLand();
