@@ -46,6 +46,8 @@ class DamagedBackupTest {
           .contains("is damaged, as its store was");
       assertThat(restored).doesNotExist();
 
+      // An empty store that a cache has contacted would serve no backup at all.
+      cluster.stopNode(cluster.getNodes("central").getFirst(), Signal.KILL);
       cluster.stopNode(store, Signal.KILL);
       FileOperations.deleteRecursively(store.dataDirectory());
       cluster.startNode(store);
