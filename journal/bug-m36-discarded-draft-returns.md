@@ -9,12 +9,14 @@ open draft reopened the discarded edit with a 200. After a resolution with other
 request with resolutions, although these review only the files that conflict.
 
 **Fix:** `StackMerge` reports which drafts merge without review. If the top draft is open, such an edit of a change with neither an open draft
-nor a land is a 409. The check of D20 covers every draft without a conflict. Both precede the report of conflicts, so nobody resolves in vain.
+nor a land is a 409. The check of D20 covers every file without a conflict, and a resolution that landed and was reverted.
+A first version skipped a whole draft if any of its files conflicted, which a tester of the fix (a model) broke. Both precede the report of conflicts, so nobody resolves in vain.
 
 **Rejected:** Omitting the draft is a guess. The index does not say whether the author discarded it, main had the same edit for a time, or a
 queue abandoned its rebase.
 
-**Cost:** The last two cases are refused too, until the lower draft is rebased. A lower draft that conflicts again is not compared with its
+**Cost:** The last two cases are refused too, until the lower draft is rebased. A file that conflicts again is not compared with its
 earlier resolution.
 
-**Tests:** `StackResolutionTest.discardedLowerDraftReturnsOnlyByItsOwnRebase` and `conflictInAnUpperDraftDoesNotRestoreTheOldContentOfALowerOne`.
+**Tests:** `StackResolutionTest.discardedLowerDraftReturnsOnlyByItsOwnRebase`, `conflictInAnotherFileOfALowerDraftDoesNotRestoreADiscardedEdit` and
+`conflictInAnUpperDraftDoesNotRestoreTheOldContentOfALowerOne`.

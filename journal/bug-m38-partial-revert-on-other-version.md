@@ -7,8 +7,11 @@ delete the file.
 
 **Cause:** M28 accepted any draft of the same change in `onto`, whatever its edits.
 
-**Fix:** That draft, merged onto the changeset's parent, must give the changeset. Otherwise the revert is a 400.
+**Fix:** One of the two, merged onto the other's parent, must give the other. Otherwise the revert is a 400.
 
-**Cost:** One more merge for a revert onto another version of the change.
+**Failed attempt:** Merging in only one direction refused the revert of a draft whose clean rebase had landed with fewer edits or a union. A
+tester of the fix (a model) found that; `revertsADraftWhoseCleanRebaseLandedWithFewerEdits` shows it.
+
+**Cost:** Up to two more merges for a revert onto another version of the change.
 
 **Tests:** `LandedDraftsTest.revertRejectsAnOntoWithOtherEditsOfTheChange`. `revertsACleanRebaseOntoItsSourceStack` guards what worked before.

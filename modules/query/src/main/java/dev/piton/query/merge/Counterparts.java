@@ -11,6 +11,7 @@ import dev.piton.query.merge.Ancestry.Step;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -61,9 +62,11 @@ final class Counterparts {
       return false;
     }
     Changeset counterpart = onto.readStep(ontoPosition).changeset();
+    Changeset top = stack.getTop().changeset();
+    // Either may be the rebase of the other, and a merge cannot always be reversed.
     return stack.getTop().id().equals(counterpart.description().draft())
-        || SupersededDrafts.isCleanRebase(
-            onto.repository(), counterpart, stack.getTop().changeset());
+        || SupersededDrafts.isCleanRebase(onto.repository(), counterpart, top, Set.of())
+        || SupersededDrafts.isCleanRebase(onto.repository(), top, counterpart, Set.of());
   }
 
   /** Returns the status of each listed draft of both stacks. */

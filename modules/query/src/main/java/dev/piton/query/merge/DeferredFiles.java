@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -79,6 +80,15 @@ final class DeferredFiles {
   boolean hasOurFileBelow(RepositoryPath directory) {
     RepositoryPath next = ourPaths.higher(directory);
     return next != null && next.isBelow(directory);
+  }
+
+  /** Returns those {@code theirPaths} whose file has conflicted, and our conflicting additions. */
+  Set<RepositoryPath> selectConflictingPaths(Set<RepositoryPath> theirPaths) {
+    Set<RepositoryPath> paths = new HashSet<>(ourAdditions.keySet());
+    for (TrackedFile file : conflicts.keySet()) {
+      file.theirPaths.stream().filter(theirPaths::contains).forEach(paths::add);
+    }
+    return paths;
   }
 
   boolean hasConflicted(TrackedFile file) {

@@ -33,10 +33,10 @@ final class StackMerge {
     /**
      * Reports the part of {@code source} that no resolution reviews.
      *
-     * @param isClean whether none of its files conflicts
+     * @param reviewedPaths the paths of its files that conflict
      * @param hasCleanEdits whether it changes a file that does not conflict
      */
-    void recordMerge(Header source, boolean isClean, boolean hasCleanEdits);
+    void recordMerge(Header source, Set<RepositoryPath> reviewedPaths, boolean hasCleanEdits);
 
     /** Creates a draft that only serves as a tree for the next merge, and is never listed. */
     ChangesetId stageTemporaryDraft(ChangesetId parent, List<FileEdit> edits);
@@ -120,9 +120,6 @@ final class StackMerge {
             deferredSources.put(target, file);
           }
         });
-    int deferredCount = deferred.getFiles().size();
-    boolean touchesDeferredFile =
-        delta.changes().keySet().stream().anyMatch(path -> deferred.findByTheirPath(path) != null);
     deferred.applyCommonChanges(content, delta.changes().keySet());
     content.flushBatch();
     RenameFinder finder =
@@ -137,8 +134,10 @@ final class StackMerge {
     DraftMerge merge = DraftMerge.of(result, deferred);
     MergedTree tree = new MergedTree(repository, merge.ours(), merge.cleanFiles());
     Map<RepositoryPath, FileEdit> edits = tree.listEdits();
-    boolean isClean = !touchesDeferredFile && deferred.getFiles().size() == deferredCount;
-    sink.recordMerge(draft, isClean, !edits.keySet().stream().allMatch(deferred::hasOurFile));
+    sink.recordMerge(
+        draft,
+        deferred.selectConflictingPaths(delta.changes().keySet()),
+        !edits.keySet().stream().allMatch(deferred::hasOurFile));
     long retainedBytes = edits.isEmpty() ? estimateEntryBytes(delta.changes().keySet()) : 0;
     if (deferred.getFiles().isEmpty()) {
       top = sink.recreateDraft(draft, tree, edits);

@@ -23,9 +23,11 @@ import dev.piton.model.TreeValue;
 import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.LogEntries.Header;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +52,7 @@ final class StackRebase implements StackMerge.DraftSink {
 
   private final List<DraftUpdate.DroppedDraft> droppedDrafts = new ArrayList<>();
 
-  private final List<Header> cleanDrafts = new ArrayList<>();
+  private final Map<DraftStatus, Set<RepositoryPath>> reviewedPathsByDraft = new LinkedHashMap<>();
   private final List<Header> draftsWithCleanEdits = new ArrayList<>();
 
   private boolean isPreview;
@@ -186,14 +188,17 @@ final class StackRebase implements StackMerge.DraftSink {
     if (topStatus != null && topStatus.state() == DraftState.OPEN) {
       SupersededDrafts.checkNotClosed(
           draftsWithCleanEdits, statuses, stack.stack().getBaseSequence());
-      SupersededDrafts.checkNotResolved(repository, cleanDrafts, statuses);
+      reviewedPathsByDraft.forEach((draft, paths) ->
+          SupersededDrafts.checkNotResolved(
+              stack, ontoStack.stack().getBaseSequence(), draft, paths));
     }
   }
 
   @Override
-  public void recordMerge(Header source, boolean isClean, boolean hasCleanEdits) {
-    if (isClean) {
-      cleanDrafts.add(source);
+  public void recordMerge(Header source, Set<RepositoryPath> reviewedPaths, boolean hasCleanEdits) {
+    DraftStatus status = statuses.get(source.id());
+    if (status != null) {
+      reviewedPathsByDraft.put(status, reviewedPaths);
     }
     if (hasCleanEdits) {
       draftsWithCleanEdits.add(source);

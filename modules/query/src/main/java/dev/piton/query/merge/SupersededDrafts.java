@@ -12,6 +12,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.LogEntries.Header;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Keeps the rebase of an open draft from restoring the old content of a resolved lower draft. */
 final class SupersededDrafts {
@@ -38,41 +39,71 @@ final class SupersededDrafts {
     }
   }
 
-  /** Throws CONFLICT if the change of one of {@code drafts} is open with other content. */
+  /**
+   * Throws CONFLICT if the change of {@code draft} is open with other content, or else has last
+   * landed with other content, between the stack's base and {@code ontoSequence}.
+   *
+   * @param reviewedPaths the paths of the draft's files that conflict in this rebase
+   */
   static void checkNotResolved(
-      Repository repository, List<Header> drafts, Map<ChangesetId, DraftStatus> statuses) {
-    for (Header draft : drafts) {
-      DraftStatus status = statuses.get(draft.id());
-      ChangesetId open = status == null ? null : status.openDraft();
-      if (open != null
-          && !open.equals(draft.id())
-          && !isCleanRebase(repository, draft.changeset(), repository.readChangeset(open))) {
-        throw new PitonException(
-            ErrorCode.CONFLICT,
-            "the lower draft=%s was superseded by draft=%s, which has other content; rebase onto that draft first"
-                .formatted(draft.id(), open));
+      Ancestry stack, long ontoSequence, DraftStatus draft, Set<RepositoryPath> reviewedPaths) {
+    ChangesetId successor = draft.openDraft();
+    for (DraftStatus.Landing landing : draft.landings().reversed()) {
+      if (successor == null
+          && landing.sequence() > stack.stack().getBaseSequence()
+          && landing.sequence() <= ontoSequence) {
+        successor = landing.draft();
       }
+    }
+    Repository repository = stack.repository();
+    if (successor != null
+        && !successor.equals(draft.draft())
+        && !isCleanRebase(
+            repository,
+            repository.readChangeset(draft.draft()),
+            repository.readChangeset(successor),
+            reviewedPaths)) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "the lower draft=%s was superseded by draft=%s, which has other content; %s"
+              .formatted(
+                  draft.draft(),
+                  successor,
+                  draft.openDraft() != null
+                      ? "rebase onto that draft first"
+                      : "rebase that draft first, and this one onto the result"));
     }
   }
 
   /**
    * Returns whether {@code source}, applied to the parent of {@code rebase}, gives {@code rebase}.
+   *
+   * @param ignoredPaths files that may differ. If there is one, {@code rebase} may also add files
    */
-  static boolean isCleanRebase(Repository repository, Changeset source, Changeset rebase) {
+  static boolean isCleanRebase(
+      Repository repository, Changeset source, Changeset rebase, Set<RepositoryPath> ignoredPaths) {
     MergeMemory.getCurrent().beginMerge(MergeMemory.estimateListBytes(repository, source.files()));
-    Map<RepositoryPath, MergedFile> files =
+    MergeResult result =
         TreeMerge.mergeDelta(
-                new ScratchContent(repository).discardWrites(),
-                Delta.readChange(repository, source),
-                Ancestry.readAncestry(repository, requireNonNull(source.parent())),
-                Ancestry.readAncestry(repository, requireNonNull(rebase.parent())))
-            .getFiles();
+            new ScratchContent(repository).discardWrites(),
+            Delta.readChange(repository, source),
+            Ancestry.readAncestry(repository, requireNonNull(source.parent())),
+            Ancestry.readAncestry(repository, requireNonNull(rebase.parent())));
+    Map<RepositoryPath, MergedFile> files = result.getFiles();
+    for (TrackedFile file : result.getTrackedFiles()) {
+      if (file.listPaths().stream().anyMatch(ignoredPaths::contains)) {
+        file.listPaths().forEach(files::remove);
+      }
+    }
     PathValues tree = new PathValues(repository, rebase.root());
     tree.loadPaths(files.keySet());
-    return files.values().stream()
-            .allMatch(file -> FileMerge.isSame(file.value(), tree.getFile(file.inputs().path())))
-        && rebase.files().getFileCount() <= files.size()
-        && Delta.readFiles(repository, rebase).stream()
-            .allMatch(file -> files.containsKey(file.path()));
+    if (!files.values().stream()
+        .allMatch(file -> FileMerge.isSame(file.value(), tree.getFile(file.inputs().path())))) {
+      return false;
+    }
+    return !ignoredPaths.isEmpty()
+        || (rebase.files().getFileCount() <= files.size()
+            && Delta.readFiles(repository, rebase).stream()
+                .allMatch(file -> files.containsKey(file.path())));
   }
 }

@@ -55,6 +55,15 @@ final class TrackedFile {
     }
   }
 
+  /** Returns {@link #theirPaths} and our path. */
+  List<RepositoryPath> listPaths() {
+    List<RepositoryPath> paths = new ArrayList<>(theirPaths);
+    if (ours != null) {
+      paths.add(ours.path);
+    }
+    return paths;
+  }
+
   /** Returns whether our side added the file, or moved it. */
   boolean hasNewPathInOurs() {
     return ours != null && (base == null || !base.path.equals(ours.path));

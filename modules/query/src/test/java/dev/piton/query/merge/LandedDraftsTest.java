@@ -160,6 +160,14 @@ class LandedDraftsTest extends MergeTestBase {
   }
 
   @Test
+  void revertsADraftWhoseCleanRebaseLandedWithFewerEdits() {
+    landFiles(writeText("f", editText("2 lower")));
+    landDraft(rebaseDraft(lower));
+
+    assertThat(readFiles(landRevert(lower))).containsEntry("f", TEXT);
+  }
+
+  @Test
   void revertsACleanRebaseOntoItsSourceStack() {
     landFiles(writeText("f", editText("25 main")));
     ChangesetId landed = landDraft(rebaseDraft(lower));

@@ -293,6 +293,27 @@ class StackResolutionTest extends MergeTestBase {
         .containsKey("third");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void conflictInAnotherFileOfALowerDraftDoesNotRestoreADiscardedEdit(boolean isReverted) {
+    ChangesetId lower =
+        createDraft(base, writeText("notes", "draft\n"), writeText("f", editText("2 lower")));
+    ChangesetId upper = createDraft(lower, writeText("upper", ""));
+    landFiles(writeText("notes", "main\n"));
+    ChangesetId resolved = rebaseDraft(lower, writeText("notes", "main\n"), writeText("added", ""));
+    if (isReverted) {
+      landRevert(landDraft(resolved));
+    }
+    assertThat(listConflicts(upper)).containsExactly("notes content");
+    landFiles(writeText("notes", "base\n"), writeText("f", editText("2 main")));
+    FileEdit resolution = writeText("f", editText("2 resolved"));
+
+    assertFailure(ErrorCode.CONFLICT, "draft=" + resolved, () -> rebaseDraft(upper, resolution));
+    assertThat(readFiles(rebaseOnto(upper, rebaseDraft(resolved, resolution))))
+        .containsEntry("notes", "base\n")
+        .containsKeys("added", "upper");
+  }
+
   @Test
   void lowerDraftThatIsStillEmptyDoesNotBlockAnUpperOne() {
     ChangesetId lower = createDraft(base, writeText("notes", "both\n"));
