@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
@@ -55,6 +57,19 @@ class LauncherConnectionTest {
   void oversizedRequestIsRejectedBeforeItIsRead() throws IOException {
     writeHeader(1, Integer.MAX_VALUE);
     assertThatThrownBy(connection::readRequest).hasMessageContaining("maxSizeBytes");
+  }
+
+  @Test
+  void acknowledgedFlushFailsUnlessTheLauncherHasWrittenTheOutput() throws IOException {
+    launcherOutput.write('A');
+    launcherChannel.shutdownOutput();
+    connection.awaitCancellation();
+    OutputStream stdout = connection.openAcknowledgedStdout();
+
+    stdout.write("first".getBytes(UTF_8));
+    stdout.flush();
+    stdout.write("second".getBytes(UTF_8));
+    assertThatThrownBy(stdout::flush).isInstanceOf(EOFException.class);
   }
 
   private void writeHeader(int argumentCount, int stringBytes) throws IOException {
