@@ -18,4 +18,4 @@ Only SIGKILL ends a publication that makes progress.
 
 ## Test
 
-`CallerContextTest.repeatedSignalsDoNotInterruptAPublication`.
+`CallerContextTest.repeatedSignalsDoNotInterruptAPublication` and `twoSignalsAtOnceLetACommandCleanUp`, one for each half of the fix.

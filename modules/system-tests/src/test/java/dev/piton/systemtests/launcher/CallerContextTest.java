@@ -179,7 +179,10 @@ class CallerContextTest {
               new MockHost.Operation("WRITE_STDOUT", 0, "", 0, "begun")));
       Polling.waitUntil("the commit", () -> job.readStdout().equals("begun"));
 
-      createScript("kill -TERM %1$d; kill -HUP %1$d".formatted(job.getHandle().pid()))
+      // The third signal is too late to count as a repetition of the first.
+      createScript(
+              "kill -TERM %1$d; kill -HUP %1$d; sleep 1.2; kill -TERM %1$d"
+                  .formatted(job.getHandle().pid()))
           .runSuccessfully();
       host.sendOperations(
           connection,
@@ -305,6 +308,29 @@ class CallerContextTest {
         .withVariable("PITON_URL", CLUSTER.getFirstHost().socketUrl())
         .run()
         .assertExitCode(1);
+  }
+
+  /** The daemon is stopped, so a launcher that has handled both signals still waits for it. */
+  @Test
+  void twoSignalsAtOnceLetACommandCleanUp() {
+    createScript("\"$0\" cat src/a").runSuccessfully();
+    String script =
+        """
+        mkfifo output
+        "$0" cat large >output &
+        exec 9<output
+        read -N 1 -u 9
+        kill -STOP $DAEMON $!
+        while grep -q '^State:.[^T]' /proc/{$DAEMON,$!}/task/*/status; do :; done
+        kill -TERM $!; kill -HUP $!; kill -CONT $!
+        until grep -Pzq '(?s)State:.S.*ShdPnd:.0{16}' /proc/$!/status; do kill -0 $! || exit 1; done
+        kill -CONT $DAEMON
+        ! wait $!
+        """;
+
+    createScript(script)
+        .withVariable("DAEMON", directory.findDaemons().getFirst().pid())
+        .runSuccessfully();
   }
 
   private TestCommand createScript(String script) {
