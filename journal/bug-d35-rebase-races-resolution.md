@@ -12,8 +12,10 @@ of D20.
 
 **Failed and rejected attempts.** A new entry type would need an upgrade gate, and would end the return to 0.3.0. Reading the states again
 before the publication only narrows the race.
+A tester found two defects of the first version. It omitted the lower drafts that the rebase drops. And it started again only once, so
+concurrent rebases of drafts on one lower draft got a 503. It now repeats for as long as a request may wait.
 
 **Cost.** One read index for the rebase of a stack, and a new form of a call between nodes. Through a node of 0.3.0 the rebase repeats the
 call without it, and has the old race.
 
-**Tests.** `ChangeLifecycleTest.resolutionThatIsInFlightFailsTheRebaseOfItsStack`.
+**Tests.** `ChangeLifecycleTest.resolutionThatIsInFlightFailsTheRebaseOfItsStack` and `concurrentRebasesOfSiblingsAllSucceed`.

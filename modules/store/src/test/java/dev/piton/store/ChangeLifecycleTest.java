@@ -36,7 +36,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules that concern all drafts of a change, through real rebases. */
 class ChangeLifecycleTest extends ClusterTestBase {
@@ -167,15 +170,16 @@ class ChangeLifecycleTest extends ClusterTestBase {
     waitUntil(() -> listOpenIds().equals(List.of(other)));
   }
 
-  @Test
-  void resolutionThatIsInFlightFailsTheRebaseOfItsStack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolutionThatIsInFlightFailsTheRebaseOfItsStack(boolean dropsLowerDraft) {
     ChangesetId lower = createDraft("f");
     ChangesetId upper = store.createDraft(ADMIN, createChange(lower, writeText("g", "1")));
-    ChangesetId onto = advanceMain();
+    ChangesetId onto = dropsLowerDraft ? landOnTip(store, writeText("f", "1")) : advanceMain();
     DraftUpdate.Publish resolution = stageReplacement(lower, onto, "resolved");
     DraftUpdate.Publish stale =
         new DraftUpdate.Publish(
-            stageReplacement(lower, onto, "1").replacements(),
+            stageReplacement(lower, onto, "stale").replacements(),
             List.of(),
             List.of(new DraftUpdate.Expectation(lower, lower)));
     cluster.holdProposals();
@@ -197,6 +201,29 @@ class ChangeLifecycleTest extends ClusterTestBase {
     assertThatThrownBy(rebase::join).hasMessageContaining("has other content");
     assertThatThrownBy(publication::get).hasMessageContaining("another open draft");
     assertThat(listOpenIds()).containsExactly(resolution.replacements().getFirst().draft(), upper);
+  }
+
+  @Test
+  void concurrentRebasesOfSiblingsAllSucceed() {
+    ChangesetId lower = createDraft("f");
+    ChangesetId onto = advanceMain();
+    List<ChangesetId> siblings =
+        IntStream.range(0, 8)
+            .mapToObj(
+                index -> store.createDraft(ADMIN, createChange(lower, writeText("g" + index, "1"))))
+            .toList();
+    cluster.holdProposals();
+    List<CompletableFuture<ChangesetId>> rebases =
+        siblings.stream()
+            .map(draft ->
+                CompletableFuture.supplyAsync(
+                    () -> rebaseDraft(QUEUE, draft, onto), Thread::startVirtualThread))
+            .toList();
+    waitUntil(() -> cluster.getPendingCount() == siblings.size());
+    cluster.releaseProposals();
+
+    List<ChangesetId> results = rebases.stream().map(CompletableFuture::join).toList();
+    assertThat(listOpenIds()).containsAll(results).hasSize(results.size() + 1);
   }
 
   @Test

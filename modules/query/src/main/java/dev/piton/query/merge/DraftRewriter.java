@@ -3,9 +3,11 @@ package dev.piton.query.merge;
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.Deadline;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
+import dev.piton.api.RequestContext;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.Queries;
 import dev.piton.model.Changeset;
@@ -17,10 +19,8 @@ import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.Snapshot;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Creates the drafts of a rebase or a revert. Thread-safe. */
 public final class DraftRewriter {
@@ -66,18 +66,19 @@ public final class DraftRewriter {
       throw PitonException.invalidRequest("draft=" + draft + " is a landed changeset, not a draft");
     }
     Caller keyed = caller.ensureDraftKey().deriveDraftKey(draft);
-    // After another attempt is published, staging returns its drafts.
-    ChangesetId top =
-        Stream.generate(() ->
-                Optional.ofNullable(
-                    new StackRebase(repository, keyed, stack, onto.changeset(), resolutions)
-                        .rebaseStack(requiredPaths)))
-            .limit(2)
-            .flatMap(Optional::stream)
-            .findFirst()
-            .orElseThrow(() ->
-                PitonException.unavailable(
-                    "another rebase of draft=" + draft + " or a lower one is in progress"));
+    // Each failure follows another publication. If that had the same key, staging returns its
+    // drafts.
+    Deadline deadline = Deadline.after(RequestContext.TIMEOUT);
+    ChangesetId top = null;
+    for (int attemptCount = 0; top == null; attemptCount++) {
+      if (attemptCount >= 2 && deadline.isExpired()) {
+        throw PitonException.unavailable(
+            "another rebase of draft=" + draft + " or a lower one is in progress");
+      }
+      top =
+          new StackRebase(repository, keyed, stack, onto.changeset(), resolutions)
+              .rebaseStack(requiredPaths);
+    }
     if (top.equals(onto.changeset())) {
       throw PitonException.invalidRequest(
           "draft="

@@ -111,12 +111,13 @@ final class StackRebase implements StackMerge.DraftSink {
     List<DraftUpdate.Expectation> expectations =
         topStatus == null || topStatus.state() != DraftState.OPEN
             ? List.of()
-            : replacements.stream()
-                .map(replacement -> statuses.get(replacement.source()))
-                .filter(Objects::nonNull)
-                .filter(status -> !status.equals(topStatus))
-                .map(status -> new DraftUpdate.Expectation(status.draft(), status.openDraft()))
-                .toList();
+            : new DraftUpdate.Publish(replacements, droppedDrafts)
+                .listSources().stream()
+                    .map(statuses::get)
+                    .filter(Objects::nonNull)
+                    .filter(status -> !status.equals(topStatus))
+                    .map(status -> new DraftUpdate.Expectation(status.draft(), status.openDraft()))
+                    .toList();
     DraftUpdate.Publish publish =
         new DraftUpdate.Publish(replacements, droppedDrafts, expectations);
     try {

@@ -164,7 +164,8 @@ public final class DraftUpdater {
       return;
     }
     logClient.awaitReadIndex();
-    if (publish.replacements().stream().allMatch(each -> index.findRow(each.draft()) != null)) {
+    if (!publish.replacements().isEmpty()
+        && publish.replacements().stream().allMatch(each -> index.findRow(each.draft()) != null)) {
       return; // An earlier attempt has succeeded.
     }
     for (DraftUpdate.Expectation expected : publish.expectations()) {
