@@ -9,11 +9,13 @@ The record was dropped only by a successful update.
 
 ## Fix
 
-After a 413 or a 404 of the update, the record is dropped, and the warning says that the workspace stays at its base.
+After a 413 of the update, `commit` works as in [D27](bug-d27-local-error-blocks-landed-workspace.md), and `checkout --clean` then replaces the
+workspace. After a 404, the record is dropped, and the warning says that the workspace stays at its base.
 
 ## Failed and rejected attempts
 
 Dropping the record alone passed the script, but a rerun then said "nothing landed". The state now remembers the command, so that its conflict is searched on main as for D14.
+Dropping it after a 413 left the landed edits as local changes, which the next commit repeated.
 
 ## Cost
 
@@ -21,4 +23,4 @@ None.
 
 ## Test
 
-`PendingLandTest.landIsSettledEvenIfTheWorkspaceCannotMoveToIt`.
+`PendingLandTest.landIsSettledEvenIfTheWorkspaceCannotMoveToIt` and `commitAfterAnUpdateThatIsTooLargeOmitsTheLandedEdit`.

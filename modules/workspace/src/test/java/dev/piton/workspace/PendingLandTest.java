@@ -197,6 +197,30 @@ class PendingLandTest extends WorkspaceFixture {
   }
 
   @Test
+  void commitAfterAnUpdateThatIsTooLargeOmitsTheLandedEdit() throws IOException {
+    repository.replaceFiles(Map.of(".gitignore", "file:ignored", "a", "file:1", "b", "symlink:a"));
+    SystemCalls calls =
+        (call, first, second, third, fourth, fifth) -> {
+          if (call == SystemCalls.Call.SYMLINKAT) {
+            throw new PitonException(ErrorCode.TOO_LARGE, "injected into the update");
+          }
+          return SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
+        };
+    assertThat(
+            runCommand(
+                    calls, workspace -> WorkspaceLander.landChanges(workspace, createCommit("m")))
+                .warning())
+        .contains("injected");
+    writeFile("c", "1");
+
+    ChangesetId draft =
+        runCommand(calls, workspace -> Drafts.commitChanges(workspace, createCommit("n")));
+    assertThat(repository.readChangeset(draft).parent())
+        .isEqualTo(repository.readMain().changeset());
+    assertThat(repository.readChangeset(draft).files().getFileCount()).isEqualTo(1);
+  }
+
+  @Test
   void editThatUndoesALandSurvivesItsFailedUpdate() throws IOException {
     landWithFailingUpdate();
     writeFile("a", "1");

@@ -408,13 +408,11 @@ public final class WorkspaceLander {
           : "local edits conflict with main at "
               + WorkspaceException.describePaths(update.conflictPaths());
     } catch (PitonException | SystemCallException | WorkspaceException e) {
-      isComplete =
-          e instanceof PitonException failure
-              && (failure.getCode() == ErrorCode.TOO_LARGE
-                  || failure.getCode() == ErrorCode.NOT_FOUND);
+      ErrorCode code = e instanceof PitonException failure ? failure.getCode() : null;
+      isComplete = code == ErrorCode.NOT_FOUND;
       if (isComplete) {
         markUnmoved(record);
-      } else if (!(e instanceof PitonException)) {
+      } else if (code == null || code == ErrorCode.TOO_LARGE) {
         unmovedRecord = record;
       }
       return "the workspace was not moved to it ("
@@ -422,7 +420,9 @@ public final class WorkspaceLander {
           + "); "
           + (isComplete
               ? "it stays at its base, and still has the landed edits"
-              : "run piton land again");
+              : code == ErrorCode.TOO_LARGE
+                  ? "save any later edits with piton commit, then run piton checkout --clean"
+                  : "run piton land again");
     }
   }
 
