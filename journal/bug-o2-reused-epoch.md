@@ -22,6 +22,9 @@ input equals that of a correct restore, so it cannot be rejected. It is now made
 Tokens stay valid in this variant, since the keys are the same; a token states nothing about a history. A cursor pins a changeset id, so it continues
 correctly or gets a 404.
 
+A tester of the fix (a model) showed that a store in `raft.lost_stores` kept the release gate closed, so the restore got no id. After a restore the gate now ignores
+voters that have not responded (`HistoryIdTest`).
+
 Rejected: refusing the second history, as for S23, since a restore that exits 0 must give a working cluster. Following any new id would let a cache
 alternate between old stores that still run and the restored ones. A first version reopened the whole server, and the script's request lost its connection.
 

@@ -266,7 +266,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
           status.path("token_key_ids").valueStream().map(JsonNode::asString).toList();
       if (!expectedIds.containsAll(actualIds)) {
         problems.add(
-            "accepts revoked tokens, or those of a key that authority/ lacks; copy its token-keys.json");
+            "accepts revoked tokens, or those of a key that authority/ lacks; copy its token-keys.json, or restore the current authority/");
       }
       if (!actualIds.contains(expectedIds.getLast())) {
         problems.add("rejects new tokens; copy its token-keys.json");

@@ -146,8 +146,13 @@ public final class LogClient {
   }
 
   private boolean canBeginHistory() {
-    return machine.getHistoryId().isNone()
-        && log.listVotersBeforeRelease(HISTORY_ID_RELEASE).isEmpty();
+    if (!machine.getHistoryId().isNone()) {
+      return false;
+    }
+    // After a restore, the gate has awaited every voter that is not declared lost.
+    List<String> ignoredIds =
+        machine.getRestoredIndex().isPresent() ? log.listVotersBeforeRelease(1) : List.of();
+    return ignoredIds.containsAll(log.listVotersBeforeRelease(HISTORY_ID_RELEASE));
   }
 
   private StoreCommand createHistoryEntry() {
