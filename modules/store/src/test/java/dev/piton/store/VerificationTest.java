@@ -11,7 +11,10 @@ import dev.piton.api.FileEdit;
 import dev.piton.io.FileOperations;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
+import dev.piton.model.Manifest;
+import dev.piton.model.ObjectKind;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.StoredObject;
 import dev.piton.store.storage.Damage;
 import dev.piton.store.storage.RecordingListener;
 import dev.piton.store.storage.Storage;
@@ -55,6 +58,23 @@ class VerificationTest extends ClusterTestBase {
     assertThat(collectUploads(store, Instant.now().plusSeconds(1))).isZero();
     workDirectory = Files.createDirectory(directory.resolve("work"));
     store.saveCheckpoint(StorageVerifier.getCheckpointDirectory(workDirectory));
+  }
+
+  @Test
+  void namesChunkWhoseContentIsWrong() throws IOException {
+    byte[] content = new byte[Manifest.CHUNK_BYTES];
+    new Random(1).nextBytes(content);
+    StoredObject chunk = StoredObject.create(ObjectKind.BLOB, content);
+    try (Storage storage = Storage.open(workDirectory, cluster.getFatalError()::complete)) {
+      assertThat(storage.getUploads().isChunk(chunk.id())).isTrue();
+      chunk.encoded()[100] ^= 1;
+      WriteBuffer buffer = storage.createBuffer();
+      storage.getObjects().addObject(buffer, chunk);
+      buffer.writeRecords();
+    }
+
+    assertThat(RecordingListener.listProblems(workDirectory))
+        .anyMatch(problem -> problem.contains(chunk.id().describe() + " does not match its id"));
   }
 
   @Test

@@ -351,6 +351,9 @@ public final class StorageVerifier {
     StoredObject object = new StoredObject(id, value);
     boolean isRequired = requirement != null;
     switch (id) {
+      case BlobId _
+          when object.getSizeBytes() == Manifest.CHUNK_BYTES
+              && actual.getUploads().isChunk(id) -> {} // Its manifest's digest covers it.
       case BlobId _ -> object.decode();
       case TreeId _ when isRequired -> object.decode();
       case TreeId _ -> Tree.decode(object);
@@ -379,14 +382,20 @@ public final class StorageVerifier {
     UploadTable.addRecords(buffer, object, 0);
     buffer.writeRecords();
     MessageDigest hasher = Digest.createHasher();
-    // The scan of the objects checks each chunk against its own id.
+
     for (BlobId chunk : manifest.chunks()) {
       findings.runCheck(
           object.id()::describe,
           () -> hasher.update(objects.readUnverified(chunk).decodeVerified()));
     }
-    requireEqual(
-        "the chunks have digest", Digest.fromBytes(hasher.digest(), 0), manifest.blob().digest());
+    Digest digest = Digest.fromBytes(hasher.digest(), 0);
+    if (!digest.equals(manifest.blob().digest())) { // Names each damaged chunk.
+      manifest
+          .chunks()
+          .forEach(
+              chunk -> findings.runCheck(object.id()::describe, () -> objects.readObject(chunk)));
+    }
+    requireEqual("the chunks have digest", digest, manifest.blob().digest());
     requireEqual(
         "the upload record has manifest",
         objects.findBlob(manifest.blob()).manifest(),
