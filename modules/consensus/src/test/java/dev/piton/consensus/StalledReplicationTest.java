@@ -137,4 +137,22 @@ class StalledReplicationTest {
           });
     }
   }
+
+  @Test
+  void idleLeaderAddsVoterThatCatchesUpBeforeItsWaitBegins() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      RaftTestNode follower = cluster.listOthers(leader).getFirst();
+      leader.log.removeVoter(follower.id).join();
+      cluster.commitValue("missed");
+
+      CompletableFuture<Void> addition;
+      synchronized (TestLogs.getCatchUpMonitor(leader.log)) {
+        addition = leader.log.addVoter(cluster.getAddress(leader, follower));
+        waitUntil("the catch-up", () -> follower.machine.getValues().contains("missed"));
+      }
+
+      assertThat(RaftTestCluster.isSuccessful(addition)).isTrue();
+    }
+  }
 }

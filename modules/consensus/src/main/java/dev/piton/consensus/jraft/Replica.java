@@ -54,7 +54,7 @@ public final class Replica implements ReplicatedLog {
   private final TransportClient client;
   private final TransportServer server;
   private final RaftNode raftNode;
-  private final RaftStateMachine stateMachine;
+  final RaftStateMachine stateMachine;
   private final RaftNodeOptions nodeOptions;
   private final RecoveryGate gate;
   private final ApplyBacklog backlog;

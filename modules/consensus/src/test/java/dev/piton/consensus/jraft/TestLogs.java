@@ -47,4 +47,9 @@ public final class TestLogs {
   public static Object getTermMonitor(ReplicatedLog log) {
     return ((Replica) log).storage.term;
   }
+
+  /** Returns the monitor that an addition takes between the start of replication and its wait. */
+  public static Object getCatchUpMonitor(ReplicatedLog log) {
+    return ((Replica) log).stateMachine.catchUpMargin;
+  }
 }
