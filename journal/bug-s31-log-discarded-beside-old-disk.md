@@ -10,6 +10,10 @@ its intact log to `damaged/`. Main went back, and the sequence was used again.
 **Fix.** A store with an intact log counts only ready peers, and is a witness until then. A log that cannot start for a reason other than damage
 counts as intact. A store with a damaged log keeps the earlier rule: it has nothing to pass on, and the peers' gates await it.
 
-**Cost.** After a restart of every store, a damaged one starts its download only once the others are ready.
+A tester of this fix (a model) got the same loss with the damage in `incarnations` or in the snapshot's manifest, which counted as a damaged log. A witness
+now resets such small files, which the gate treats as an old disk. A manifest cannot be reset, so that store waits while no peer has its last entry.
+`WitnessTest.logBesideADamagedFileRunsOrIsKnownToBeAhead` covers both.
+
+**Cost.** If every store restarts, and one has both a damaged manifest and an uncommitted entry that no other has, main waits for an operator. After a restart of every store, a damaged one starts its download only once the others are ready.
 
 **Test.** `NodeLifecycleTest.damagedStorePassesItsLogOnToPeerWithAnOldDisk` and `DiscardRuleTest.intactLogCountsOnlyPeersThatHavePassedTheirGates`.

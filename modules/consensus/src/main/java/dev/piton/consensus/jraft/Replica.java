@@ -14,6 +14,7 @@ import dev.piton.consensus.jraft.workaround.CommitNotifier;
 import dev.piton.consensus.jraft.workaround.StalledReplicators;
 import dev.piton.consensus.jraft.workaround.SuspendSignal;
 import dev.piton.consensus.recovery.RecoveryGate;
+import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.ReplicaStorage;
 import dev.piton.consensus.transport.AddressBook;
 import dev.piton.consensus.transport.Incarnations;
@@ -115,6 +116,16 @@ public final class Replica implements ReplicatedLog {
   /** Returns whether the data directory exists and has {@link LogStatus#hasCompleteState}. */
   public static boolean hasCompleteLog(ReplicatedLogOptions options) {
     return ReplicaStorage.isComplete(options.dataDirectory());
+  }
+
+  /**
+   * Resets the damaged small files of a closed replica whose log entries are intact. To the
+   * recovery gate, that is an old disk. Returns the last entry's position, or an empty one if they
+   * are damaged.
+   */
+  public static LogPosition salvageLog(ReplicatedLogOptions options) throws IOException {
+    RaftNodeOptions.setLibraryDefaults();
+    return ReplicaStorage.salvageLog(options, RaftEntry::decode);
   }
 
   /** A single voter has no peer from which to receive a log that it has lost. */

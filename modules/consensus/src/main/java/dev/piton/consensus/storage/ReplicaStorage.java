@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Consumer;
@@ -107,6 +108,43 @@ public final class ReplicaStorage implements AutoCloseable {
           "dataDirectory=%s belongs to nodeId=%s, not %s".formatted(directory, ownerId, nodeId));
     }
     return version == 1 ? LogSegment.NO_SALT : input.readLong();
+  }
+
+  /** Implements {@code Replica.salvageLog}. */
+  public static LogPosition salvageLog(ReplicatedLogOptions options, StoredEntry.Decoder decoder)
+      throws IOException {
+    Path directory = options.dataDirectory();
+    LogPosition position;
+    try (var log =
+        new SegmentedLog(
+            directory.resolve("log"),
+            MAX_SEGMENT_BYTES,
+            checkIdentity(directory, options.nodeId()),
+            decoder,
+            _ -> {})) {
+      position = log.getLastPosition();
+    } catch (CorruptLogException e) {
+      return LogPosition.EMPTY;
+    }
+    for (String name : List.of("addresses", "incarnations", "lost-stores")) {
+      try {
+        ChecksummedFile.read(directory.resolve(name));
+      } catch (CorruptLogException e) {
+        Files.deleteIfExists(directory.resolve(name));
+      }
+    }
+    try {
+      var _ = new TermStorage(directory.resolve("term"), _ -> {});
+    } catch (CorruptLogException e) {
+      if (position.index() > 0) {
+        Path file = directory.resolve("term.new");
+        TermStorage.createFile(file);
+        new TermStorage(file, _ -> {}).writeVote(position.term(), options.nodeId());
+        Files.move(file, directory.resolve("term"), StandardCopyOption.ATOMIC_MOVE);
+        FileOperations.syncPath(directory);
+      }
+    }
+    return position;
   }
 
   /** Starts an empty log from the existing state of {@code machine}. */

@@ -102,11 +102,19 @@ public final class StoreRecovery {
         }
         if (!statuses.isEmpty()) {
           witness.keepRunning(options);
-          Set<String> witnessNames = findWitnessNames(options);
+          Map<String, PeerState> peerStates = PeerSurvey.probePeers(options);
+          Set<String> witnessNames = findWitnessNames(peerStates);
+          boolean hasOnlyCopy =
+              !witness.hasIntactLog(options) && witness.isAheadOf(peerStates.values());
+          if (hasOnlyCopy && probeCount % PROBES_PER_WARNING == 0) {
+            LOG.error(
+                "directory={} cannot run its log, whose last entries no peer has. To continue without them, stop this store and move that directory away",
+                stateDirectory);
+          }
           // The peers' gates await a store without a log, so it cannot wait for a leader.
           if (witness.hasIntactLog(options)
               ? DiscardRule.allowsWitnessDiscard(config.name(), statuses, witnessNames)
-              : DiscardRule.allowsDiscard(statuses, witnessNames)) {
+              : !hasOnlyCopy && DiscardRule.allowsDiscard(statuses, witnessNames)) {
             break;
           }
         }
@@ -146,9 +154,8 @@ public final class StoreRecovery {
         target);
   }
 
-  private static Set<String> findWitnessNames(ReplicatedLogOptions options)
-      throws IOException, InterruptedException {
-    Map<String, PeerState> states = new HashMap<>(PeerSurvey.probePeers(options));
+  private static Set<String> findWitnessNames(Map<String, PeerState> peerStates) {
+    Map<String, PeerState> states = new HashMap<>(peerStates);
     states.values().removeIf(state -> !state.passive() || state.sample().index() > 0);
     return states.keySet();
   }

@@ -7,7 +7,9 @@ import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.jraft.Replica;
+import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.recovery.PeerSurvey;
+import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.ReplicaFiles;
 import dev.piton.io.FileOperations;
 import dev.piton.store.storage.CheckpointFiles;
@@ -15,6 +17,7 @@ import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,6 +37,7 @@ final class Witness implements AutoCloseable {
   private final Path databaseDirectory;
   private StatelessMachine machine = new StatelessMachine();
   private boolean isLogDamaged;
+  private @Nullable LogPosition salvagedPosition;
   private Deadline nextRepair = Deadline.after(Duration.ZERO);
 
   Witness(Path stateDirectory) {
@@ -46,6 +50,16 @@ final class Witness implements AutoCloseable {
    */
   boolean hasIntactLog(ReplicatedLogOptions options) {
     return !isLogDamaged && Replica.hasCompleteLog(options);
+  }
+
+  /**
+   * Returns whether the readable entries of a log that cannot run go beyond all of {@code peers}.
+   */
+  boolean isAheadOf(Collection<PeerState> peers) {
+    LogPosition position = salvagedPosition;
+    return position != null
+        && position.index() > 0
+        && peers.stream().noneMatch(peer -> peer.lastPosition().isAtLeast(position));
   }
 
   /** Starts an intact log, again if it has failed. */
@@ -61,6 +75,7 @@ final class Witness implements AutoCloseable {
     } else if (hasIntactLog(options)) {
       machine = new StatelessMachine();
       try {
+        salvagedPosition = Replica.salvageLog(options);
         log = Replica.open(options, machine);
       } catch (IOException e) {
         isLogDamaged = e instanceof CorruptLogException;

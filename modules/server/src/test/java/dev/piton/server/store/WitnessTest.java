@@ -8,6 +8,7 @@ import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.jraft.Replica;
+import dev.piton.consensus.recovery.PeerSurvey;
 import dev.piton.consensus.storage.ReplicaFiles;
 import dev.piton.io.FileOperations;
 import dev.piton.model.BlobId;
@@ -29,6 +30,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three stores in this process, on real Raft with a small snapshot threshold. */
 @Timeout(120)
@@ -166,6 +169,34 @@ class WitnessTest {
         assertThat(lagging.readObject(new BlobId(Digest.compute(content))).decode())
             .isEqualTo(content);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"term", "incarnations", "manifest"})
+  void logBesideADamagedFileRunsOrIsKnownToBeAhead(String fileName) throws Exception {
+    cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
+    try (Store first = openStore(0);
+        Store second = openStore(1);
+        Store third = openStore(2)) {
+      List<Store> stores = List.of(first, second, third);
+      do {
+        awaitSnapshots(stores);
+      } while (!Replica.hasCompleteLog(createOptions(0)));
+    }
+    try (Stream<Path> paths = Files.walk(createOptions(0).dataDirectory())) {
+      for (Path file : paths.filter(path -> path.endsWith(fileName)).toList()) {
+        Files.writeString(file, "damaged");
+      }
+    }
+    FileOperations.deleteRecursively(getStateDirectory(1));
+
+    try (Witness witness = new Witness(getStateDirectory(0));
+        Store _ = openStore(1)) {
+      witness.keepRunning(createOptions(0));
+
+      assertThat(witness.hasIntactLog(createOptions(0))).isEqualTo(!fileName.equals("manifest"));
+      assertThat(witness.isAheadOf(PeerSurvey.probePeers(createOptions(0)).values())).isTrue();
     }
   }
 }
