@@ -13,10 +13,13 @@ back in that case was rejected, since it would displace the new caller. For a ca
 back, because a host cannot reach beyond `DIR`. A launcher announces that with a flag, and an older one gets the old publication. Sending
 the whole publication to the launcher was rejected: it would repeat the protocol in C, and not cover SIGKILL.
 
-At first only a workspace with the working directory inside got a substitute. A review of the argument found three more cases that are
-possible, and they now get one too: an empty working directory, a directory with its own mode, and files that `--keep-ignored` keeps. Kept
-files are linked, and both roots record their inodes, so the displaced one drops those links even if a build has edited or deleted the file
-meanwhile. A substitute without the kept files was rejected: after a kill, a nested repository would be missing from `DIR`.
+At first only a workspace with the working directory inside got a substitute. A review of the argument found two more cases that are
+possible, and they now get one too: an empty working directory, and a directory with its own mode.
+
+**Failed attempt.** A substitute with links to the files that `--keep-ignored` keeps was built, and undone. A tester showed, without any fault,
+that ignored files which a running build wrote by path went to `.piton/saved`, where the next `--clean` deleted them: 31 of 318. Moving them
+back cannot order them against writes and deletions in the original. It also took 0.9 to 1.0 s instead of 0.06 to 0.1 s with 20,000 ignored files.
+A substitute without the kept files would hide them from that build.
 
 **Impossible.** A working directory is an inode, and one system call replaces one of its entries. So a process that reads by relative paths
 can always see an incomplete state if two entries change. So can every reader if `DIR` is a mount point or its parent is not writable, since
@@ -24,19 +27,18 @@ can always see an incomplete state if two entries change. So can every reader if
 
 **Possible, but not done.** Copying a directory's group, access control list or other attributes needs new operations in the launcher, by
 which a host could change who may read a job's files. Without links, a substitute would be a full copy. There is also none for a read-only `DIR`, a
-subtree of a `DIR` that is a mount point, kept sockets, pipes or names that are not UTF-8, a host without the memory, or `--clean` of a damaged
+subtree of a `DIR` that is a mount point, a host without the memory, or `--clean` of a damaged
 workspace. `update` and `discard` stay in place: they hold the only copy of local edits, so their substitute would have to be synced.
 
 **Cost.** Such a checkout takes time in proportion to the workspace instead of its changes. Meanwhile the caller's working directory has
-another physical path, and a file that is written by path, even an ignored one, goes to `.piton/saved`. Through a host with 5,000 files, on a
+another physical path, and a file that is written by path goes to `.piton/saved`. Through a host with 5,000 files, on a
 shared 32-core machine at a load average of about 40, the medians of two alternating series of 7 runs were:
 
 | Checkout | In place | With a substitute |
 |---|---|---|
 | Into an empty working directory | 228 and 321 ms | 447 and 416 ms |
-| Two files differ, and 20,000 ignored ones are kept | 99 and 62 ms | 980 and 926 ms |
 
-**Test.** `SubstituteRootTest`, `HostedFaultsTest.substituteLeavesKeptFilesAsTheyWere`,
+**Test.** `SubstituteRootTest`, `HostedFaultsTest.substituteWithAReadOnlyDirectoryIsRemoved`,
 `CheckoutTest.faultAtAnyCallFromInsideLeavesOneChangesetAtThePath` and
 `HostedFaultsTest.callerOfAnInterruptedCheckoutReturnsToItsPath`. `faultAtAnyCallInPlaceNeverMixesChangesets` now rejects links, so that it
 still covers the in-place protocol. Both cases of `CheckoutTest` also check the caller's own directory.

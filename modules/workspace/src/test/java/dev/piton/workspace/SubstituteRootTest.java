@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +19,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A checkout that must keep the inodes of its directories is atomic for readers by path. */
 class SubstituteRootTest extends WorkspaceFixture {
-  private static final int RENAME_EXCHANGE = 2;
   private static final List<Map<String, String>> VERSIONS =
       List.of(
           Map.of(".gitignore", "file:out", "d/x", "file:0", "d/gone", "file:0"),
@@ -41,25 +39,19 @@ class SubstituteRootTest extends WorkspaceFixture {
 
   @ParameterizedTest
   @EnumSource
-  void faultAtAnyCallLeavesOneChangesetWithItsKeptFilesAndModes(Failpoint.Fault fault)
-      throws IOException {
+  void faultAtAnyCallLeavesOneChangesetWithItsModes(Failpoint.Fault fault) throws IOException {
     checkOut(VERSIONS.getFirst());
-    writeFile("d/untracked/out/tool", "built");
-    Files.createDirectory(getRoot().resolve("out"));
     Files.setAttribute(getRoot().resolve("d"), "unix:mode", 0710);
-    Files.setAttribute(getRoot().resolve("d/untracked"), "unix:mode", 0700);
     boolean wasReached = true;
     for (int callIndex = 0; wasReached; callIndex++) {
       Map<String, String> oldFiles = readFiles();
-      Map<String, String> newFiles = new TreeMap<>(VERSIONS.get(1 - callIndex % 2));
-      repository.replaceFiles(Map.copyOf(newFiles));
-      newFiles.putAll(
-          Map.of("d/untracked/out/tool", "file:built", "out", TestFiles.EMPTY_DIRECTORY));
+      Map<String, String> newFiles = VERSIONS.get(1 - callIndex % 2);
+      repository.replaceFiles(newFiles);
       Failpoint failpoint = new Failpoint(fault, callIndex);
       wasReached = failpoint.runCommand(() -> checkOutMain(failpoint, false));
 
       assertThat(readFiles()).as("call %d", callIndex).isIn(oldFiles, newFiles);
-      assertThat(List.of(readMode("d"), readMode("d/untracked"))).containsExactly(040710, 040700);
+      assertThat(readMode("d")).isEqualTo(040710);
       checkOutMain(SystemCalls.getNative(), false);
       assertThat(readFiles()).as("call %d", callIndex).isEqualTo(newFiles);
       assertThat(listNames(parent)).containsExactly("workspace");
@@ -85,38 +77,27 @@ class SubstituteRootTest extends WorkspaceFixture {
     }
   }
 
-  /** A build changes its outputs just before each of the two exchanges. */
+  /** A substitute would take such a file out of the workspace. */
   @Test
-  void onlyAFileThatIsWrittenIntoTheSubstituteIsSaved() throws IOException {
+  void ignoredFileThatIsWrittenBeforeAnyRenameStaysAtItsPath() throws IOException {
     checkOut(VERSIONS.getFirst());
-    for (String name : List.of("deleted", "edited", "replaced")) {
-      writeFile("d/out/" + name, "old");
-    }
+    writeFile("d/out/1", "built");
     repository.replaceFiles(VERSIONS.getLast());
-    AtomicInteger exchangeCount = new AtomicInteger();
+    AtomicInteger fileCount = new AtomicInteger(1);
 
     checkOutMain(
         (call, first, second, third, fourth, fifth) -> {
-          if (call == SystemCalls.Call.RENAMEAT2 && fifth == RENAME_EXCHANGE && first != third) {
-            changeOutputs(exchangeCount.incrementAndGet() == 2);
+          try {
+            if (call == SystemCalls.Call.RENAMEAT2) {
+              writeFile("d/out/" + fileCount.incrementAndGet(), "built");
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
           }
           return SystemCalls.getNative().invoke(call, first, second, third, fourth, fifth);
         },
-        false);
+        true);
 
-    assertThat(TestFiles.readFiles(getRoot().resolve("d/out")))
-        .isEqualTo(Map.of("edited", "file:longer", "replaced", "file:old"));
-    assertThat(TestFiles.readFiles(getRoot().resolve(".piton/saved")))
-        .isEqualTo(Map.of("1/d/out/replaced", "file:late"));
-  }
-
-  private void changeOutputs(boolean isInSubstitute) {
-    try {
-      deleteFile(isInSubstitute ? "d/out/replaced" : "d/out/deleted");
-      writeFile(
-          isInSubstitute ? "d/out/replaced" : "d/out/edited", isInSubstitute ? "late" : "longer");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    assertThat(listNames(getRoot().resolve("d/out"))).hasSize(fileCount.get());
   }
 }

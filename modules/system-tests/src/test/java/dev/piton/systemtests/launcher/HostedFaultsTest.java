@@ -42,7 +42,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosted commands at the limits of the host's memory and of the job's container. */
@@ -451,24 +450,19 @@ class HostedFaultsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"on, 1", "off, 1", "on, 60000"})
-  void substituteLeavesKeptFilesAsTheyWere(String daemonSetting, int fileCount) {
+  @ValueSource(strings = {"on", "off"})
+  void substituteWithAReadOnlyDirectoryIsRemoved(String daemonSetting) {
     String script =
         """
         "$PITON" checkout out small --rev $OLD
-        mkdir -p out/small/cache/deep
-        cd out/small/cache
-        echo '*' >.gitignore
-        seq -f deep/%0200g $COUNT | xargs touch
-        chmod a-w . deep ../a
-        "$PITON" checkout ../.. small --keep-ignored --rev $NEW
-        test "$(cat ../*/file) $(stat -c %a . deep ../a | xargs)" = "newnew 555 555 555"
-        test "$(find deep -links 1 -type f | wc -l) $(ls ../../.piton | xargs)" = "$COUNT clock index state"
+        chmod 555 out/small/a
+        "$PITON" checkout out small --rev $NEW
+        test "$(cat out/small/*/file) $(stat -c %a out/small/a)" = "newnew 555"
+        test "$(stat -c %h out/small/a/file) $(ls out/.piton | xargs)" = "1 clock index state"
         """;
     createUnprivilegedScript(script)
-        .withVariable("PITON", daemonSetting.equals("on") ? launcher : Distribution.getExecutable())
+        .withVariable("PITON", Distribution.getExecutable())
         .withVariable("PITON_DAEMON", daemonSetting)
-        .withVariable("COUNT", fileCount)
         .runSuccessfully();
   }
 

@@ -15,7 +15,6 @@ import dev.piton.workspace.state.EntryCursor;
 import dev.piton.workspace.state.EntrySpool;
 import dev.piton.workspace.state.IndexEntry;
 import dev.piton.workspace.state.IndexReader;
-import dev.piton.workspace.state.KeptFiles;
 import dev.piton.workspace.state.Layout;
 import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.RootExchange;
@@ -77,13 +76,10 @@ final class SubstituteRoot {
   }
 
   /** The caller removes the substitute, which ends as a {@link DisplacedTree}. */
-  boolean tryPublishChanges(
-      Directory parent, String name, ReusePlan plan, List<TreeListing.Untracked> keptFiles) {
+  boolean tryPublishChanges(Directory parent, String name, ReusePlan plan) {
     return !plan.hasMountPointWithin(RepositoryPath.ROOT)
         && tryPublish(
-            parent,
-            name,
-            (substitute, metadata) -> linkChanges(substitute, metadata, plan, keptFiles));
+            parent, name, (substitute, metadata) -> linkChanges(substitute, metadata, plan));
   }
 
   /** {@code linkFiles} receives the substitute and its metadata directory. */
@@ -158,30 +154,16 @@ final class SubstituteRoot {
     }
   }
 
-  private boolean linkChanges(
-      Directory substitute,
-      Directory metadata,
-      ReusePlan plan,
-      List<TreeListing.Untracked> keptFiles) {
+  private boolean linkChanges(Directory substitute, Directory metadata, ReusePlan plan) {
     Directory root = workspace.getRoot();
-    Predicate<DirectoryAccess> isReproducible = metadata.readAccess()::equalsExceptPermissions;
-    try (KeptFiles kept = new KeptFiles(workspace)) {
-      if (!matchesEveryAccess(root, plan.directories, isReproducible)
-          || !kept.tryAddTrees(keptFiles)
-          || !matchesEveryAccess(root, kept.getDirectories(), isReproducible)) {
-        return false;
-      }
-      FileLinks.linkFiles(root, substitute, kept.getFiles());
-      FileLinks.linkFiles(root, substitute, plan.linked);
-      FileLinks.linkFiles(transaction.getStaging(), substitute, plan.incoming);
-      if (!tryCopyPermissions(substitute, plan.directories)
-          || !tryCopyPermissions(substitute, kept.getDirectories())) {
-        return false;
-      }
-      if (!keptFiles.isEmpty()) {
-        scanAndReserveMemory(substitute, kept.getFiles().iterator(), _ -> {});
-        kept.recordLinks(metadata);
-      }
+    if (!matchesEveryAccess(
+        root, plan.directories, metadata.readAccess()::equalsExceptPermissions)) {
+      return false;
+    }
+    FileLinks.linkFiles(root, substitute, plan.linked);
+    FileLinks.linkFiles(transaction.getStaging(), substitute, plan.incoming);
+    if (!tryCopyPermissions(substitute, plan.directories)) {
+      return false;
     }
     DisplacedTree.recordEntries(
         metadata,

@@ -183,10 +183,6 @@ final class UntrackedFiles {
             file -> file.parent().isWithin(path) || file.getPathText().equals(path.toString()));
   }
 
-  List<TreeListing.Untracked> getKeptFiles() {
-    return keptFiles;
-  }
-
   List<TreeListing.Untracked> getRemovedFiles() {
     return removedFiles;
   }

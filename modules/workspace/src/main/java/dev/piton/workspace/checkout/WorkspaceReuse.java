@@ -173,10 +173,11 @@ final class WorkspaceReuse {
             batch -> transaction.prepareParents(batch.stream().map(IndexEntry::path)));
         stageFiles(transaction.getStaging(), List.of());
         transaction.recordIntent(false, writer -> plan.outgoing.forEach(writer::appendEntry));
+        // A build may write among the kept files at any time, and a substitute would displace that.
         if (allowsSubstitute
+            && !untracked.hasKeptFileWithin(RepositoryPath.ROOT)
             && subtree != null
-            && new SubstituteRoot(workspace, transaction)
-                .tryPublishChanges(parent, name, plan, untracked.getKeptFiles())) {
+            && new SubstituteRoot(workspace, transaction).tryPublishChanges(parent, name, plan)) {
           finishExchange(workspace, plan.linked);
         } else {
           transaction.applyIntent();

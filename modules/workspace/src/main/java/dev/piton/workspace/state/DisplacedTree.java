@@ -119,7 +119,6 @@ public final class DisplacedTree {
       if (metadata == null || metadata.findStatus(Transaction.OUTGOING) == null) {
         return;
       }
-      KeptFiles.removeLinks(displaced, executableBit, metadata);
       detachFiles(displaced, metadata);
       try (Directory detached = metadata.findDirectory(DETACHED)) {
         if (detached != null) {

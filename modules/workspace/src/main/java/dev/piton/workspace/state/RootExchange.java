@@ -78,11 +78,6 @@ public final class RootExchange {
 
   /** Ends the records of an exchange whose former root is gone or was adopted. */
   public static void removeRecords(LockedWorkspace workspace) {
-    workspace.getMetadata().removeFile(KeptFiles.FILE_NAME);
-    removeNames(workspace);
-  }
-
-  private static void removeNames(LockedWorkspace workspace) {
     workspace.getMetadata().removeFile(SUBSTITUTED);
     workspace.getMetadata().removeFile(RECORD_NAME);
   }
@@ -131,7 +126,7 @@ public final class RootExchange {
             Layout.METADATA + "-" + Layout.SAVED,
             Directory.RenameMode.NO_REPLACE);
       }
-      removeNames(original);
+      removeRecords(original);
     }
   }
 
