@@ -12,6 +12,10 @@ request with resolutions, although these review only the files that conflict.
 nor a land is a 409. The check of D20 covers every file without a conflict, and a resolution that landed and was reverted.
 A first version skipped a whole draft if any of its files conflicted, which a tester of the fix (a model) broke. Both precede the report of conflicts, so nobody resolves in vain.
 
+Another tester (a model) withdrew the rebase of a draft that had landed and was reverted, and that land exempted it. A land now counts only if
+no closed draft of the change is based on it, which costs two more reads of the index for a reverted lower draft.
+`LandedDraftsTest.doesNotApplyARevertedDraftWhoseRebaseWasWithdrawn` shows it.
+
 **Rejected:** Omitting the draft is a guess. The index does not say whether the author discarded it, main had the same edit for a time, or a
 queue abandoned its rebase.
 

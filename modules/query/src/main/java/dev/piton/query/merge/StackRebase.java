@@ -188,7 +188,7 @@ final class StackRebase implements StackMerge.DraftSink {
     DraftStatus topStatus = statuses.get(stack.getTop().id());
     if (topStatus != null && topStatus.state() == DraftState.OPEN) {
       SupersededDrafts.checkNotClosed(
-          draftsWithCleanEdits, statuses, stack.stack().getBaseSequence());
+          repository, draftsWithCleanEdits, statuses, stack.stack().getBaseSequence());
       reviewedPathsByDraft.forEach((draft, paths) ->
           SupersededDrafts.checkNotResolved(
               stack, ontoStack.stack().getBaseSequence(), draft, paths));

@@ -2,6 +2,10 @@ package dev.piton.query.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftPage;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
@@ -9,6 +13,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.LogEntries.Header;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +24,19 @@ final class SupersededDrafts {
   private SupersededDrafts() {}
 
   /**
-   * Throws CONFLICT if the change of one of {@code drafts} has neither an open draft nor a land
-   * after {@code baseSequence}: a rebase dropped it, or its rebase was abandoned.
+   * Throws CONFLICT if the change of one of {@code drafts} has neither an open draft nor a final
+   * land after {@code baseSequence}: a rebase dropped it, or its rebase was abandoned.
    */
   static void checkNotClosed(
-      List<Header> drafts, Map<ChangesetId, DraftStatus> statuses, long baseSequence) {
+      Repository repository,
+      List<Header> drafts,
+      Map<ChangesetId, DraftStatus> statuses,
+      long baseSequence) {
     for (Header draft : drafts) {
       DraftStatus status = statuses.get(draft.id());
       if (status != null
           && status.openDraft() == null
-          && status.landings().stream().noneMatch(landing -> landing.sequence() > baseSequence)) {
+          && !endsWithLand(repository, status, baseSequence)) {
         throw new PitonException(
             ErrorCode.CONFLICT,
             "the lower draft="
@@ -37,6 +45,33 @@ final class SupersededDrafts {
                 + " to keep it, rebase it first; to omit it, first rebase onto the changeset at which it was dropped");
       }
     }
+  }
+
+  /**
+   * Returns whether the change landed after {@code baseSequence}, and no later rebase was closed.
+   */
+  private static boolean endsWithLand(
+      Repository repository, DraftStatus status, long baseSequence) {
+    if (status.landings().isEmpty() || status.landings().getLast().sequence() <= baseSequence) {
+      return false;
+    }
+    long landSequence = status.landings().getLast().sequence();
+    for (DraftState state : List.of(DraftState.SUPERSEDED, DraftState.ABANDONED)) {
+      ChangesetId cursor = null;
+      do {
+        DraftQuery query =
+            new DraftQuery(
+                state, null, status.change(), List.of(), DraftQuery.DEFAULT_LIMIT, cursor);
+        DraftPage page = repository.getDrafts().listDrafts(query);
+        for (DraftEntry entry : page.drafts()) {
+          if (DraftStack.readStack(repository, entry.parent()).getBaseSequence() >= landSequence) {
+            return false;
+          }
+        }
+        cursor = page.next();
+      } while (cursor != null);
+    }
+    return true;
   }
 
   /**

@@ -6,6 +6,7 @@ import static dev.piton.query.Fixtures.assertFailure;
 import static dev.piton.testing.InMemoryRepository.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
@@ -86,6 +87,28 @@ class LandedDraftsTest extends MergeTestBase {
 
     assertThat(readFiles(rebaseDraft(third)))
         .isEqualTo(Map.of("f", editText("2 lower", "15 lower"), "upper", "main", "third", ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotApplyARevertedDraftWhoseRebaseWasWithdrawn(boolean isAbandoned) {
+    landRevert(landDraft(lower));
+    ChangesetId rebase = rebaseDraft(lower);
+    if (isAbandoned) {
+      repository.getDrafts().updateDrafts(ADMIN, new DraftUpdate.Abandon(rebase));
+    } else {
+      landFiles(writeText("f", editText("2 main")));
+      assertFailure(
+          ErrorCode.INVALID_REQUEST,
+          "changes nothing",
+          () -> rebaseDraft(rebase, writeText("f", editText("2 main"))));
+      landFiles(writeText("f", TEXT));
+    }
+
+    assertFailure(ErrorCode.CONFLICT, "is closed", () -> rebaseDraft(upper));
+    landFiles(writeText("other", ""));
+    landRevert(landDraft(rebaseDraft(lower)));
+    assertThat(readFiles(rebaseDraft(upper))).containsEntry("f", editText("2 lower", "15 lower"));
   }
 
   @Test
