@@ -24,3 +24,7 @@ earlier resolution.
 
 **Tests:** `StackResolutionTest.discardedLowerDraftReturnsOnlyByItsOwnRebase`, `conflictInAnotherFileOfALowerDraftDoesNotRestoreADiscardedEdit` and
 `conflictInAnUpperDraftDoesNotRestoreTheOldContentOfALowerOne`.
+
+**Open:** If a resolution drops the first rebase of a draft that landed and was reverted, no draft changes its state. The check above then finds
+nothing, and an upper draft's rebase applies the edit again once main has restored the line. Refusing every reverted lower draft would break the
+documented reapplication. A fix needs a log entry that records the drop. `known-bugs/known_core/rebase_applies_discarded_reverted_draft.py` shows it.
