@@ -227,6 +227,25 @@ class ChangeLifecycleTest extends ClusterTestBase {
   }
 
   @Test
+  void changeHasAnOpenDraftThroughoutItsRebases() {
+    ChangesetId draft = createDraft("f");
+    CompletableFuture<Void> rebases =
+        CompletableFuture.runAsync(
+            () ->
+                IntStream.range(0, 100)
+                    .forEach(index ->
+                        store
+                            .getDrafts()
+                            .updateDrafts(
+                                ADMIN, stageReplacement(draft, GENESIS, "version " + index))),
+            Thread::startVirtualThread);
+    while (!rebases.isDone()) {
+      assertThat(store.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft()).isNotNull();
+    }
+    rebases.join();
+  }
+
+  @Test
   void publicationRejectsAParentThatWasAbandonedSinceItsStaging() {
     ChangesetId source = createDraft("f");
     ChangesetId onto = createDraft("g");

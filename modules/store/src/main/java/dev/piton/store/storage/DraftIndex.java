@@ -165,7 +165,7 @@ public final class DraftIndex {
   private DraftStatus readStatus(Row draft, ObjectTable objects) {
     ChangesetId openDraft = null;
     List<DraftStatus.Landing> landings = new ArrayList<>();
-    for (Row row : listChangeRows(draft.change())) {
+    for (Row row : listStableChangeRows(draft.change())) {
       if (row.state() == DraftState.OPEN) {
         openDraft = row.id();
       } else if (row.landedAs() != null) {
@@ -178,6 +178,20 @@ public final class DraftIndex {
     }
     String owner = objects.readChangeset(draft.change()).description().subject();
     return new DraftStatus(draft.id(), draft.change(), draft.state(), owner, openDraft, landings);
+  }
+
+  /**
+   * An entry can be applied between the reads of two rows. No state recurs, so two equal lists are
+   * a snapshot.
+   */
+  private List<Row> listStableChangeRows(ChangesetId change) {
+    List<Row> rows = listChangeRows(change);
+    List<Row> previous;
+    do {
+      previous = rows;
+      rows = listChangeRows(change);
+    } while (!rows.equals(previous));
+    return rows;
   }
 
   /** Returns the drafts of {@code change}, oldest first. */
