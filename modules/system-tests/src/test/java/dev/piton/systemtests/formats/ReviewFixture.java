@@ -3,6 +3,7 @@ package dev.piton.systemtests.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
@@ -17,15 +18,20 @@ import java.util.function.Function;
 /**
  * Drafts in every state, and two workspaces of {@code review}: {@code rebasing} shows the conflict
  * of a rebase, and {@code reviewing} has checked a draft out and added an ignored file. Since
- * 0.4.0, a third, {@code exposing}, has an exposed file.
+ * 0.4.0, a third, {@code exposing}, has an exposed file, and {@code retrying} has the records of a
+ * failed commit and a failed revert.
  */
 final class ReviewFixture {
   static final List<String> STATES = List.of("open", "superseded", "landed", "abandoned");
 
   /** Three sources, a rebase, the draft of {@code rebasing} and its preview. */
-  static final int DRAFT_COUNT = 6;
+  private static final int DRAFT_COUNT = 6;
 
   private ReviewFixture() {}
+
+  static int countDrafts(Path directory) {
+    return DRAFT_COUNT + (Files.exists(directory.resolve("retrying")) ? 2 : 0);
+  }
 
   static void writeDrafts(TestCluster cluster, HttpApi api, Path directory) throws IOException {
     api.landFiles("Start a review", Map.of("review/text", "base\n", "review/.gitignore", "*.o\n"));
@@ -62,6 +68,56 @@ final class ReviewFixture {
     api.landFiles("Conflict", Map.of("review/text", "main\n"));
     cluster.createCommand("rebase", "--merge").inDirectory(rebasing).run();
     assertThat(rebasing.resolve("review/text")).content().contains("<<<<<<<");
+    writeFailedCommands(cluster, api, Files.createDirectory(directory.resolve("retrying")));
+  }
+
+  /** Each has listed a draft, which is then abandoned. The copy sends the request of the commit. */
+  private static void writeFailedCommands(TestCluster cluster, HttpApi api, Path directory) {
+    String script =
+        """
+        "$0" checkout workspace review
+        echo first >workspace/review/retried
+        cp -a workspace copy
+        (cd workspace; ! PITON_TOKEN=$("$0" token issue "$2" --subject reader) "$0" commit -m Retried --author A)
+        (cd copy; "$0" commit -m Retried --author A)
+        rm -r copy
+        test -s workspace/.piton/commit-attempts
+        ! XDG_STATE_HOME=$PWD PITON_DAEMON=off "$0" revert "$1" --author A >/dev/full
+        """;
+    TestCommand.of(
+            "bash",
+            "-ec",
+            script,
+            Distribution.getExecutable(),
+            readRevertedId(api),
+            cluster.getDirectory())
+        .inDirectory(directory)
+        .withVariables(cluster.getClientVariables())
+        .runSuccessfully();
+    api.getJson("/v1/drafts?path=review/retried&path=review/landed")
+        .findValuesAsString("changeset")
+        .forEach(draft -> api.postJson("/v1/drafts/abandon", Map.of("draft", draft)));
+  }
+
+  private static String readRevertedId(HttpApi api) {
+    return api.getJson("/v1/log?path=review/landed").at("/changesets/0/changeset").asString();
+  }
+
+  private static void assertRerunsRejected(
+      Path directory, Function<Object[], TestCommand> createCommand, HttpApi api) {
+    Path workspace = directory.resolve("workspace");
+    assertThat(workspace.resolve("review/text").toFile().delete()).isTrue();
+    createCommand.apply(new Object[] {"status"}).inDirectory(workspace).runSuccessfully();
+    for (TestCommand rerun :
+        List.of(
+            createCommand
+                .apply(new Object[] {"commit", "-m", "Retried", "--author", "A", "--resolved"})
+                .inDirectory(workspace),
+            createCommand
+                .apply(new Object[] {"revert", readRevertedId(api), "--author", "A"})
+                .withVariable("XDG_STATE_HOME", directory.toString()))) {
+      assertThat(rerun.run().stderr()).contains("was abandoned");
+    }
   }
 
   /** Moves main by one changeset. {@code createCommand} takes the arguments of {@code piton}. */
@@ -83,6 +139,10 @@ final class ReviewFixture {
                   .runSuccessfully()
                   .getStdout())
           .contains("exposed     review/private/key");
+    }
+
+    if (Files.exists(directory.resolve("retrying"))) {
+      assertRerunsRejected(directory.resolve("retrying"), createCommand, api);
     }
 
     Path rebasing = directory.resolve("rebasing");

@@ -190,7 +190,8 @@ class StoredFormatTest {
           createClientCommand(api, "verify", "--json").runSuccessfully().parseJson().get("stores");
       assertThat(stores.valueStream().map(store -> store.at("/summary/draft_count").asInt()))
           .hasSameSizeAs(cluster.getNodes(Role.STORE))
-          .containsOnly(hasReview() ? 2 + ReviewFixture.DRAFT_COUNT : 2);
+          .containsOnly(
+              hasReview() ? 2 + ReviewFixture.countDrafts(directory.resolve("review")) : 2);
 
       assertThat(api.getJson("/v1/drafts?path=drafted").findValuesAsString("changeset"))
           .hasSize(2)
