@@ -189,11 +189,26 @@ class PendingLandTest extends WorkspaceFixture {
         .containsEntry("c", "file:1");
 
     writeFile("a", "2");
-    for (CommitRequest request : List.of(createCommit("o"), createCommitOf("p", "c"))) {
-      ChangesetId draft = runCommand(calls, workspace -> Drafts.commitChanges(workspace, request));
-      assertThat(repository.readChangeset(draft).files().getFileCount()).isEqualTo(1);
-      assertThat(repository.readFiles(draft)).containsAllEntriesOf(readMainFiles());
-    }
+    ChangesetId draft =
+        runCommand(calls, workspace -> Drafts.commitChanges(workspace, createCommit("o")));
+    assertThat(repository.readChangeset(draft).files().getFileCount()).isEqualTo(1);
+    assertThat(repository.readFiles(draft)).containsAllEntriesOf(readMainFiles());
+
+    writeFile("c", "unrelated");
+    runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("o")));
+    assertThat(repository.getDrafts().readStatuses(List.of(undo)).getFirst().openDraft())
+        .isEqualTo(draft);
+  }
+
+  @Test
+  void commitDoesNotDeleteALandedFileThatIsNowIgnored() throws IOException {
+    writeFile("new", "1");
+    SystemCalls calls = landWithFailingUpdate();
+    writeFile(".gitignore", "new");
+
+    assertThatThrownBy(() ->
+            runCommand(calls, workspace -> Drafts.commitChanges(workspace, createCommit("n"))))
+        .hasMessageContaining("tracks the ignored");
   }
 
   @Test

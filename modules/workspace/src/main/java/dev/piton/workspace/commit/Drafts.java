@@ -54,12 +54,18 @@ public final class Drafts {
       throw new WorkspaceException(request.describeScope() + " has no changes to commit");
     }
     Change change = ChangeBuilder.buildChange(workspace, status, request);
-    return unmoved == null
-        ? commitChange(workspace, request, change)
-        : listDraft(
-            workspace,
-            request,
-            unmoved.moveChange(workspace.getRepository(), request.caller(), change));
+    if (unmoved == null) {
+      return commitChange(workspace, request, change);
+    }
+    // The workspace keeps its edits, so each such draft has all of them, and replaces the previous
+    // one.
+    try (LocalFiles files = workspace.openLocalFiles()) {
+      return listDraft(
+          workspace,
+          request.caller(),
+          unmoved.changeset().toString(),
+          unmoved.moveChange(workspace.getRepository(), request.caller(), change, files));
+    }
   }
 
   static ChangesetId commitStatus(
@@ -70,7 +76,8 @@ public final class Drafts {
   private static ChangesetId commitChange(
       Workspace workspace, CommitRequest request, Change change) {
 
-    ChangesetId draft = listDraft(workspace, request, change);
+    ChangesetId draft =
+        listDraft(workspace, request.caller(), request.computeCommandDigest(), change);
     PathSelection selection = PathSelection.of(request.paths());
     workspace.moveBase(
         new UpdateRequest(
@@ -84,9 +91,10 @@ public final class Drafts {
     return draft;
   }
 
-  private static ChangesetId listDraft(Workspace workspace, CommitRequest request, Change change) {
+  private static ChangesetId listDraft(
+      Workspace workspace, Caller caller, String command, Change change) {
     try {
-      return createOrReplaceDraft(workspace, request, change);
+      return createOrReplaceDraft(workspace, caller, command, change);
     } catch (PitonException e) {
       ChangesetId abandoned = StoredDraftKeys.findAbandonedDraft(e);
       throw abandoned == null
@@ -99,10 +107,10 @@ public final class Drafts {
 
   /** The draft of a rerun with other files replaces that of an earlier run, in one change. */
   private static ChangesetId createOrReplaceDraft(
-      Workspace workspace, CommitRequest request, Change change) {
+      Workspace workspace, Caller caller, String command, Change change) {
     Repository repository = workspace.getRepository();
-    Caller caller = request.caller();
-    CommitAttempts attempts = workspace.recordCommitAttempt(request.computeCommandDigest(), change);
+
+    CommitAttempts attempts = workspace.recordCommitAttempt(command, change);
     DraftService drafts = repository.getDrafts();
     String prefix = StoredDraftKeys.BASE_INDEPENDENT_PREFIX;
     DraftStatus status =

@@ -7,6 +7,7 @@ import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.PathValues;
+import dev.piton.workspace.scan.LocalFiles;
 import dev.piton.workspace.state.WorkspaceException;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +15,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
-/**
- * A reported land to whose {@code changeset} the workspace cannot move. {@code paths} are its files
- * that the commit selects.
- */
+/** A reported land of {@code paths}, to whose {@code changeset} the workspace cannot move. */
 record UnmovedLand(ChangesetId changeset, Set<RepositoryPath> paths) {
   /**
    * Returns the edits that {@code change}, on the workspace's old base, makes to {@link
    * #changeset}. A draft that repeated the landed ones would apply them again after a revert.
    */
-  Change moveChange(Repository repository, Caller caller, Change change) {
+  Change moveChange(Repository repository, Caller caller, Change change, LocalFiles files) {
     Map<RepositoryPath, FileEdit> edits = new TreeMap<>();
     change.files().stream()
         .filter(edit -> !paths.contains(edit.path()))
@@ -48,6 +46,16 @@ record UnmovedLand(ChangesetId changeset, Set<RepositoryPath> paths) {
     PathValues local =
         readValues(repository, repository.getDrafts().stageDraft(caller, change), paths);
     landed.loadPaths(paths);
+    List<RepositoryPath> ignoredPaths =
+        paths.stream()
+            .filter(path -> local.getFile(path) == null && files.hasFile(path))
+            .sorted()
+            .toList();
+    if (!ignoredPaths.isEmpty()) {
+      throw new WorkspaceException(
+          "the workspace cannot move to %s, which tracks the ignored %s; remove the cause, and run piton land again"
+              .formatted(changeset, WorkspaceException.describePaths(ignoredPaths)));
+    }
     paths.stream()
         .filter(path -> !Objects.equals(local.getFile(path), landed.getFile(path)))
         .forEach(path -> edits.put(path, FileEdit.of(path, local.getFile(path), null)));

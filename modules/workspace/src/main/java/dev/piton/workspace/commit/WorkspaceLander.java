@@ -105,12 +105,8 @@ public final class WorkspaceLander {
       workspace.reloadState();
       if (lander.isComplete || lander.isAtChangeset(landed)) {
         lander.dropRecord();
-      } else if (lander.unmovedRecord != null) {
-        return new UnmovedLand(
-            landed.changeset(),
-            collectPaths(record.request()).stream()
-                .filter(PathSelection.of(request.paths())::contains)
-                .collect(Collectors.toSet()));
+      } else if (lander.unmovedRecord != null && !request.isPartial()) {
+        return new UnmovedLand(landed.changeset(), collectPaths(record.request()));
       }
     }
     workspace.checkNoPendingLand();
