@@ -150,6 +150,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 
 - [S1. A leader replicates a truncated entry in place of a committed one](bug-s1-truncated-entry.md)
 - [S1b. A snapshot erases the lands of a store that has diverged](bug-s1b-snapshot-erases-diverged-store.md)
+- [S1c. A snapshot erases a draft or an upload that only one store has](bug-s1c-snapshot-erases-draft.md)
 - [S2. A damaged store discards the last copy](bug-s2-last-copy-discarded.md)
 - [S3. A snapshot copies damage over intact copies](bug-s3-snapshot-spreads-damage.md)
 - [S4. A change of leader during a snapshot load stalls the follower](bug-s4-snapshot-ahead-of-leader.md)
@@ -166,12 +167,15 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [S15. A paused node repeats an old `store remove`](bug-s15-repeated-store-removal.md)
 - [S16. The only voter cannot restart while it grows](bug-s16-only-voter-restart.md)
 - [S17. A hung write of the term blocks every request](bug-s17-hung-term-write.md)
+- [S18. A busy cluster never collects expired uploads](bug-s18-busy-cluster-never-collects.md)
 - [S19. `raft.lost_stores` loses later lands](bug-s19-stale-lost-stores.md)
 - [S20. A store with an image or a node.toml from when it ran alone forks main](bug-s20-single-store-image.md)
 - [S20b. A store that its peers had contacted still starts alone](bug-s20b-contacted-store-starts-alone.md)
+- [S20c. A store that is configured alone forgets a contact, or misses a slow one](bug-s20c-contact-is-forgotten.md)
 - [S21. Two damaged stores of three wait for each other without end](bug-s21-damaged-majority.md)
 - [S21b. A store with a damaged log blocks a witness](bug-s21b-damaged-log-beside-witness.md)
 - [S22. A damaged store that waits misses a peer's new address](bug-s22-waiting-store-ignores-address.md)
+- [S23. An only store with an empty disk starts a new history, and the caches accept it](bug-s23-empty-store-new-history.md)
 - [S24. One damaged voter of two advises a restore](bug-s24-two-voters-advise-restore.md)
 - [S25. A store cannot move while its old machine runs](bug-s25-move-while-old-machine-runs.md)
 - [S26. Reads of a store's hung disk have no deadline](bug-s26-hung-reads-have-no-deadline.md)
@@ -179,6 +183,11 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [S28. `store add` pauses lands](bug-s28-store-add-pauses-lands.md)
 - [S29. Administrative requests ignore a misspelled field](bug-s29-unknown-admin-fields.md)
 - [S30. A handover fails just after another store has started](bug-s30-fenced-successor.md)
+- [S31. A damaged store discards the only log with a land, beside a peer with an old disk](bug-s31-log-discarded-beside-old-disk.md)
+- [S32. A Raft request is built with a null id](bug-s32-null-server-id.md)
+- [S33. A single store logs a failed write of its term at every start](bug-s33-false-error-at-start.md)
+- [S34. The return of a lagging store stops main if both others have latent damage](bug-s34-latent-damage-in-every-snapshot.md)
+- [S35. `piton store add` hangs on an idle cluster](bug-s35-store-add-hangs.md)
 - [A leader may exit with "Corrupted entry" during a compaction](bug-compaction-race.md)
 - [M1. A rebase applies a change again that landed as its rebase](bug-m1-landed-rebase-applied-again.md)
 - [M2. The lower draft of a resolved stack overwrites a line of main](bug-m2-lower-draft-overwrites-main.md)
@@ -214,6 +223,10 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [M32. A conflict hides main's edit of a file that the draft replaces](bug-m32-conflict-hides-replaced-edit.md)
 - [M33. The search for a revert is quadratic in the history of a file](bug-m33-quadratic-search-for-revert.md)
 - [M34. A resolved deletion duplicates a file in a lower draft](bug-m34-resolved-deletion-duplicates-file.md)
+- [M35. In a file that conflicts, an upper draft's edit is dropped](bug-m35-conflict-hides-undone-edit.md)
+- [M36. A rebase applies a discarded lower draft again](bug-m36-discarded-draft-returns.md)
+- [M37. A rebase onto an unlanded draft with the same edit closes its source](bug-m37-empty-rebase-onto-draft.md)
+- [M38. A revert onto another version of the change undoes only a part](bug-m38-partial-revert-on-other-version.md)
 - [D1. A landed change stays open, and a queue lands it again after its revert](bug-d1-landed-change-stays-open.md)
 - [D2. A change lands after its author abandoned its only open draft](bug-d2-withdrawn-change-lands.md)
 - [D3. A delayed attempt lists a withdrawn change again](bug-d3-late-attempt-relists-draft.md)
@@ -229,6 +242,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [D13. A 400 for a retry hides an attempt that landed](bug-d13-retry-400.md)
 - [D14. A rerun with another subject says "nothing landed"](bug-d14-rerun-by-another-subject.md)
 - [D15. A pending land exits 5 for ever](bug-d15-pending-land-never-settles.md)
+- [D16. A revert that is run again after main moved lists a second open draft](bug-d16-revert-rerun-lists-second-draft.md)
 - [D17. One rebase lists two open drafts of one change](bug-d17-two-open-drafts.md)
 - [D18. A land of a draft drops `message` and `author`](bug-d18-draft-land-fields.md)
 - [D19. A draft that its author resolved away stays open, and lands later](bug-d19-dropped-draft-stays-open.md)
@@ -239,6 +253,18 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [D24. A revert fails after its draft was abandoned](bug-d24-revert-after-abandon.md)
 - [D25. A land without the daemon exits 1 after it landed](bug-d25-flush-replaces-exit-code.md)
 - [D26. An abandon blocks the stack above a landed draft](bug-d26-abandon-covers-landed-draft.md)
+- [D27. A local error in the update after a land blocks the workspace](bug-d27-local-error-blocks-landed-workspace.md)
+- [D28. A retry of `commit` or `revert` reopens a withdrawn change](bug-d28-retry-reopens-abandoned-draft.md)
+- [D29. The rerun of a land has a wrong result across a client upgrade](bug-d29-land-rerun-across-upgrade.md)
+- [D30. The merge queue lands a draft whose check fails by a signal](bug-d30-check-is-process-1.md)
+- [D31. A second conflicting `revert --merge` exits 0 and reverts nothing](bug-d31-second-revert-does-nothing.md)
+- [D32. A land says "nothing landed" after it completed a pending land](bug-d32-settled-land-is-not-named.md)
+- [D33. A `commit --resolved` that fails has listed a part of the resolution](bug-d33-resolved-commit-lists-before-checks.md)
+- [D34. A failed `commit` that is run again after an edit leaves a second open draft](bug-d34-commit-rerun-after-edit.md)
+- [D35. A stack's rebase supersedes a concurrent resolution of a lower draft](bug-d35-rebase-races-resolution.md)
+- [D36. The merge queue lands a reverted change again, if a draft is stacked on it](bug-d36-queue-lands-reverted-lower-draft.md)
+- [D37. The rerun of a land lands, and then exits 1 without the id](bug-d37-scan-fails-after-land.md)
+- [D38. A rebase is told that an open lower draft is closed](bug-d38-torn-draft-status.md)
 - [W1. `commit --resolved PATH` resolves every other conflict too](bug-w1-partial-resolve.md)
 - [W2. A rename clears `unresolved`](bug-w2-rename-clears-unresolved.md)
 - [W3. `discard` deletes ignored files when it restores their .gitignore](bug-w3-discard-deletes-ignored.md)
@@ -275,6 +301,15 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [W34. Undoing a conflicting rename overwrites main's edit](bug-w34-rename-conflict-moves-back.md)
 - [W35. A land from a root that a checkout moved deletes files from main](bug-w35-land-from-displaced-root.md)
 - [W36. Commands beside `checkout .` fail instead of waiting](bug-w36-commands-beside-inside-checkout.md)
+- [W37. A checkout cannot remove untracked entries of a read-only directory](bug-w37-untracked-read-only-directory.md)
+- [W38. An exposed file lands after a rename, or when it is new in an exposed directory](bug-w38-moved-exposed-file-lands.md)
+- [W39. A new ignored file inherits `add --force` from a deleted one](bug-w39-forced-mark-survives-status.md)
+- [W40. A new file whose name starts with `.piton-staging-` is left out without a warning](bug-w40-file-named-like-staging.md)
+- [W41. After a power failure during a land, its rerun lets a damaged file land](bug-w41-land-rerun-clears-power-failure-mark.md)
+- [W42. `land --resolved` after a power failure confirms damage that nobody saw](bug-w42-resolved-confirms-unseen-damage.md)
+- [W43. A rebase conflict that is resolved by keeping an ignored file lands as its deletion](bug-w43-ignored-resolution-lands-deletion.md)
+- [W44. `commit` moves an edit to `.piton/saved` without a warning](bug-w44-saved-edit-without-warning.md)
+- [W45. A land from a subtree that a killed checkout exchanged deletes every other file from main](bug-w45-land-from-exchanged-subtree.md)
 - [J1. Two chroots share one daemon](bug-j1-daemon-in-another-chroot.md)
 - [J2. In an unreadable working directory, a JVM writes its files elsewhere](bug-j2-unreadable-working-directory.md)
 - [J3. Two signals interrupt the publication of a checkout](bug-j3-repeated-signal.md)
@@ -285,6 +320,8 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [J8. A JVM with blocked output runs for 60 s after SIGTERM](bug-j8-blocked-output.md)
 - [J9. A checkout through an absent parent throws in a JVM](bug-j9-absent-parent.md)
 - [J10. A socket URL with a trailing slash exits 4](bug-j10-socket-url-slash.md)
+- [J11. A checkout whose daemon exits gives exit code 4 with its directory changed](bug-j11-lost-daemon-exits-4-after-change.md)
+- [J12. `checkout -` and a file size limit end differently in the launcher and in a JVM](bug-j12-launcher-differs-from-jvm.md)
 - [N1. Small requests to land one large draft end every store](bug-n1-draft-lands.md)
 - [N2. One landed file makes the blame follower end every store](bug-n2-blame-follower.md)
 - [N3. Requests with long lists of paths end a host or a store](bug-n3-path-lists.md)
@@ -301,6 +338,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [N14. Finished commands' arguments fill a host's heap](bug-n14-idle-parsers.md)
 - [N15. A node is healthy before its socket exists](bug-n15-socket-after-health.md)
 - [N16. Concurrent rebases of many files end a node](bug-n16-rebases-of-many-files-end-a-node.md)
+- [N17. A small rebase over a huge changeset ends a node](bug-n17-small-rebase-ends-a-node.md)
 - [C1. With local reads, main is stale or goes back after a system suspend](bug-c1-system-suspend.md)
 - [C2. With local reads, main goes back inside a region](bug-c2-shorter-path.md)
 - [C3. With local reads, main is stale after a pause that stops every clock](bug-c3-stopped-clocks.md)
@@ -320,6 +358,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [C17. A long fetch cannot resume on a cold host](bug-c17-resumed-fetch.md)
 - [C18. One job's short timeout fails another job's read](bug-c18-shared-timeout.md)
 - [C19. A watch outlives an outage for longer with each host](bug-c19-watch-outlives-outage.md)
+- [C20. A job with a second address fails while its host restarts](bug-c20-launcher-failover.md)
 - [Q1. `grep --exclude ""` hides every match](bug-q1-empty-exclude.md)
 - [Q2. Unicode classes in grep miss characters newer than Unicode 6.0](bug-q2-unicode-classes.md)
 - [Q3. `piton blame` replaces bytes that are not UTF-8](bug-q3-blame-bytes.md)
@@ -352,6 +391,8 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [G18. An import after a restore undoes a land](bug-g18-import-replays-full-export.md)
 - [G19. The import of a mirror after a restore renames a file](bug-g19-import-renames-substituted-file.md)
 - [G20. The import of a full export applies old lands again](bug-g20-full-export-is-imported-again.md)
+- [G21. The import after a restore keeps a file that a lost land deleted](bug-g21-lost-land-undid-surviving-one.md)
+- [G22. A stale spelling from 0.2.0 stops the mirror and its import](bug-g22-stale-spelling-stops-mirror.md)
 - [O1. `restore` accepts a damaged backup](bug-o1-restore-of-damaged-backup.md)
 - [O2. A second restore reuses the epoch](bug-o2-reused-epoch.md)
 - [O3. `verify` calls an intact store damaged after a crash](bug-o3-verify-after-crash.md)
@@ -360,6 +401,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [O6. `cluster status` misses a voter that the topology lacks](bug-o6-status-of-voters.md)
 - [O7. After an interrupted `deploy`, changed nodes get the action `none`](bug-o7-interrupted-deploy.md)
 - [O8. `cluster status` reports an outage during a key rotation](bug-o8-status-during-rotation.md)
+- [O9. A cursor of the draft list survives a restore](bug-o9-draft-cursor-survives-restore.md)
 - [O10. `deploy` never repairs raft-trust.p12 or ca.pem](bug-o10-unrepaired-trust-files.md)
 - [O11. Backup generations made by `cp -al` share one lock](bug-o11-shared-backup-lock.md)
 - [O12. A lost `backup.lock` blocks its directory](bug-o12-unsynced-backup-lock.md)
@@ -367,3 +409,9 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [O14. An interrupted `cluster up` blocks its directory](bug-o14-interrupted-cluster-up.md)
 - [O15. A killed `cluster up` leaves a node that `cluster down` does not stop](bug-o15-orphaned-node.md)
 - [O16. A revoked token keeps working after one failed read of the key file](bug-o16-failed-key-reload.md)
+- [O17. A watch that resumes across a restore skips events](bug-o17-watch-across-restore.md)
+- [O18. An old `authority/` deploys a revoked key again](bug-o18-old-authority.md)
+- [O19. `verify` stops at the first store that does not respond](bug-o19-verify-stops-early.md)
+- [O20. `cluster status` reports no problem for a node with stale token keys](bug-o20-stale-token-keys.md)
+- [O21. A store with a damaged `format.toml` never recovers](bug-o21-damaged-marker.md)
+- [O22. `cluster status` reports a reloaded list of stores as stale](bug-o22-reloaded-store-list.md)
