@@ -14,7 +14,8 @@ A first version skipped a whole draft if any of its files conflicted, which a te
 
 Another tester (a model) withdrew the rebase of a draft that had landed and was reverted, and that land exempted it. A land now counts only if
 no closed draft of the change is based on it, which costs two more reads of the index for a reverted lower draft.
-`LandedDraftsTest.doesNotApplyARevertedDraftWhoseRebaseWasWithdrawn` shows it.
+`LandedDraftsTest.doesNotApplyARevertedDraftWhoseRebaseWasWithdrawn` shows it. That tester then got a false 409, because those reads
+saw concurrent rebases which the earlier status lacked. The status is now read again before a refusal (`revertedDraftThatConcurrentRebasesReopenedIsNotClosed`).
 
 **Rejected:** Omitting the draft is a guess. The index does not say whether the author discarded it, main had the same edit for a time, or a
 queue abandoned its rebase.

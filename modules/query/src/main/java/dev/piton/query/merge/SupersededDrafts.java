@@ -36,7 +36,8 @@ final class SupersededDrafts {
       DraftStatus status = statuses.get(draft.id());
       if (status != null
           && status.openDraft() == null
-          && !endsWithLand(repository, status, baseSequence)) {
+          && !endsWithLand(repository, status, baseSequence)
+          && !isReopened(repository, draft.id())) {
         throw new PitonException(
             ErrorCode.CONFLICT,
             "the lower draft="
@@ -45,6 +46,13 @@ final class SupersededDrafts {
                 + " to keep it, rebase it first; to omit it, first rebase onto the changeset at which it was dropped");
       }
     }
+  }
+
+  /**
+   * If a concurrent rebase reopened the change, this one's publication fails and it starts again.
+   */
+  private static boolean isReopened(Repository repository, ChangesetId draft) {
+    return repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft() != null;
   }
 
   /**

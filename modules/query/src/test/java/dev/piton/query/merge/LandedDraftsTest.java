@@ -5,11 +5,15 @@ import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.query.Fixtures.assertFailure;
 import static dev.piton.testing.InMemoryRepository.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.query.read.LogEntries.Header;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +113,20 @@ class LandedDraftsTest extends MergeTestBase {
     landFiles(writeText("other", ""));
     landRevert(landDraft(rebaseDraft(lower)));
     assertThat(readFiles(rebaseDraft(upper))).containsEntry("f", editText("2 lower", "15 lower"));
+  }
+
+  @Test
+  void revertedDraftThatConcurrentRebasesReopenedIsNotClosed() {
+    landRevert(landDraft(lower));
+    DraftStatus staleStatus = repository.getDrafts().readStatuses(List.of(lower)).getFirst();
+    rebaseDraft(lower);
+    landFiles(writeText("other", ""));
+    rebaseDraft(lower);
+    List<Header> drafts = List.of(new Header(lower, repository.readChangeset(lower)));
+
+    assertThatCode(() ->
+            SupersededDrafts.checkNotClosed(repository, drafts, Map.of(lower, staleStatus), 1))
+        .doesNotThrowAnyException();
   }
 
   @Test
