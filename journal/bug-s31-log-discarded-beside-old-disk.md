@@ -12,7 +12,8 @@ counts as intact. A store with a damaged log keeps the earlier rule: it has noth
 
 A tester of this fix (a model) got the same loss with the damage in `incarnations` or in the snapshot's manifest, which counted as a damaged log. A witness
 now resets such small files, which the gate treats as an old disk. A manifest cannot be reset, so that store waits while no peer has its last entry.
-`WitnessTest.logBesideADamagedFileRunsOrIsKnownToBeAhead` covers both.
+A damaged `identity` lost the land too, since it has the log's salt. It is now restored from a new file, `identity-copy`.
+`WitnessTest.logBesideADamagedFileRunsOrIsKnownToBeAhead` covers these cases.
 
 **Cost.** If every store restarts, and one has both a damaged manifest and an uncommitted entry that no other has, main waits for an operator. After a restart of every store, a damaged one starts its download only once the others are ready.
 

@@ -20,6 +20,9 @@ public final class ReplicaStorage implements AutoCloseable {
   private static final long MAX_SEGMENT_BYTES = 32 << 20;
   private static final String INCOMPLETE_MARKER_NAME = "incomplete";
 
+  /** The log is unreadable without the salt in its identity, so that is stored twice. */
+  private static final String IDENTITY_COPY_NAME = "identity-copy";
+
   public final TermStorage term;
   public final SegmentedLog log;
   public final SnapshotStore snapshots;
@@ -51,6 +54,7 @@ public final class ReplicaStorage implements AutoCloseable {
         new SegmentedLog(logDirectory, segmentBytes, salt, decoder, failureHandler).close();
         salt = writeIdentity(directory, options.nodeId());
       }
+      copyIdentity(directory.resolve("identity"), directory.resolve(IDENTITY_COPY_NAME));
       log = new SegmentedLog(logDirectory, segmentBytes, salt, decoder, failureHandler);
     } catch (IOException e) {
       lockFile.close();
@@ -72,6 +76,22 @@ public final class ReplicaStorage implements AutoCloseable {
       throw new IOException("dataDirectory=" + directory + " is in use by another replica");
     }
     return channel;
+  }
+
+  private static void copyIdentity(Path source, Path target) throws IOException {
+    byte[] content = ChecksummedFile.read(source);
+    if (!isIntact(target) || Files.mismatch(source, target) >= 0) {
+      ChecksummedFile.write(target, content);
+    }
+  }
+
+  private static boolean isIntact(Path file) throws IOException {
+    try {
+      ChecksummedFile.read(file);
+      return true;
+    } catch (CorruptLogException e) {
+      return false;
+    }
   }
 
   /** Returns the new salt of the log's records. */
@@ -114,6 +134,10 @@ public final class ReplicaStorage implements AutoCloseable {
   public static LogPosition salvageLog(ReplicatedLogOptions options, StoredEntry.Decoder decoder)
       throws IOException {
     Path directory = options.dataDirectory();
+    if (!isIntact(directory.resolve("identity"))
+        && isIntact(directory.resolve(IDENTITY_COPY_NAME))) {
+      copyIdentity(directory.resolve(IDENTITY_COPY_NAME), directory.resolve("identity"));
+    }
     LogPosition position;
     try (var log =
         new SegmentedLog(
@@ -127,9 +151,7 @@ public final class ReplicaStorage implements AutoCloseable {
       return LogPosition.EMPTY;
     }
     for (String name : List.of("addresses", "incarnations", "lost-stores")) {
-      try {
-        ChecksummedFile.read(directory.resolve(name));
-      } catch (CorruptLogException e) {
+      if (!isIntact(directory.resolve(name))) {
         Files.deleteIfExists(directory.resolve(name));
       }
     }

@@ -173,7 +173,7 @@ class WitnessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"term", "incarnations", "manifest"})
+  @ValueSource(strings = {"identity", "term", "incarnations", "manifest"})
   void logBesideADamagedFileRunsOrIsKnownToBeAhead(String fileName) throws Exception {
     cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
     try (Store first = openStore(0);
