@@ -15,6 +15,9 @@ the damage if that preceded the save. The intact store loads the snapshot and le
 returns EIO, main stays down until a restore; nothing is discarded. A lost sector usually includes a header. That case needs a new database that is merged
 from two damaged ones, which was not attempted. `known-bugs/stores/returning_store_stops_main_with_damaged_keys.py` shows it.
 
+Main also stays down if every witness has damage in the same object, even if the lagging store has it, since only witnesses serve `READ_RECORD`. A tester of
+this fix (a model) saw that in one run. `StoreStateMachine` could serve it too.
+
 **Cost.** A repair reads the snapshot twice, and the witness does not vote meanwhile. One new message type, which earlier releases reject.
 
 **Test.** `WitnessTest.witnessesRepairTheSnapshotThatTheOnlyIntactStoreNeeds`.

@@ -33,7 +33,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The races of a collection, one at a time. {@link UploadCollectionModelTest} combines them. */
@@ -98,6 +100,24 @@ class UploadCollectionTest extends ClusterTestBase {
     cluster.releaseProposals();
 
     assertThat(commit).isCompletedWithValue(cluster.getMachine(0).getAppliedIndex());
+    assertThat(store.findBlob(blob).sizeBytes()).isEqualTo(CONTENT.length);
+  }
+
+  @Test
+  void collectorChecksTheTimeOfAnUploadThatWasRepeatedInFlight() {
+    BlobId blob = uploadBlob(store, CONTENT);
+    Instant cutoff = advanceClock();
+    var _ = startHeld(() -> uploadBlob(store, CONTENT));
+    FutureTask<Integer> collection = new FutureTask<>(() -> collectUploads(store, cutoff));
+    Thread collector = Thread.ofPlatform().daemon().start(collection);
+    // It has chosen its candidates once it waits for the upload.
+    waitUntil(() ->
+        Stream.of(collector.getStackTrace())
+            .anyMatch(frame -> frame.getMethodName().equals("awaitIdleLog")));
+
+    cluster.releaseProposals();
+
+    assertThat(collection).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(0);
     assertThat(store.findBlob(blob).sizeBytes()).isEqualTo(CONTENT.length);
   }
 

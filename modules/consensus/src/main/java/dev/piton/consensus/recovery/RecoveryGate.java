@@ -314,7 +314,7 @@ public final class RecoveryGate {
       nonVoterIds.removeAll(round.getMembership().getAllVoterIds());
       if (round.isSufficient()) {
         LOG.warn(
-            "nodeId={} is configured alone, but has learned of stores={}. Install its current node directory",
+            "nodeId={} is configured alone, but has learned of stores={}. Install its current node directory; or, if they were removed, stop them and list them in raft.lost_stores",
             options.nodeId(),
             missingPeerIds);
       } else if (!nonVoterIds.isEmpty()) {
