@@ -13,3 +13,6 @@
 **Cost.** One optional header. A cache that has never reached an upgraded upstream uses its own clock. After a pause that stops every clock, the estimate is late until the next probe.
 
 **Test.** `ClusterClockTest`.
+
+**Still open.** The script failed 3 of 3 runs at f51333ce and 1 of 2 on 0.3.0. A copy that waits 55 s in place of 12 s passed once. By reading, a cache whose first probe
+gets no time asks again only after about 20 s, and each tier adds that delay. Probing until a time arrives has not been tried.

@@ -24,3 +24,6 @@ None.
 ## Test
 
 `PendingLandTest.landIsSettledEvenIfTheWorkspaceCannotMoveToIt` and `commitAfterAnUpdateThatIsTooLargeOmitsTheLandedEdit`.
+
+**Still open.** Since the record stays after a 413, so that no commit repeats the landed edits, `commit` accepts no paths in that state (D27). The script commits one path. It
+passed on 0.3.0, and fails at f51333ce. The change stays, because the repeated edits could put wrong content on main.

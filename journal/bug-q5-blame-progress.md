@@ -15,3 +15,6 @@
 **Second fix.** With only that, 150,000 underived versions had no blame after seven requests in 56 s in one run, and needed two requests and 15 s in another. Two causes remained. The derivation ran only while a request waited. And any completed derivation of an earlier version, such as each step of the follower, discarded the path's checkpoints. Those now stay, and a second thread of the store completes each interrupted derivation, in turns of 8 s. At a load average of 75, the first request was a 503, and the next, 15 s later, took under 0.1 s. This costs up to one more core. The test is `derivationThatRunsOutOfTimeCompletesWithoutAnotherRequest`; `walkThatRunsOutOfTimeResumes` now runs the follower between its requests.
 
 **No fix exists** for the first 503. An exact blame needs one diff for each version, and a request must end within 8 s.
+
+**Still open.** At f51333ce, beside other scripts, `long_history_blame_makes_no_progress` got seven 503s in 56 s. It had passed a tester's run of the same fix. Load is the
+suspected cause, and has not been shown to be.

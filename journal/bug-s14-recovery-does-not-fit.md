@@ -38,3 +38,6 @@ deletion leaves some log segments. The comparison makes one request for each 1,0
 
 The script of the lagging case first missed its 70 s, at load averages of 22 to 100: the verification of 1.3 GiB took about 50 s, as it still hashed each chunk of a large
 blob twice, and originally four times. It now hashes a chunk once, for the blob's digest, and against its own id only after a mismatch. The script then passed.
+
+**Still open.** `lagging_follower_fills_its_disk` allows 70 s. With the last fix it passed once, and failed once beside other scripts. A copy that allows 200 s saw the
+store recover after 112 s.

@@ -1,4 +1,4 @@
-# What the fixes of 0.3.0 cost
+# What the fixes of 0.3.0 and 0.4.0 cost
 
 0.2.0 (68fa969) and ca86a750 ran alternately, three times each, on one idle machine of 32 cores:
 
@@ -15,3 +15,15 @@ piton sim bench --sections checkout,lands --scale 0.1 --duration 3 --land-durati
 
 Only the last two medians are outside the earlier range. An import now compares every changeset with its commit. The runs are short, and cover no
 rebase and no `piton land`.
+
+The same comparison of 68fa969 and f51333ce:
+
+| Median (range) | 0.2.0 | 0.4.0 |
+|---|---|---|
+| Lands per second | 9,556 (7,370 to 10,381) | 8,688 (8,557 to 10,037) |
+| New checkout of 300 files, p50 in ms | 20.2 (17.6 to 22.9) | 18.8 (17.9 to 18.9) |
+| Checkout in place, p50 in ms | 29.0 (26.6 to 31.7) | 116 (108 to 118) |
+| Imported commits per second | 302 (211 to 314) | 211 (202 to 220) |
+
+A checkout in place, which is one into an empty working directory, takes four times as long. It now links every file into a substitute, so that a kill
+leaves one whole changeset (W14). That fix was not timed alone here.
