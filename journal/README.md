@@ -143,6 +143,7 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [The duration of the checks](test-duration.md)
 - [An export checks its files](export-verification.md)
 - [The cost of the fixes](cost-of-the-fixes.md)
+- [The nine places where the documents contradicted each other](contradicting-promises.md)
 
 ## Bugs
 
