@@ -14,13 +14,15 @@ checkout, and one in `ROOT/.piton/displaced/PATH`, deleted or not, changes to `R
 so such a command now acts on the workspace where [W35](bug-w35-land-from-displaced-root.md) refused it.
 
 Another tester showed that a JVM fails at its start if an exchange has just deleted its working directory. A JVM for one of the daemon's commands
-now starts in `/`, as the daemon does. With `PITON_JAVA_OPTIONS`, which may have relative paths, it does not, and can still fail that way.
+now starts in `/`, as the daemon does. At first it did not with `PITON_JAVA_OPTIONS`, which may have relative paths, or with an argument such
+as `/dev/stdin`. But the daemon already resolves those options against `/`, and only a path through `/proc/PID/cwd` needs the directory itself.
 
 **Failed attempts.** Repeating the launcher's first `getcwd` until it was stable: 41 of 1,500 commands still failed. A stress test of 240
 commands passed without the fix, so the tests block a command and move its directory.
 
-**Cost.** One `openat` for each component of the working directory, in every command.
+**Cost.** One `openat` for each component of the working directory, in every command. A relative path in `PITON_JAVA_OPTIONS` starts at `/`
+for these commands, also without the daemon.
 
 **Test.** `CallerContextTest.commandUsesThePathThatTheLauncherFound`, `jvmStartsAlthoughAnExchangeDeletesItsWorkingDirectory` and
- `commandInADisplacedDirectoryActsOnItsWorkspace`. The two
+`commandInADisplacedDirectoryActsOnItsWorkspace`. The two
 windows inside the launcher, `realpath` and the mount check, have no point at which a test can block it; only the tester's script covers them.

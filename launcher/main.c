@@ -75,6 +75,19 @@ static bool can_use_daemon(char **arguments) {
   return ca_file == NULL || !names_process_path(ca_file);
 }
 
+static bool names_working_directory_link(const char *argument) {
+  return argument != NULL && names_process_path(argument) && strstr(argument, "/cwd") != NULL;
+}
+
+/* Such a command needs only the path of the working directory, as in the daemon. */
+static bool can_start_in_root(char **arguments) {
+  if (arguments[0] == NULL || !is_listed(arguments[0], DAEMON_COMMANDS, LENGTH(DAEMON_COMMANDS))) return false;
+  for (char **argument = arguments; *argument != NULL; argument++) {
+    if (names_working_directory_link(*argument)) return false;
+  }
+  return !names_working_directory_link(getenv("PITON_CA_FILE"));
+}
+
 /* Java reaches the working directory by its path, which a later mount can lead elsewhere. A substitute is on the same mount. */
 static bool names_other_directory(const char *working_directory) {
   struct stat actual, named;
@@ -170,9 +183,8 @@ int main(int argument_count, char **arguments) {
     if (exit_code != COMMAND_NOT_STARTED) return exit_code;
   }
   if (has_working_directory) setenv("PITON_WORKING_DIRECTORY", working_directory, true);
-  /* A JVM cannot start in a directory that an exchange deletes. Its options may have relative paths. */
-  bool needs_only_path = has_working_directory && arguments[1] != NULL && can_use_daemon(arguments + 1) &&
-                         getenv("PITON_JAVA_OPTIONS") == NULL;
+  /* A JVM cannot start in a directory that an exchange deletes. */
+  bool needs_only_path = has_working_directory && can_start_in_root(arguments + 1);
   if (!needs_only_path || chdir("/") == 0) execv(java_script, arguments);
   fprintf(stderr, "piton: cannot run %s: %m\n", java_script);
   return 1;

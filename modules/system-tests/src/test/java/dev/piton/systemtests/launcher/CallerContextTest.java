@@ -67,8 +67,10 @@ class CallerContextTest {
   }
 
   /** The wrapper of {@code nproc} runs between the launcher and the JVM. */
-  @Test
-  void jvmStartsAlthoughAnExchangeDeletesItsWorkingDirectory() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"-uPITON_JAVA_OPTIONS", "PITON_JAVA_OPTIONS=-ea", "PITON_CA_FILE=/dev/fd/9"})
+  void jvmStartsAlthoughAnExchangeDeletesItsWorkingDirectory(String setting) {
     createScript(
             """
             set -e
@@ -77,11 +79,13 @@ class CallerContextTest {
             "$0" checkout out src
             printf '#!/bin/sh\\ncd %s; mv out/src old; cp -a old out/src; rm -r old; echo 2' "$PWD" >nproc
             chmod +x nproc
-            PATH=$PWD:$PATH env -C out/src "$0" status
+            PATH=$PWD:$PATH env -C out/src "$SETTING" "$0" status 9</dev/null
             """)
+        .withVariable("SETTING", setting)
         .runSuccessfully();
   }
 
+  /** Only a path through the link makes a checkout's JVM start in the working directory. */
   @Test
   void jvmStaysInAnUnreadableWorkingDirectory() {
     createScript(
@@ -89,7 +93,7 @@ class CallerContextTest {
             mkdir -m 300 private
             cd private
             [ "$(id -u)" != 0 ] || set -- setpriv --bounding-set=-all
-            PITON_DAEMON=off PITON_JAVA_OPTIONS=-ea "$@" "$0" checkout parent/out src
+            "$@" "$0" checkout /proc/self/cwd/parent/out src
             chmod 700 .
             """)
         .runSuccessfully();
