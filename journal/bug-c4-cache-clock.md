@@ -14,5 +14,14 @@
 
 **Test.** `ClusterClockTest`.
 
-**Still open.** The script failed 3 of 3 runs at f51333ce and 1 of 2 on 0.3.0. A copy that waits 55 s in place of 12 s passed once. By reading, a cache whose first probe
-gets no time asks again only after about 20 s, and each tier adds that delay. Probing until a time arrives has not been tried.
+**Second fix.** The script still failed 3 of 3 runs at f51333ce. Only probes carried the time, and a host with one upstream probes every 20 s, so data could arrive long before it.
+
+- Every response to a node now has `Piton-Time`. A response of unknown delay is a lower bound, which only advances the estimate.
+- A read that was admitted before the cache knew the time has its token checked again before its response. A store checks that of a write.
+- The file `clock` keeps the estimate with the boot id, for a restart during an outage. Without it, a cache waits for its first probes before it listens.
+
+A cache that has booted with a wrong clock and reaches no node with the time has no evidence against that clock. Rejecting every token then would fail the reads of known ids in an outage.
+
+**Cost of the second fix.** A header in each response between nodes. The first start after a boot takes one probe longer, or 3 s if the upstream does not respond.
+
+**Tests of the second fix.** `ClusterClockTest`, `ClockSkewTest.hostThatStartsWithASlowClockRejectsAnExpiredToken`.

@@ -262,6 +262,11 @@ public class HttpRepository implements Repository, FeedSource {
     return router.isEveryEndpointDown();
   }
 
+  /** Returns whether the last completed probe of every node failed. */
+  public boolean hasEveryProbeFailed() {
+    return router.hasEveryProbeFailed();
+  }
+
   /** Calls {@code rpc} with the token of {@code caller}, or if that is null, the client's own. */
   public <Q, A> A callRpc(Rpc<Q, A> rpc, @Nullable Caller caller, Q request) {
     try {

@@ -4,8 +4,7 @@ import dev.piton.client.routing.Router;
 import dev.piton.client.transport.Endpoint;
 import dev.piton.client.transport.HistoryTracker;
 import dev.piton.client.transport.HttpClients;
-import java.time.Instant;
-import java.util.function.Consumer;
+import dev.piton.client.transport.TimeListener;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ public final class HttpTransport implements AutoCloseable {
   }
 
   private final HttpClients clients;
-  private volatile Consumer<Instant> timeListener = _ -> {};
+  private volatile TimeListener timeListener = (_, _) -> {};
   private volatile @Nullable HistoryTracker historyTracker;
 
   /** {@code sslContext} may be null for the JDK's default trust and no client certificate. */
@@ -37,9 +36,9 @@ public final class HttpTransport implements AutoCloseable {
   }
 
   /**
-   * For a node: {@code listener} gets the stores' time from the probes of clients created later.
+   * For a node: {@code listener} gets the stores' time from the responses to clients created later.
    */
-  public void setTimeListener(Consumer<Instant> listener) {
+  public void setTimeListener(TimeListener listener) {
     timeListener = listener;
   }
 

@@ -88,8 +88,7 @@ final class ApiServer implements AutoCloseable {
             connections,
             () -> {
               NodeStatus status = backend.getStatus();
-              return new ApiHandler.Health(
-                  status.ready(), status.leader(), backend.isIsolated(), backend.findClusterTime());
+              return new ApiHandler.Health(status.ready(), status.leader(), backend.isIsolated());
             },
             new RequestObserver(registry));
     admission.setCacheEvictor(backend::evictMemory);
@@ -122,7 +121,8 @@ final class ApiServer implements AutoCloseable {
     return new Authenticator(
         tokenVerifier,
         config.epoch(),
-        new HistoryGuard(config.epoch(), backend.getHistory(), backend.getRepository()::readMain));
+        new HistoryGuard(config.epoch(), backend.getHistory(), backend.getRepository()::readMain),
+        backend::findClusterTime);
   }
 
   private List<Route> createRoutes() {

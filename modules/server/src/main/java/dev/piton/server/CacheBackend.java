@@ -1,5 +1,6 @@
 package dev.piton.server;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.FeedSource;
 import dev.piton.api.Repository;
 import dev.piton.api.RequestContext;
@@ -20,6 +21,7 @@ import dev.piton.server.http.Route;
 import dev.piton.server.observability.Meters;
 import dev.piton.server.store.MembershipEndpoints;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A cache of any tier over the upstream nodes. */
 final class CacheBackend implements Backend {
+  private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration PROBE_POLL_INTERVAL = Duration.ofMillis(10);
+
   private final ClusterClock clock;
   private final CacheHistory history;
 
@@ -56,6 +61,7 @@ final class CacheBackend implements Backend {
       NodeConfig config,
       @Nullable Path stateDirectory,
       CacheHistory history,
+      ClusterClock clock,
       HttpTransport transport,
       BooleanSupplier isWarmingUp) {
     CacheOptions options =
@@ -64,7 +70,6 @@ final class CacheBackend implements Backend {
             stateDirectory,
             config.getCacheDiskBytes(),
             config.region());
-    ClusterClock clock = new ClusterClock();
     transport.setTimeListener(clock::recordTime);
     transport.setHistoryTracker(history);
     PitonClient upstream = new PitonClient(createUpstreamOptions(config), transport);
@@ -75,6 +80,19 @@ final class CacheBackend implements Backend {
           default -> HostCache.open(upstream, options);
         };
     return new CacheBackend(config, upstream, cache, clock, history, isWarmingUp);
+  }
+
+  /**
+   * Waits until an upstream node has reported the stores' time, or none can. Otherwise the first
+   * requests would read the disk cache with tokens that only the local clock has checked.
+   */
+  void awaitClusterTime() throws InterruptedException {
+    Deadline deadline = Deadline.after(FIRST_PROBE_TIMEOUT);
+    while (clock.findClusterTime().isEmpty()
+        && !upstream.hasEveryProbeFailed()
+        && !deadline.isExpired()) {
+      Thread.sleep(PROBE_POLL_INTERVAL);
+    }
   }
 
   private static ClientOptions createUpstreamOptions(NodeConfig config) {

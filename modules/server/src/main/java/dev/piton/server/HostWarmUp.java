@@ -146,6 +146,7 @@ final class HostWarmUp implements AutoCloseable {
                 hostConfig,
                 Files.createDirectory(directory.resolve("cache")),
                 CacheHistory.createInMemory(HistoryId.NONE),
+                new ClusterClock(null),
                 transport,
                 () -> false);
         ApiServer _ = new ApiServer(hostConfig, tlsContext, cache, limits, hostRoutes);

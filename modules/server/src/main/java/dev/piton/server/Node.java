@@ -110,7 +110,7 @@ public final class Node {
       if (directory != null) {
         warmUp.start();
       }
-      try (ApiServer server = startServer(backend)) {
+      try (ApiServer server = startCacheServer(backend)) {
         CacheHistory history = backend.getHistory();
         while (serveUntilStopped(backend, server, history.getReplacement())) {
           HistoryId restoredId = history.getReplacement().join();
@@ -120,6 +120,7 @@ public final class Node {
           history.awaitRecord();
           backend = openCache(directory, restoredId, warmUp);
           history = backend.getHistory();
+          backend.awaitClusterTime();
           server.replaceBackend(backend);
         }
       } finally {
@@ -140,7 +141,9 @@ public final class Node {
     } catch (IOException | UncheckedIOException e) {
       logUnusableDisk(e);
     }
-    return CacheBackend.open(config, stateDirectory, history, transport, warmUp::isRunning);
+    ClusterClock clock =
+        new ClusterClock(stateDirectory == null ? null : stateDirectory.resolveSibling("clock"));
+    return CacheBackend.open(config, stateDirectory, history, clock, transport, warmUp::isRunning);
   }
 
   /** Returns null if the disk is unusable, since a cache can serve from memory alone. */
@@ -204,6 +207,12 @@ public final class Node {
         }
       }
     }
+  }
+
+  private ApiServer startCacheServer(CacheBackend backend)
+      throws IOException, InterruptedException {
+    backend.awaitClusterTime();
+    return startServer(backend);
   }
 
   private ApiServer startServer(Backend backend) throws IOException {

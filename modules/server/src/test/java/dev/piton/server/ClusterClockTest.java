@@ -2,22 +2,101 @@ package dev.piton.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Scope;
+import dev.piton.api.Tip;
+import dev.piton.client.ClientOptions;
+import dev.piton.client.HttpTransport;
+import dev.piton.client.PitonClient;
+import dev.piton.model.ErrorCode;
+import dev.piton.security.TlsContexts;
+import dev.piton.testing.InMemoryRepository;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
+  private static final Instant STORES_TIME = Instant.parse("2030-01-01T00:00:00Z");
+
   @ParameterizedTest
   @ValueSource(ints = {-600, 600})
   void storesTimeReplacesWrongClock(int skewSeconds) {
-    Instant storesTime = Instant.parse("2030-01-01T00:00:00Z");
+    Instant storesTime = STORES_TIME;
     Instant localTime = storesTime.plusSeconds(skewSeconds);
-    ClusterClock clock = new ClusterClock();
+    ClusterClock clock = new ClusterClock(null);
     assertThat(clock.correctTime(localTime)).isEqualTo(localTime);
     assertThat(clock.findClusterTime()).isEmpty();
 
-    clock.recordTime(storesTime);
+    clock.recordTime(storesTime, true);
 
     assertThat(clock.correctTime(localTime)).isBetween(storesTime, storesTime.plusSeconds(300));
+  }
+
+  @Test
+  void onlyACurrentTimeSetsTheEstimateBack() {
+    ClusterClock clock = new ClusterClock(null);
+    Instant earlierTime = STORES_TIME.minusSeconds(600);
+    clock.recordTime(STORES_TIME, false);
+
+    clock.recordTime(earlierTime, false);
+    assertThat(clock.findClusterTime().orElseThrow()).isAfterOrEqualTo(STORES_TIME);
+    clock.recordTime(earlierTime, true);
+    assertThat(clock.findClusterTime().orElseThrow()).isBefore(STORES_TIME);
+  }
+
+  @Test
+  void ignoresARecordOfAnotherBoot(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("clock"), UUID.randomUUID() + "\n" + STORES_TIME);
+
+    assertThat(new ClusterClock(file).findClusterTime()).isEmpty();
+  }
+
+  @Test
+  void responseToACallReportsTheTimeWithoutAProbe(@TempDir Path directory) throws IOException {
+    ClusterClock clock = new ClusterClock(null);
+    try (TestServer server = new TestServer(directory, new InMemoryRepository());
+        HttpTransport transport =
+            new HttpTransport(TlsContexts.createNodeContext(server.config.keys()))) {
+      Instant storesTime = Instant.now().plusSeconds(600);
+      server.clock.recordTime(storesTime, true);
+      transport.setTimeListener(clock::recordTime);
+      String url = "https://" + server.config.listeners().tls();
+
+      try (PitonClient client = new PitonClient(ClientOptions.of(url, server.token), transport)) {
+        client.readMain();
+      }
+
+      assertThat(clock.findClusterTime().orElseThrow()).isAfter(storesTime.minusSeconds(1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/main", "/v1/archive", "/v1/file?path=absent"})
+  void readThatLearnsTheStoresTimeRejectsItsExpiredToken(String target, @TempDir Path directory)
+      throws Exception {
+    AtomicReference<ClusterClock> clock = new AtomicReference<>();
+    InMemoryRepository repository =
+        new InMemoryRepository() {
+          @Override
+          public Tip readMain() {
+            clock.get().recordTime(Instant.now().plus(Duration.ofDays(365)), false);
+            return super.readMain();
+          }
+        };
+    try (TestServer server = new TestServer(directory, repository)) {
+      clock.set(server.clock);
+      String token = server.issueToken("ci", Scope.READ);
+
+      TestServer.expectError(
+          server.sendGet(target, "Authorization", "Bearer " + token), ErrorCode.UNAUTHENTICATED);
+    }
   }
 }

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -43,6 +44,7 @@ final class TestServer implements AutoCloseable {
   final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   volatile boolean isReady = true;
   volatile boolean isLeader;
+  final ClusterClock clock = new ClusterClock(null);
 
   TestServer(Path directory, Repository repository) throws IOException {
     this(directory, repository, AdmissionLimits.of(2, 256 << 20));
@@ -208,6 +210,16 @@ final class TestServer implements AutoCloseable {
     public NodeStatus getStatus() {
       return new NodeStatus(
           config.name(), "host", 0, config.epoch(), isReady, isLeader, false, 0, 0, 0, null, null);
+    }
+
+    @Override
+    public Optional<Instant> findTime() {
+      return Optional.of(clock.correctTime(Instant.now()));
+    }
+
+    @Override
+    public Optional<Instant> findClusterTime() {
+      return clock.findClusterTime();
     }
 
     @Override

@@ -35,7 +35,7 @@ public final class Headers {
    */
   public static final ScopedValue<String> CURRENT_REQUEST_ID = ScopedValue.newInstance();
 
-  /** On a probe's response to a node: the stores' time, in milliseconds since the Unix epoch. */
+  /** On a response to a node: the stores' time, in milliseconds since the Unix epoch. */
   public static final String TIME = "Piton-Time";
 
   /** Between nodes: the {@link dev.piton.api.HistoryId} of the sender of a request or response. */

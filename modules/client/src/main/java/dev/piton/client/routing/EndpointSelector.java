@@ -137,6 +137,11 @@ final class EndpointSelector<E> {
     return rankCandidates().getFirst().status().isDown();
   }
 
+  /** Unlike {@link #isEveryEndpointDown}, this ignores probes that are only overdue. */
+  synchronized boolean hasEveryProbeFailed() {
+    return endpoints.values().stream().allMatch(EndpointHealth::hasFailedProbe);
+  }
+
   /** Returns the nodes to probe now. The caller reports each with {@link #recordProbe}. */
   synchronized List<E> startDueProbes() {
     long nowNanos = clock.getAsLong();

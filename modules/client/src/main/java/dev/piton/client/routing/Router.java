@@ -176,6 +176,11 @@ public final class Router implements AutoCloseable {
     return selector.isEveryEndpointDown();
   }
 
+  /** Returns whether the last completed probe of every node failed. */
+  public boolean hasEveryProbeFailed() {
+    return selector.hasEveryProbeFailed();
+  }
+
   public int getEndpointCount() {
     return endpoints.size();
   }

@@ -108,6 +108,7 @@ public final class Attempt extends InputStream {
           status = response.getStatus();
           contentLength = response.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
           foreignHistory = endpoint.findForeignHistory(response.getHeaders());
+          endpoint.reportTime(response.getHeaders(), false);
           source = contentSource;
           pool.recordData();
           reportOnce(completions);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
@@ -42,6 +43,8 @@ public final class Endpoint {
   /** Bounds the error of a reported time, also if this process was paused during the probe. */
   private static final long MAX_TIME_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("[0-9]{1,15}");
+
   /**
    * @param token the bearer token of a call that has none of its own
    * @param isMonitored whether the owner calls {@link #repairConnections} periodically
@@ -67,7 +70,7 @@ public final class Endpoint {
   private final List<Call.TrafficClass> dataPools;
 
   private volatile boolean hasLostConnection;
-  private volatile Consumer<Instant> timeListener = _ -> {};
+  private volatile TimeListener timeListener = (_, _) -> {};
   private volatile @Nullable HistoryTracker historyTracker;
 
   public Endpoint(String url, Options options, HttpClients clients) {
@@ -161,9 +164,15 @@ public final class Endpoint {
         || (!options.isMonitored() && kind != Call.Kind.LONG_POLL);
   }
 
-  /** {@code listener} gets the time that each prompt probe reports. It must not block. */
-  public void setTimeListener(Consumer<Instant> listener) {
+  public void setTimeListener(TimeListener listener) {
     timeListener = listener;
+  }
+
+  void reportTime(HttpFields responseHeaders, boolean isCurrent) {
+    String time = responseHeaders.get(Headers.TIME);
+    if (time != null && EPOCH_MILLIS.matcher(time).matches()) {
+      timeListener.recordTime(Instant.ofEpochMilli(Long.parseLong(time)), isCurrent);
+    }
   }
 
   public void setHistoryTracker(@Nullable HistoryTracker tracker) {
@@ -186,12 +195,9 @@ public final class Endpoint {
     long startNanos = System.nanoTime();
     getPool(Call.TrafficClass.CONTROL)
         .sendProbe(result -> {
-          String time = result.getResponse().getHeaders().get(Headers.TIME);
-          if (time != null
-              && time.matches("[0-9]{1,15}")
-              && System.nanoTime() - startNanos < MAX_TIME_DELAY_NANOS) {
-            timeListener.accept(Instant.ofEpochMilli(Long.parseLong(time)));
-          }
+          reportTime(
+              result.getResponse().getHeaders(),
+              System.nanoTime() - startNanos < MAX_TIME_DELAY_NANOS);
           if (result.isSucceeded() && hasLostConnection) {
             client.getExecutor().execute(this::openDataConnections);
           }

@@ -19,10 +19,9 @@ import dev.piton.server.http.ConnectionAccount.Peer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -59,8 +58,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(UTF_8);
 
   /** What {@code /healthz} reports. */
-  public record Health(
-      boolean isReady, boolean isLeader, boolean isIsolated, Optional<Instant> clusterTime) {}
+  public record Health(boolean isReady, boolean isLeader, boolean isIsolated) {}
 
   /** What belongs to one history. A request keeps the instance with which it began. */
   private record Service(RouteTable router, Authenticator authenticator) {}
@@ -127,12 +125,8 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
   }
 
   private void reportHealth(Request request, Response response, Callback callback) {
-    Health current = isDraining ? new Health(false, false, false, Optional.empty()) : health.get();
-    if (Authenticator.findCertificate(request) != null) {
-      current
-          .clusterTime()
-          .ifPresent(time -> response.getHeaders().put(Headers.TIME, time.toEpochMilli()));
-    }
+    Health current = isDraining ? new Health(false, false, false) : health.get();
+    service.authenticator().setTimeHeader(request, response, ChronoUnit.MILLIS);
     service.authenticator().getHistoryGuard().setHistoryHeader(request, response);
     if (current.isReady()) {
       if (current.isLeader() && Authenticator.findCertificate(request) != null) {
@@ -214,6 +208,9 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private Duration timeout = RequestContext.TIMEOUT;
     private boolean delaysDrain;
 
+    /** Whether only the local clock has checked the token of this read. */
+    private boolean needsExpiryCheck;
+
     Call(Request request, Response response, Callback callback, ConnectionAccount account) {
       Service current = service;
       this.router = current.router();
@@ -223,18 +220,18 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       this.response = response;
       this.callback = callback;
       this.account = account;
-      this.channel =
-          new ClientChannel(
-              request, response, account, () -> historyGuard.setHeaders(request, response, false));
+      this.channel = new ClientChannel(request, response, account, this::prepareCommit);
       this.requestId = chooseRequestId(request);
       this.endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
     }
 
     void admitRequest() {
       try {
+        boolean hasClusterTime = authenticator.hasClusterTime();
         caller = authenticator.authenticate(request);
         account.setPeer(Peer.CLIENT);
         route = router.findRoute(request.getMethod(), request.getHttpURI().getPath());
+        needsExpiryCheck = !hasClusterTime && !route.canWriteChange();
         Limits.checkLimit("Content-Length", request.getLength(), route.maxBodyBytes());
         timeout = parseTimeout(request);
         delaysDrain = route.requestClass() != RequestClass.STREAM;
@@ -330,6 +327,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         try {
           route.endpoint().serve(exchange);
         } catch (PitonException e) {
+          checkExpiry();
           if (e.getCode() != ErrorCode.CONFLICT || response.isCommitted()) {
             throw e;
           }
@@ -364,6 +362,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         setCommonHeaders();
         if (caller != null) {
           historyGuard.setHeaders(request, response, error.getCode().isTransient());
+          setTimeHeader();
         }
       } catch (IllegalStateException e) {
         // The connection was closed while the request was queued.
@@ -382,6 +381,24 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
                   InvocationType.NON_BLOCKING,
                   () -> discarder.discardBody(() -> completeRequest(status, error)),
                   this::abortConnection)));
+    }
+
+    private void prepareCommit() {
+      checkExpiry();
+      historyGuard.setHeaders(request, response, false);
+      setTimeHeader();
+    }
+
+    /** The upstream responses that this request has used also reported the stores' time. */
+    private void checkExpiry() {
+      if (needsExpiryCheck) {
+        authenticator.identifyCaller(request);
+      }
+    }
+
+    /** Whole seconds, so that HTTP/2 finds the value in its header table. */
+    private void setTimeHeader() {
+      authenticator.setTimeHeader(request, response, ChronoUnit.SECONDS);
     }
 
     private void setCommonHeaders() {

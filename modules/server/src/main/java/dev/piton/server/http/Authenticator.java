@@ -2,14 +2,20 @@ package dev.piton.server.http;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Scope;
+import dev.piton.client.protocol.Headers;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.security.NodeIdentity;
 import dev.piton.security.TokenVerifier;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 
 /** Identifies the sender of a request, offline. Thread-safe. */
@@ -20,7 +26,15 @@ public final class Authenticator {
   private final String epoch;
   private final HistoryGuard historyGuard;
 
-  public Authenticator(TokenVerifier verifier, String epoch, HistoryGuard historyGuard) {
+  private final Supplier<Optional<Instant>> clusterTime;
+
+  /** {@code clusterTime} returns the time of a majority of the stores, if this node knows it. */
+  public Authenticator(
+      TokenVerifier verifier,
+      String epoch,
+      HistoryGuard historyGuard,
+      Supplier<Optional<Instant>> clusterTime) {
+    this.clusterTime = clusterTime;
     this.historyGuard = historyGuard;
     this.verifier = verifier;
     this.epoch = epoch;
@@ -37,7 +51,21 @@ public final class Authenticator {
     return historyGuard;
   }
 
-  private Caller identifyCaller(Request request) {
+  boolean hasClusterTime() {
+    return clusterTime.get().isPresent();
+  }
+
+  /** Tells a node the stores' time, rounded down to {@code unit}. */
+  void setTimeHeader(Request request, Response response, ChronoUnit unit) {
+    if (findCertificate(request) != null) {
+      clusterTime
+          .get()
+          .ifPresent(time ->
+              response.getHeaders().put(Headers.TIME, time.truncatedTo(unit).toEpochMilli()));
+    }
+  }
+
+  Caller identifyCaller(Request request) {
     String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     if (authorization != null) {
       if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {

@@ -27,6 +27,12 @@ public record Route(
     void serve(Exchange exchange) throws IOException;
   }
 
+  /** A store checks the token of such an operation, and a 401 states that nothing was written. */
+  boolean canWriteChange() {
+    return requestClass == RequestClass.LAND
+        || (requestClass == RequestClass.QUERY && method.equals("POST"));
+  }
+
   public static Route ofGet(
       String path, RequestClass requestClass, Endpoint endpoint, String... parameters) {
     return new Route("GET", path, requestClass, List.of(parameters), 0, endpoint);

@@ -18,12 +18,76 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** A step of the leader's wall clock, injected with libfaketime. */
+/** Wrong wall clocks, injected with libfaketime. */
 class ClockSkewTest {
   private static final Path LIBRARY =
       Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1");
+
+  @Test
+  void hostThatStartsWithASlowClockRejectsAnExpiredToken() throws IOException {
+    assumeTrue(Files.exists(LIBRARY), "libfaketime is not installed");
+    try (TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1)) {
+      TestNode host = cluster.getFirstHost();
+      TestNode region = cluster.getNodes("region").getFirst();
+      String target =
+          "/v1/file?path=a&rev=" + cluster.getApi().landFiles("Add a", Map.of("a", "text"));
+      String token = issueToken(cluster, "1s");
+      Polling.waitUntil("the expiry", () -> readStatus(host, token, target) == 401);
+      assertThat(readStatus(host, cluster.getToken(), target)).isEqualTo(200);
+      Map<String, String> variables =
+          createClockVariables(Files.writeString(cluster.allocatePath(), "-600"));
+      Path record = host.dataDirectory().resolve("clock");
+
+      cluster.stopNode(host, Signal.TERM);
+      Files.deleteIfExists(record);
+      cluster.startNode(host, variables);
+      assertThat(readStatus(host, token, target)).as("with an upstream").isEqualTo(401);
+
+      Polling.waitUntil("the record of the time", () -> Files.exists(record));
+      cluster.stopNode(region, Signal.KILL);
+      cluster.stopNode(host, Signal.TERM);
+      cluster.startNode(host, variables);
+      assertThat(readStatus(host, token, target)).as("in an outage").isEqualTo(401);
+      assertThat(readStatus(host, cluster.getToken(), target)).isEqualTo(200);
+    }
+  }
+
+  private static int readStatus(TestNode node, String token, String target) {
+    HttpApi api = new HttpApi(node.url(), token);
+    return Polling.waitForValue(
+        "the first response",
+        Polling.DEFAULT_TIMEOUT,
+        () -> Optional.of(api.sendRequest("GET", target, new byte[0]).statusCode()));
+  }
+
+  private static String issueToken(TestCluster cluster, String lifetime) {
+    return cluster
+        .createCommand(
+            "token",
+            "issue",
+            cluster.getDirectory(),
+            "--subject",
+            "ci",
+            "--land",
+            ".",
+            "--expires-in",
+            lifetime)
+        .runSuccessfully()
+        .getStdout()
+        .strip();
+  }
+
+  private static Map<String, String> createClockVariables(Path offsetFile) {
+    return Map.of(
+        "LD_PRELOAD", LIBRARY.toString(),
+        "FAKETIME_TIMESTAMP_FILE", offsetFile.toString(),
+        "FAKETIME_CACHE_DURATION", "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX", "0");
+  }
 
   @Test
   void leaderWhoseClockPassesTheTokenExpiryKeepsServingAndHandsOver() throws IOException {
@@ -32,32 +96,11 @@ class ClockSkewTest {
       TestNode store = cluster.getNodes("store").getFirst();
       Path offsetFile = Files.writeString(cluster.allocatePath(), "+0");
       cluster.stopNode(store, Signal.TERM);
-      cluster.startNode(
-          store,
-          Map.of(
-              "LD_PRELOAD", LIBRARY.toString(),
-              "FAKETIME_TIMESTAMP_FILE", offsetFile.toString(),
-              "FAKETIME_CACHE_DURATION", "1",
-              "FAKETIME_DONT_FAKE_MONOTONIC", "1",
-              "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
+      cluster.startNode(store, createClockVariables(offsetFile));
       cluster.waitUntilReady(store);
       cluster.createCommand("store", "handover", store.name()).runSuccessfully();
 
-      String token =
-          cluster
-              .createCommand(
-                  "token",
-                  "issue",
-                  cluster.getDirectory(),
-                  "--subject",
-                  "ci",
-                  "--land",
-                  ".",
-                  "--expires-in",
-                  "1h")
-              .runSuccessfully()
-              .getStdout()
-              .strip();
+      String token = issueToken(cluster, "1h");
       HttpApi host = new HttpApi(cluster.getFirstHost().url(), token);
       HttpApi skewedStore = new HttpApi(store.url(), token);
       assertThat(cluster.findLeader()).isEqualTo(store);
