@@ -26,6 +26,13 @@ earlier resolution.
 **Tests:** `StackResolutionTest.discardedLowerDraftReturnsOnlyByItsOwnRebase`, `conflictInAnotherFileOfALowerDraftDoesNotRestoreADiscardedEdit` and
 `conflictInAnUpperDraftDoesNotRestoreTheOldContentOfALowerOne`.
 
-**Open:** If a resolution drops the first rebase of a draft that landed and was reverted, no draft changes its state. The check above then finds
-nothing, and an upper draft's rebase applies the edit again once main has restored the line. Refusing every reverted lower draft would break the
-documented reapplication. A fix needs a log entry that records the drop. `known-bugs/known_core/rebase_applies_discarded_reverted_draft.py` shows it.
+**Third fix:** If a resolution dropped the first rebase of a draft that had landed and was reverted, no draft changed its state, so the check
+found nothing. The rebase now lists a marker in that change: a copy of the draft on its old base, whose message names the land. The existing rule for a
+base before a land lists it as superseded, so no entry type is new, and 0.4.0 applies it alike.
+
+Rejected: a new entry type, which would end the return to 0.4.0; and refusing if main conflicted at any time since the revert, which
+misses a resolution onto a draft and refuses drafts that nobody discarded.
+
+It costs one more listed draft. If the same rebase applies another reverted draft again, or would exceed 500 entries, the marker takes an entry
+of its own, and stays if the rest then fails. Drops before 0.5.0, or through an earlier node, have no marker.
+`ResolvedDraftTest.discardedRevertedDraftReturnsOnlyByItsOwnRebase` and `revertedDraftThatAStackDiscardsDoesNotReturnWithASibling` show it.

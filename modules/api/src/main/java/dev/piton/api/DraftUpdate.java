@@ -58,6 +58,7 @@ public sealed interface DraftUpdate {
       return Stream.concat(
               replacements.stream().map(Replacement::source),
               droppedDrafts.stream().map(DroppedDraft::source))
+          .distinct()
           .toList();
     }
   }

@@ -16,6 +16,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Description;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
+import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
@@ -23,11 +24,12 @@ import dev.piton.model.TreeValue;
 import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.LogEntries.Header;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,9 +55,10 @@ final class StackRebase implements StackMerge.DraftSink {
   private final List<DraftUpdate.DroppedDraft> droppedDrafts = new ArrayList<>();
 
   private final Map<DraftStatus, Set<RepositoryPath>> reviewedPathsByDraft = new LinkedHashMap<>();
-  private final List<Header> draftsWithCleanEdits = new ArrayList<>();
+  private final Set<ChangesetId> draftsWithCleanEdits = new HashSet<>();
 
   private boolean isPreview;
+  private boolean isSubjectKnown;
   private ChangesetId top;
   private @Nullable Change topChange;
 
@@ -78,7 +81,7 @@ final class StackRebase implements StackMerge.DraftSink {
 
   /**
    * Returns the new top draft, or {@code onto} if no draft changes anything there. Returns null if
-   * another attempt with the caller's key, or a rebase of a lower draft, was published first.
+   * another attempt with the caller's key, or another rebase of its drafts, was published first.
    */
   @Nullable ChangesetId rebaseStack(List<RepositoryPath> requiredPaths) {
     ChangesetId result = stageStack(requiredPaths);
@@ -105,25 +108,69 @@ final class StackRebase implements StackMerge.DraftSink {
     return !onto.isDraft() || !resolutions.isEmpty();
   }
 
-  /** {@link #checkSupersededDrafts} holds only while the lower changes keep their open drafts. */
   private void publishDrafts() {
-    DraftStatus topStatus = statuses.get(stack.getTop().id());
-    List<DraftUpdate.Expectation> expectations =
-        topStatus == null || topStatus.state() != DraftState.OPEN
-            ? List.of()
-            : new DraftUpdate.Publish(replacements, droppedDrafts)
-                .listSources().stream()
-                    .map(statuses::get)
-                    .filter(Objects::nonNull)
-                    .filter(status -> !status.equals(topStatus))
-                    .map(status -> new DraftUpdate.Expectation(status.draft(), status.openDraft()))
-                    .toList();
-    DraftUpdate.Publish publish =
-        new DraftUpdate.Publish(replacements, droppedDrafts, expectations);
+    List<DraftUpdate.Replacement> markers = new ArrayList<>();
+    List<DraftUpdate.DroppedDraft> markedDrafts = new ArrayList<>();
+    for (DraftUpdate.DroppedDraft dropped : droppedDrafts) {
+      DraftStatus status = statuses.get(dropped.source());
+      ChangesetId marker =
+          status == null
+              ? null
+              : SupersededDrafts.stageDropMarker(stack, caller, status, dropped.baseSequence());
+      if (marker != null) {
+        markers.add(new DraftUpdate.Replacement(dropped.source(), marker));
+        markedDrafts.add(dropped);
+      }
+    }
+    List<DraftUpdate.Expectation> expectations = listExpectations(markedDrafts);
+    // The base of a publication's first draft decides which of its drafts count as landed. That of
+    // a marker would close a change that this rebase applies again.
+    boolean isAtomic =
+        replacements.stream().noneMatch(each -> hasLanded(each.source()))
+            && markers.size() + replacements.size() + droppedDrafts.size()
+                <= Limits.MAX_STACK_DRAFT_COUNT;
+    if (!markers.isEmpty() && !isAtomic) {
+      // A dropped draft makes stores without the change rules refuse. They would open a marker.
+      sendPublication(new DraftUpdate.Publish(markers, markedDrafts.subList(0, 1), expectations));
+      markers.clear();
+    }
+    sendPublication(
+        new DraftUpdate.Publish(
+            Stream.concat(markers.stream(), replacements.stream()).toList(),
+            droppedDrafts,
+            expectations));
+  }
+
+  private boolean hasLanded(ChangesetId draft) {
+    DraftStatus status = statuses.get(draft);
+    return status != null
+        && status.landings().stream()
+            .anyMatch(landing -> landing.sequence() > stack.stack().getBaseSequence());
+  }
+
+  /**
+   * {@link #checkSupersededDrafts} holds only while the changes keep their open drafts, and a
+   * marker would supersede a new one. The top draft's owner may replace any draft of its change.
+   */
+  private List<DraftUpdate.Expectation> listExpectations(
+      List<DraftUpdate.DroppedDraft> markedDrafts) {
+    Stream<DraftStatus> checkedStatuses =
+        reviewedPathsByDraft.keySet().stream()
+            .filter(this::isChecked)
+            .filter(status -> !status.draft().equals(stack.getTop().id()) || !isOwner(status));
+    return Stream.concat(
+            checkedStatuses,
+            markedDrafts.stream().map(dropped -> requireNonNull(statuses.get(dropped.source()))))
+        .map(status -> new DraftUpdate.Expectation(status.draft(), status.openDraft()))
+        .distinct()
+        .toList();
+  }
+
+  private void sendPublication(DraftUpdate.Publish publish) {
     try {
       repository.getDrafts().updateDrafts(caller, publish);
     } catch (PitonException e) {
-      if (expectations.isEmpty()
+      if (publish.expectations().isEmpty()
           || !String.valueOf(e.getMessage()).contains(DraftUpdate.UNKNOWN_TYPE_MESSAGE)) {
         throw e;
       }
@@ -159,7 +206,8 @@ final class StackRebase implements StackMerge.DraftSink {
     }
     // The exceptions run in a client, which does not know its subject. A node checks the same
     // rebase after a preview, and has done so before a resolution.
-    if (!isPreview && requiredPaths.isEmpty()) {
+    isSubjectKnown = !isPreview && requiredPaths.isEmpty();
+    if (isSubjectKnown) {
       RequiredPaths.checkUnchanged(caller, drafts, stack, ontoStack, statuses);
     }
     try {
@@ -169,7 +217,6 @@ final class StackRebase implements StackMerge.DraftSink {
       checkSupersededDrafts();
       throw e;
     }
-    checkSupersededDrafts();
     orphanedPaths.addAll(requiredPaths);
     if (topChange != null && !orphanedPaths.isEmpty()) {
       orphanedPaths.addAll(topChange.requireUnchanged());
@@ -180,19 +227,45 @@ final class StackRebase implements StackMerge.DraftSink {
           topChange.message(),
           topChange.files());
     }
+    try {
+      checkSupersededDrafts();
+    } catch (PitonException e) {
+      if (e.getCode() != ErrorCode.CONFLICT || !isRepeated()) {
+        throw e;
+      }
+    }
     return top;
   }
 
-  /** Naming a superseded draft asks for the old content explicitly. */
+  /** Returns whether an earlier request with the caller's key has published this result. */
+  private boolean isRepeated() {
+    return !replacements.isEmpty() && !repository.getDrafts().readStatuses(List.of(top)).isEmpty();
+  }
+
   private void checkSupersededDrafts() {
+    reviewedPathsByDraft.forEach((status, paths) -> {
+      if (!isChecked(status)) {
+        return;
+      }
+      if (draftsWithCleanEdits.contains(status.draft())) {
+        SupersededDrafts.checkNotClosed(stack, status);
+      }
+      SupersededDrafts.checkNotResolved(stack, ontoStack.stack().getBaseSequence(), status, paths);
+    });
+  }
+
+  /**
+   * A change's owner asks for its old content by naming a draft that is not open. Another subject,
+   * such as a queue, may have read that draft just before the owner replaced it.
+   */
+  private boolean isChecked(DraftStatus status) {
     DraftStatus topStatus = statuses.get(stack.getTop().id());
-    if (topStatus != null && topStatus.state() == DraftState.OPEN) {
-      SupersededDrafts.checkNotClosed(
-          repository, draftsWithCleanEdits, statuses, stack.stack().getBaseSequence());
-      reviewedPathsByDraft.forEach((draft, paths) ->
-          SupersededDrafts.checkNotResolved(
-              stack, ontoStack.stack().getBaseSequence(), draft, paths));
-    }
+    return topStatus != null
+        && (topStatus.state() == DraftState.OPEN || (isSubjectKnown && !isOwner(status)));
+  }
+
+  private boolean isOwner(DraftStatus status) {
+    return status.owner().equals(caller.subject());
   }
 
   @Override
@@ -202,7 +275,7 @@ final class StackRebase implements StackMerge.DraftSink {
       reviewedPathsByDraft.put(status, reviewedPaths);
     }
     if (hasCleanEdits) {
-      draftsWithCleanEdits.add(source);
+      draftsWithCleanEdits.add(source.id());
     }
   }
 

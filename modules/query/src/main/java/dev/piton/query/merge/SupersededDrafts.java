@@ -2,11 +2,14 @@ package dev.piton.query.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Caller;
+import dev.piton.api.Change;
 import dev.piton.api.DraftEntry;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
+import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
@@ -14,38 +17,78 @@ import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.DraftStack;
-import dev.piton.query.read.LogEntries.Header;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the rebase of an open draft from restoring the old content of a resolved lower draft. */
+/** Keeps a rebase from restoring content that a resolution replaced or discarded. */
 final class SupersededDrafts {
   private SupersededDrafts() {}
 
   /**
-   * Throws CONFLICT if the change of one of {@code drafts} has neither an open draft nor a final
-   * land after {@code baseSequence}: a rebase dropped it, or its rebase was abandoned.
+   * Throws CONFLICT if the change of {@code status} has neither an open draft nor a final land
+   * after the stack's base: a rebase dropped it, or its rebase was abandoned. The latter is no
+   * obstacle for the top draft, since the abandon of a rebase alone leaves its source valid.
    */
-  static void checkNotClosed(
-      Repository repository,
-      List<Header> drafts,
-      Map<ChangesetId, DraftStatus> statuses,
-      long baseSequence) {
-    for (Header draft : drafts) {
-      DraftStatus status = statuses.get(draft.id());
-      if (status != null
-          && status.openDraft() == null
-          && !endsWithLand(repository, status, baseSequence)
-          && !isReopened(repository, draft.id())) {
-        throw new PitonException(
-            ErrorCode.CONFLICT,
-            "the lower draft="
-                + draft.id()
+  static void checkNotClosed(Ancestry stack, DraftStatus status) {
+    Repository repository = stack.repository();
+    boolean isTop = status.draft().equals(stack.getTop().id());
+    if (status.openDraft() != null
+        || endsWithLand(stack, status)
+        || (isTop && hasAbandonedRebase(repository, status))
+        || isReopened(repository, status.draft())) {
+      return;
+    }
+    throw new PitonException(
+        ErrorCode.CONFLICT,
+        isTop
+            ? "draft=%s is closed, because a rebase dropped it, so only subject=%s can apply it again"
+                .formatted(status.draft(), PitonException.quoteValue(status.owner()))
+            : "the lower draft="
+                + status.draft()
                 + " is closed, because a rebase dropped it or was abandoned, and this rebase would apply it again;"
                 + " to keep it, rebase it first; to omit it, first rebase onto the changeset at which it was dropped");
-      }
+  }
+
+  private static boolean hasAbandonedRebase(Repository repository, DraftStatus status) {
+    OffsetDateTime time = repository.readChangeset(status.draft()).description().time();
+    return hasDraft(
+        repository, status, DraftState.ABANDONED, entry -> !entry.time().isBefore(time));
+  }
+
+  /**
+   * Returns a staged draft that records the drop of a reverted draft, or null if the states show
+   * the drop. No state does if the change ends with its land. The marker is a copy of the draft on
+   * its old base, which precedes that land, so it is listed as superseded.
+   */
+  static @Nullable ChangesetId stageDropMarker(
+      Ancestry stack, Caller caller, DraftStatus status, long ontoSequence) {
+    if (status.openDraft() != null
+        || !endsWithLand(stack, status)
+        || status.landings().getLast().sequence() > ontoSequence) {
+      return null;
     }
+    Repository repository = stack.repository();
+    Changeset draft = repository.readChangeset(status.draft());
+    return repository
+        .getDrafts()
+        .stageDraft(
+            caller.deriveDraftKey(status.draft()),
+            Change.of(
+                requireNonNull(draft.parent()),
+                draft.description().author(),
+                formatMarkerMessage(status),
+                Delta.readFiles(repository, draft).stream()
+                    .map(file -> FileEdit.of(file.path(), file.value(), null))
+                    .toList()));
+  }
+
+  /** This is a stored format. No other draft of the change can know the id of its latest land. */
+  private static String formatMarkerMessage(DraftStatus status) {
+    return "Dropped by a rebase after the revert of " + status.landings().getLast().changeset();
   }
 
   /**
@@ -56,30 +99,40 @@ final class SupersededDrafts {
   }
 
   /**
-   * Returns whether the change landed after {@code baseSequence}, and no later rebase was closed.
+   * Returns whether the change landed after the stack's base, and no later rebase dropped it or was
+   * closed.
    */
-  private static boolean endsWithLand(
-      Repository repository, DraftStatus status, long baseSequence) {
-    if (status.landings().isEmpty() || status.landings().getLast().sequence() <= baseSequence) {
+  private static boolean endsWithLand(Ancestry stack, DraftStatus status) {
+    if (status.landings().isEmpty()
+        || status.landings().getLast().sequence() <= stack.stack().getBaseSequence()) {
       return false;
     }
-    long landSequence = status.landings().getLast().sequence();
-    for (DraftState state : List.of(DraftState.SUPERSEDED, DraftState.ABANDONED)) {
-      ChangesetId cursor = null;
-      do {
-        DraftQuery query =
-            new DraftQuery(
-                state, null, status.change(), List.of(), DraftQuery.DEFAULT_LIMIT, cursor);
-        DraftPage page = repository.getDrafts().listDrafts(query);
-        for (DraftEntry entry : page.drafts()) {
-          if (DraftStack.readStack(repository, entry.parent()).getBaseSequence() >= landSequence) {
-            return false;
-          }
-        }
-        cursor = page.next();
-      } while (cursor != null);
-    }
-    return true;
+    Repository repository = stack.repository();
+    Predicate<DraftEntry> followsLand =
+        entry ->
+            entry.message().equals(formatMarkerMessage(status))
+                || DraftStack.readStack(repository, entry.parent()).getBaseSequence()
+                    >= status.landings().getLast().sequence();
+    return !hasDraft(repository, status, DraftState.SUPERSEDED, followsLand)
+        && !hasDraft(repository, status, DraftState.ABANDONED, followsLand);
+  }
+
+  /** Returns whether the change of {@code status} has a selected draft in {@code state}. */
+  private static boolean hasDraft(
+      Repository repository,
+      DraftStatus status,
+      DraftState state,
+      Predicate<DraftEntry> isSelected) {
+    DraftQuery query =
+        new DraftQuery(state, null, status.change(), List.of(), DraftQuery.DEFAULT_LIMIT, null);
+    do {
+      DraftPage page = repository.getDrafts().listDrafts(query);
+      if (page.drafts().stream().anyMatch(isSelected)) {
+        return true;
+      }
+      query = query.withCursor(page.next());
+    } while (query.cursor() != null);
+    return false;
   }
 
   /**
@@ -106,15 +159,17 @@ final class SupersededDrafts {
             repository.readChangeset(draft.draft()),
             repository.readChangeset(successor),
             reviewedPaths)) {
+      boolean isTop = draft.draft().equals(stack.getTop().id());
+      String recovery =
+          isTop
+              ? "rebase that draft instead"
+              : draft.openDraft() != null
+                  ? "rebase onto that draft first"
+                  : "rebase that draft first, and this one onto the result";
       throw new PitonException(
           ErrorCode.CONFLICT,
-          "the lower draft=%s was superseded by draft=%s, which has other content; %s"
-              .formatted(
-                  draft.draft(),
-                  successor,
-                  draft.openDraft() != null
-                      ? "rebase onto that draft first"
-                      : "rebase that draft first, and this one onto the result"));
+          "%sdraft=%s was superseded by draft=%s, which has other content; %s"
+              .formatted(isTop ? "" : "the lower ", draft.draft(), successor, recovery));
     }
   }
 

@@ -12,7 +12,6 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
-import dev.piton.query.read.LogEntries.Header;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -122,10 +121,9 @@ class LandedDraftsTest extends MergeTestBase {
     rebaseDraft(lower);
     landFiles(writeText("other", ""));
     rebaseDraft(lower);
-    List<Header> drafts = List.of(new Header(lower, repository.readChangeset(lower)));
 
     assertThatCode(() ->
-            SupersededDrafts.checkNotClosed(repository, drafts, Map.of(lower, staleStatus), 1))
+            SupersededDrafts.checkNotClosed(Ancestry.readAncestry(repository, upper), staleStatus))
         .doesNotThrowAnyException();
   }
 

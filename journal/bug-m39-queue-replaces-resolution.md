@@ -1,0 +1,21 @@
+# M39. A queue's rebase of a superseded draft replaces the author's resolution
+
+**Found by:** An independent tester (a model), as a lead.
+
+**Symptom:** A queue read an open draft. Its author then resolved or discarded it, and main restored the conflicting line. The queue's rebase
+got a 200, superseded the resolution, and opened the old content for landing.
+
+**Cause:** The checks of D20 and M36 ran only under an open top draft: naming a superseded one counted as a request for the old content, whoever
+named it. The publication also had no expectation for the top draft, so a concurrent resolution of it was replaced.
+
+**Fix:** Under a top draft that is not open, only the changes that the caller started are exempt. Another subject's publication expects the top
+draft's open draft too. A repeated request with a published result is not checked again.
+
+**Rejected:** A request field that requires an open draft would protect only the queues that send it. Exempting nobody would leave no way to
+restore a dropped draft.
+
+**Cost:** One read index for each rebase by another subject. Only the author can restore a dropped draft, also if main merely had the same edit for
+a time. A queue that shares the author's subject counts as the author.
+
+**Tests:** `ResolvedDraftTest.queueDoesNotRestoreASupersededStack`, `queueDoesNotReopenADiscardedDraft` and
+`resolutionThatIsInFlightFailsTheRebaseOfItsSource`.

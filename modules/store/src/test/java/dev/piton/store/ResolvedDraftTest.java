@@ -1,0 +1,173 @@
+package dev.piton.store;
+
+import static dev.piton.api.FileEdit.deleteFile;
+import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.store.Lands.ADMIN;
+import static dev.piton.store.Lands.createChange;
+import static dev.piton.store.Lands.landDraft;
+import static dev.piton.store.Lands.landOnTip;
+import static dev.piton.testing.Conditions.waitUntil;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.Caller;
+import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftState;
+import dev.piton.api.DraftUpdate;
+import dev.piton.api.FileEdit;
+import dev.piton.api.Scope;
+import dev.piton.model.ChangesetId;
+import dev.piton.query.merge.DraftRewriter;
+import dev.piton.query.read.Snapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a change's owner can restore the content that a resolution replaced or discarded. */
+class ResolvedDraftTest extends ClusterTestBase {
+  private static final Caller QUEUE = new Caller("queue", Scope.ADMIN, "");
+  private static final FileEdit MAIN_FILE = writeText("f", "main");
+  private static final FileEdit RESOLVED_FILE = writeText("f", "resolved");
+
+  @Test
+  void discardedRevertedDraftReturnsOnlyByItsOwnRebase() {
+    ChangesetId lower = createDraft(GENESIS, "f");
+    ChangesetId upper = createDraft(lower, "g");
+    landDraft(store, lower);
+    landOnTip(store, deleteFile("f"));
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+    discardDraft(lower, onto);
+    discardDraft(lower, onto);
+    assertThat(listIds(DraftState.OPEN)).containsExactly(upper);
+    assertThat(listIds(DraftState.SUPERSEDED)).hasSize(1);
+
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, upper, restored)).hasMessageContaining("is closed");
+    assertThatThrownBy(() -> rebaseDraft(QUEUE, lower, restored)).hasMessageContaining("is closed");
+
+    landDraft(store, rebaseDraft(ADMIN, lower, restored));
+    ChangesetId top = rebaseDraft(QUEUE, upper, landOnTip(store, deleteFile("f")));
+    assertThat(listIds(DraftState.OPEN)).containsExactly(top, readParent(top));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertedDraftThatAStackDiscardsDoesNotReturnWithASibling(boolean isUpperReverted) {
+    ChangesetId lower = createDraft(GENESIS, "f");
+    ChangesetId upper = createDraft(lower, "g");
+    ChangesetId sibling = createDraft(lower, "h");
+    landDraft(store, isUpperReverted ? upper : lower);
+    landOnTip(store, deleteFile("f"));
+    if (isUpperReverted) {
+      landOnTip(store, deleteFile("g"));
+    }
+    ChangesetId top = rebaseDraft(ADMIN, upper, landOnTip(store, MAIN_FILE), MAIN_FILE);
+    assertThat(listIds(DraftState.OPEN)).containsExactly(top, sibling);
+
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, sibling, restored))
+        .hasMessageContaining("is closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queueDoesNotRestoreASupersededStack(boolean hasUpperDraft) {
+    ChangesetId lower = createDraft(GENESIS, "f");
+    ChangesetId top = hasUpperDraft ? createDraft(lower, "g") : lower;
+    rebaseDraft(ADMIN, top, landOnTip(store, MAIN_FILE), RESOLVED_FILE);
+    List<ChangesetId> resolvedDrafts = listIds(DraftState.OPEN);
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+
+    assertThatThrownBy(() -> rebaseDraft(QUEUE, top, restored))
+        .hasMessageContaining("has other content");
+    assertThat(listIds(DraftState.OPEN)).isEqualTo(resolvedDrafts);
+    ChangesetId requested = rebaseDraft(ADMIN, top, restored);
+    assertThat(listIds(DraftState.OPEN)).contains(requested);
+  }
+
+  @Test
+  void queueDoesNotReopenADiscardedDraft() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    discardDraft(draft, landOnTip(store, MAIN_FILE));
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+
+    assertThatThrownBy(() -> rebaseDraft(QUEUE, draft, restored)).hasMessageContaining("is closed");
+    assertThat(listIds(DraftState.OPEN)).isEmpty();
+  }
+
+  @Test
+  void queueRebasesADraftAgainAfterItAbandonedItsRebase() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId onto = landOnTip(store, writeText("other", "1"));
+    store.getDrafts().updateDrafts(QUEUE, new DraftUpdate.Abandon(rebaseDraft(QUEUE, draft, onto)));
+
+    ChangesetId rebased = rebaseDraft(QUEUE, draft, onto);
+    assertThat(listIds(DraftState.OPEN)).containsExactly(rebased);
+  }
+
+  @Test
+  void repeatedRebaseReturnsItsDraftAfterAResolution() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId onto = landOnTip(store, writeText("other", "1"));
+    ChangesetId rebased = rebaseDraft(QUEUE.withDraftKey("key"), draft, onto);
+    ChangesetId resolved = rebaseDraft(ADMIN, draft, landOnTip(store, MAIN_FILE), RESOLVED_FILE);
+
+    assertThat(rebaseDraft(QUEUE.withDraftKey("key"), draft, onto)).isEqualTo(rebased);
+    assertThat(listIds(DraftState.OPEN)).containsExactly(resolved);
+  }
+
+  @Test
+  void resolutionThatIsInFlightFailsTheRebaseOfItsSource() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId onto = landOnTip(store, writeText("other", "1"));
+    ChangesetId resolved =
+        store
+            .getDrafts()
+            .stageDraft(ADMIN, createChange(landOnTip(store, MAIN_FILE), RESOLVED_FILE));
+    DraftUpdate publish =
+        new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(draft, resolved)));
+    cluster.holdProposals();
+    CompletableFuture<Void> resolution =
+        CompletableFuture.runAsync(
+            () -> store.getDrafts().updateDrafts(ADMIN, publish), Thread::startVirtualThread);
+    waitUntil(() -> cluster.getPendingCount() == 1);
+    CompletableFuture<ChangesetId> rebase =
+        CompletableFuture.supplyAsync(
+            () -> rebaseDraft(QUEUE, draft, onto), Thread::startVirtualThread);
+    waitUntil(() -> cluster.getPendingCount() == 2);
+    cluster.releaseProposals();
+
+    resolution.join();
+    assertThatThrownBy(rebase::join).hasMessageContaining("has other content");
+    assertThat(listIds(DraftState.OPEN)).containsExactly(resolved);
+  }
+
+  private ChangesetId createDraft(ChangesetId parent, String path) {
+    return store.createDraft(ADMIN, createChange(parent, writeText(path, "draft")));
+  }
+
+  private void discardDraft(ChangesetId draft, ChangesetId onto) {
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, draft, onto, MAIN_FILE))
+        .hasMessageContaining("changes nothing");
+  }
+
+  private ChangesetId rebaseDraft(
+      Caller caller, ChangesetId draft, ChangesetId onto, FileEdit... resolutions) {
+    return new DraftRewriter(store)
+        .rebaseDraft(caller, draft, Snapshot.readSnapshot(store, onto), List.of(resolutions));
+  }
+
+  private ChangesetId readParent(ChangesetId draft) {
+    return requireNonNull(store.readChangeset(draft).parent());
+  }
+
+  private List<ChangesetId> listIds(DraftState state) {
+    return store.getDrafts().listDrafts(DraftQuery.of(state)).drafts().stream()
+        .map(DraftEntry::changeset)
+        .toList();
+  }
+}
