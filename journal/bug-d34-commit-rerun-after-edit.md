@@ -12,13 +12,16 @@ files as the replacement of a draft that it finds, as a rebase does. If that has
 The records last until the command succeeds: a first version tied them to the generation, which a `discard` or an `update` changes. After
 a move to another base, a draft is replaced only if it is open, shares a file with the commit, and is not in its stack.
 
-**Still open.** An attempt that reaches the leader only after the edit and the rerun lists its own draft.
+A delayed request must list nothing after the rerun. So a rerun that finds no draft creates its own under the oldest free key, and every
+commit compares the draft that it gets with its files. A replacement names the open draft that it supersedes, and the leader rejects it once
+that has changed; the replacement of a revert had the same gap. A rerun never returns a draft for which a replacement was sent.
 
-**Failed and rejected attempts.** One key for all runs closes that gap. But a random one failed
-`ReviewTest.commitThatIsRunAgainFindsItsDraft`, whose rerun starts from a copy of the workspace. A derived one can give a copy another
-copy's files, unless every commit takes a second round trip to read its draft.  Sending the first request again would publish content that
-the user has since removed.
+**Failed and rejected attempts.** A lookup alone missed a request that arrived after it. One random key for all runs failed
+`ReviewTest.commitThatIsRunAgainFindsItsDraft`, whose rerun starts from a copy of the workspace. Sending the first request again would publish
+content that the user has since removed.
 
-**Cost.** One synced write for each commit. A commit that failed with an earlier release and is rerun with this one lists a second draft.
+**Cost.** One synced write for each commit, and a read of its draft. Copies of a workspace that commit the same files with the same message share
+one change. A commit that failed with a release before 0.4.0 and is rerun with this one lists a second draft.
 
-**Tests.** `RepeatedDraftTest`: `rerunsOfCommitWithFurtherEditsKeepOneOpenDraft` and `rerunOfCommitWithFurtherEditsNamesItsClosedDraft`.
+**Tests.** `RepeatedDraftTest`: `rerunsOfCommitWithFurtherEditsKeepOneOpenDraft` and `rerunOfCommitWithFurtherEditsNamesItsClosedDraft`, the three
+tests whose names start with `delayed`, and the seeded `anyOrderOfRequestsLeavesOnlyTheLastCommitOpen`.

@@ -1,6 +1,7 @@
 package dev.piton.api;
 
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -33,6 +34,26 @@ public interface DraftService {
   ChangesetId stageDraft(Caller caller, Change change);
 
   void updateDrafts(Caller caller, DraftUpdate update);
+
+  /**
+   * Returns false if {@code publish} is a CONFLICT. A node before release 0.4.0 cannot forward its
+   * expectations, so the call is repeated without them.
+   */
+  default boolean tryPublishDrafts(Caller caller, DraftUpdate.Publish publish) {
+    try {
+      updateDrafts(caller, publish);
+      return true;
+    } catch (PitonException e) {
+      if (e.getCode() == ErrorCode.CONFLICT) {
+        return false;
+      }
+      if (publish.expectations().isEmpty()
+          || !String.valueOf(e.getMessage()).contains(DraftUpdate.UNKNOWN_TYPE_MESSAGE)) {
+        throw e;
+      }
+      return tryPublishDrafts(caller, publish.withoutExpectations());
+    }
+  }
 
   /** Returns the id of the latest event, or 0. */
   default long readLastEventId() {

@@ -49,6 +49,14 @@ public sealed interface DraftUpdate {
       this(replacements, List.of());
     }
 
+    /** Replaces the open draft of {@code status} with {@code draft}, unless another has done so. */
+    public static Publish ofReplacement(DraftStatus status, ChangesetId draft) {
+      return new Publish(
+          List.of(new Replacement(status.draft(), draft)),
+          List.of(),
+          List.of(new Expectation(status.draft(), status.openDraft())));
+    }
+
     public Publish withoutExpectations() {
       return new Publish(replacements, droppedDrafts);
     }

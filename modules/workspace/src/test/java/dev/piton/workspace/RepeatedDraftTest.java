@@ -3,6 +3,7 @@ package dev.piton.workspace;
 import static dev.piton.testing.InMemoryRepository.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.piton.api.DraftEntry;
 import dev.piton.api.DraftQuery;
@@ -24,11 +25,16 @@ import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.files.SystemCalls;
 import dev.piton.workspace.update.UpdateRequest;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a commit or a revert lists when it runs again. */
@@ -92,6 +98,117 @@ class RepeatedDraftTest extends WorkspaceFixture {
     assertThatThrownBy(() -> commitChanges("m")).hasMessageContaining(draft.toString());
     assertThat(repository.getDrafts().readLastEventId()).isEqualTo(eventId);
     assertThat(listChanges()).containsExactly("M a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedRequestOfCommitListsNoDraftAfterTheRerun(boolean movesBase) throws IOException {
+    writeFile("a", "3");
+    Runnable request = delayDraft(() -> commitChanges("m"));
+    writeFile("a", "4");
+    if (movesBase) {
+      repository.landFiles(FileEdit.writeText("c", "1"));
+      update(false);
+    }
+    ChangesetId draft = commitChanges("m");
+    request.run();
+
+    assertThat(listOpenDrafts()).containsExactly(draft);
+    assertThat(repository.readFiles(draft)).containsEntry("a", "file:4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3", "4", "5"})
+  void delayedReplacementKeepsTheDraftOfTheLastCommit(String content) throws IOException {
+    writeFile("a", "3");
+    loseResponse(() -> commitChanges("m"));
+    writeFile("a", "4");
+    Runnable publication = repository.delayNextPublication();
+    assertThatThrownBy(() -> commitChanges("m")).hasMessage("delayed");
+    writeFile("a", content);
+    ChangesetId draft = commitChanges("m");
+
+    assertThatThrownBy(publication::run).hasMessageContaining("another open draft");
+    assertThat(listOpenDrafts()).containsExactly(draft);
+    assertThat(repository.readFiles(draft)).containsEntry("a", "file:" + content);
+  }
+
+  @Test
+  void delayedReplacementKeepsTheDraftOfTheLastRevert() {
+    revertOnMain();
+    repository.replaceFiles(Map.of("a", "executable:2"));
+    Runnable publication = repository.delayNextPublication();
+    assertThatThrownBy(this::revertOnMain).hasMessage("delayed");
+    repository.replaceFiles(Map.of("a", "file:2"));
+    ChangesetId draft = revertOnMain();
+
+    assertThatThrownBy(publication::run).hasMessageContaining("another open draft");
+    assertThat(listOpenDrafts()).containsExactly(draft);
+  }
+
+  /** Without the record, the workspace equals a copy from before the first run. */
+  @Test
+  void commitWhoseKeyHoldsOtherFilesListsItsOwnFiles() throws IOException {
+    writeFile("a", "3");
+    delayDraft(() -> commitChanges("m"));
+    writeFile("a", "4");
+    loseResponse(() -> commitChanges("m"));
+    deleteFile(".piton/commit-attempts");
+    writeFile("a", "3");
+    ChangesetId draft = commitChanges("m");
+
+    assertThat(listOpenDrafts()).containsExactly(draft);
+    assertThat(repository.readFiles(draft)).containsEntry("a", "file:3");
+  }
+
+  /** Each run but the last has a request that is lost, unanswered or delivered at a random time. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void anyOrderOfRequestsLeavesOnlyTheLastCommitOpen(int seed) throws IOException {
+    Random random = new Random(seed);
+    List<Runnable> requests = new ArrayList<>();
+    for (int runIndex = 0; runIndex < 4; runIndex++) {
+      writeFile("a", "edit " + random.nextInt(3));
+      if (random.nextInt(4) == 0) {
+        repository.landFiles(FileEdit.writeText("c", "run " + runIndex));
+        update(false);
+      }
+      requests.add(repository.delayNextPublication());
+      repository.interceptNextDraft(creator -> {
+        requests.set(requests.size() - 1, creator::get);
+        throw PitonException.unavailable("delayed");
+      });
+      if (catchThrowable(() -> commitChanges("m")) == null) {
+        requests.removeLast();
+        break;
+      }
+      Collections.shuffle(requests, random);
+      if (random.nextBoolean()) {
+        deliverRequest(requests.getFirst());
+      }
+    }
+    repository.removeInterceptors();
+    if (!listChanges().isEmpty()) {
+      writeFile("a", "edit " + random.nextInt(3));
+      commitChanges("m");
+    }
+    requests.forEach(RepeatedDraftTest::deliverRequest);
+
+    assertThat(listOpenDrafts())
+        .containsExactly(runCommand(Workspace::getState).base().changeset());
+    assertThat(repository.readFiles(listOpenDrafts().getFirst())).isEqualTo(readFiles());
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 60);
+  }
+
+  private static void deliverRequest(Runnable request) {
+    try {
+      request.run();
+    } catch (PitonException e) {
+      assertThat(e).hasMessageContaining("another open draft");
+    }
   }
 
   @Test
@@ -286,6 +403,17 @@ class RepeatedDraftTest extends WorkspaceFixture {
       throw PitonException.unavailable("lost " + creator.get());
     });
     assertThatThrownBy(command::run).hasMessageStartingWith("lost");
+  }
+
+  /** Returns the request that {@code command} sent, and that has not arrived. */
+  private Runnable delayDraft(Runnable command) {
+    List<Runnable> requests = new ArrayList<>();
+    repository.interceptNextDraft(creator -> {
+      requests.add(creator::get);
+      throw PitonException.unavailable("delayed");
+    });
+    assertThatThrownBy(command::run).hasMessage("delayed");
+    return requests.getFirst();
   }
 
   private ChangesetId commitChanges(String message) {

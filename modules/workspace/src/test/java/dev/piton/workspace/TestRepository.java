@@ -5,6 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftEvents;
+import dev.piton.api.DraftPage;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftService;
+import dev.piton.api.DraftStatus;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -38,6 +44,8 @@ class TestRepository extends InMemoryRepository {
       new AtomicReference<>(Supplier::get);
   private final AtomicReference<Function<Supplier<ChangesetId>, ChangesetId>> draftInterceptor =
       new AtomicReference<>(Supplier::get);
+  private final AtomicReference<Consumer<Runnable>> updateInterceptor =
+      new AtomicReference<>(Runnable::run);
   private Map<String, String> files = Map.of();
   private volatile @Nullable Tip recentTip;
   private volatile CountDownLatch speculationStarted = new CountDownLatch(0);
@@ -114,6 +122,54 @@ class TestRepository extends InMemoryRepository {
   @Override
   public ChangesetId createDraft(Caller caller, Change change) {
     return draftInterceptor.getAndSet(Supplier::get).apply(() -> super.createDraft(caller, change));
+  }
+
+  /** Fails the next publication without applying it. The result applies it later. */
+  Runnable delayNextPublication() {
+    AtomicReference<Runnable> delayed = new AtomicReference<>();
+    updateInterceptor.set(update -> {
+      delayed.set(update);
+      throw PitonException.unavailable("delayed");
+    });
+    return () -> Objects.requireNonNull(delayed.get()).run();
+  }
+
+  void removeInterceptors() {
+    draftInterceptor.set(Supplier::get);
+    updateInterceptor.set(Runnable::run);
+  }
+
+  @Override
+  public DraftService getDrafts() {
+    DraftService drafts = super.getDrafts();
+    return new DraftService() {
+      @Override
+      public DraftPage listDrafts(DraftQuery query) {
+        return drafts.listDrafts(query);
+      }
+
+      @Override
+      public List<DraftStatus> readStatuses(List<ChangesetId> ids) {
+        return drafts.readStatuses(ids);
+      }
+
+      @Override
+      public DraftEvents readEvents(DraftEvents.Query query) {
+        return drafts.readEvents(query);
+      }
+
+      @Override
+      public ChangesetId stageDraft(Caller caller, Change change) {
+        return drafts.stageDraft(caller, change);
+      }
+
+      @Override
+      public void updateDrafts(Caller caller, DraftUpdate update) {
+        updateInterceptor
+            .getAndSet(Runnable::run)
+            .accept(() -> drafts.updateDrafts(caller, update));
+      }
+    };
   }
 
   Map<String, String> readFiles(ChangesetId changeset) {

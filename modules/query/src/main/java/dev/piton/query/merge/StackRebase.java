@@ -88,14 +88,7 @@ final class StackRebase implements StackMerge.DraftSink {
     if (!replacements.isEmpty()
         || (!droppedDrafts.isEmpty()
             && closesEmptyStack(ontoStack.getTop().changeset(), resolutions))) {
-      try {
-        publishDrafts();
-      } catch (PitonException e) {
-        if (e.getCode() == ErrorCode.CONFLICT) {
-          return null;
-        }
-        throw e;
-      }
+      return publishDrafts() ? result : null;
     }
     return result;
   }
@@ -108,7 +101,8 @@ final class StackRebase implements StackMerge.DraftSink {
     return !onto.isDraft() || !resolutions.isEmpty();
   }
 
-  private void publishDrafts() {
+  /** Returns false if another publication came first. */
+  private boolean publishDrafts() {
     List<DraftUpdate.Replacement> markers = new ArrayList<>();
     List<DraftUpdate.DroppedDraft> markedDrafts = new ArrayList<>();
     for (DraftUpdate.DroppedDraft dropped : droppedDrafts) {
@@ -131,14 +125,22 @@ final class StackRebase implements StackMerge.DraftSink {
                 <= Limits.MAX_STACK_DRAFT_COUNT;
     if (!markers.isEmpty() && !isAtomic) {
       // A dropped draft makes stores without the change rules refuse. They would open a marker.
-      sendPublication(new DraftUpdate.Publish(markers, markedDrafts.subList(0, 1), expectations));
+      if (!repository
+          .getDrafts()
+          .tryPublishDrafts(
+              caller, new DraftUpdate.Publish(markers, markedDrafts.subList(0, 1), expectations))) {
+        return false;
+      }
       markers.clear();
     }
-    sendPublication(
-        new DraftUpdate.Publish(
-            Stream.concat(markers.stream(), replacements.stream()).toList(),
-            droppedDrafts,
-            expectations));
+    return repository
+        .getDrafts()
+        .tryPublishDrafts(
+            caller,
+            new DraftUpdate.Publish(
+                Stream.concat(markers.stream(), replacements.stream()).toList(),
+                droppedDrafts,
+                expectations));
   }
 
   private boolean hasLanded(ChangesetId draft) {
@@ -164,18 +166,6 @@ final class StackRebase implements StackMerge.DraftSink {
         .map(status -> new DraftUpdate.Expectation(status.draft(), status.openDraft()))
         .distinct()
         .toList();
-  }
-
-  private void sendPublication(DraftUpdate.Publish publish) {
-    try {
-      repository.getDrafts().updateDrafts(caller, publish);
-    } catch (PitonException e) {
-      if (publish.expectations().isEmpty()
-          || !String.valueOf(e.getMessage()).contains(DraftUpdate.UNKNOWN_TYPE_MESSAGE)) {
-        throw e;
-      }
-      repository.getDrafts().updateDrafts(caller, publish.withoutExpectations());
-    }
   }
 
   private void checkNotAbandoned() {

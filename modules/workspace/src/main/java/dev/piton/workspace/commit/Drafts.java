@@ -33,8 +33,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Creates a workspace's stack of drafts. */
@@ -105,50 +105,78 @@ public final class Drafts {
     }
   }
 
-  /** The draft of a rerun with other files replaces that of an earlier run, in one change. */
+  /**
+   * The draft of a rerun with other files replaces that of an earlier run, in one change. If there
+   * is none, the rerun takes the oldest free key, so that a delayed request lists nothing.
+   */
   private static ChangesetId createOrReplaceDraft(
       Workspace workspace, Caller caller, String command, Change change) {
     Repository repository = workspace.getRepository();
-
     CommitAttempts attempts = workspace.recordCommitAttempt(command, change);
-    DraftService drafts = repository.getDrafts();
-    String prefix = StoredDraftKeys.BASE_INDEPENDENT_PREFIX;
-    DraftStatus status =
-        attempts.allKeys().size() == 1
-            ? null
-            : attempts.allKeys().reversed().stream()
-                .map(key -> findEarlierDraft(repository, caller.withDraftKey(prefix + key), change))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
-    if (status == null) {
-      return repository.createDraft(caller.withDraftKey(prefix + attempts.key()), change);
+    DraftStatus status = null;
+    if (attempts.listKeys().size() > 1) {
+      for (String key : attempts.listKeys().reversed()) {
+        // Staging lists nothing, and returns the listed draft that has the key.
+        ChangesetId id =
+            requestDraft(repository, repository.getDrafts()::stageDraft, caller, key, change);
+        status = id == null ? null : findEarlierDraft(repository, id, change);
+        if (status != null) {
+          break;
+        }
+      }
     }
-    ChangesetId first = status.draft();
-    if (status.openDraft() != null && hasChange(repository, status.openDraft(), change)) {
-      return status.openDraft();
+    for (int keyIndex = 0; status == null; keyIndex++) {
+      ChangesetId id =
+          requestDraft(
+              repository, repository::createDraft, caller, attempts.getOrAddKey(keyIndex), change);
+      if (id != null && hasChange(repository, id, change)) {
+        return id;
+      }
+      status = id == null ? null : findEarlierDraft(repository, id, change);
     }
-    if (!status.landings().isEmpty()) {
-      throw new WorkspaceException(
-          "draft=%s of this command has already landed as %s; run piton rebase, then commit any remaining edits"
-              .formatted(first, status.landings().getLast().changeset()));
-    }
-    ChangesetId replacement = drafts.stageDraft(caller.ensureDraftKey(), change);
-    drafts.updateDrafts(
-        caller, new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(first, replacement))));
-    return replacement;
+    return replaceDraft(repository, caller, attempts, status, change);
   }
 
-  /**
-   * Staging lists nothing, and returns the listed draft that has the key. One of another base
-   * counts only if it is evidently the same work.
-   */
-  private static @Nullable DraftStatus findEarlierDraft(
-      Repository repository, Caller keyed, Change change) {
+  /** The result is never a draft that a delayed replacement can supersede. */
+  private static ChangesetId replaceDraft(
+      Repository repository,
+      Caller caller,
+      CommitAttempts attempts,
+      DraftStatus first,
+      Change change) {
     DraftService drafts = repository.getDrafts();
-    ChangesetId id;
+    for (DraftStatus status = first;
+        ;
+        status = drafts.readStatuses(List.of(first.draft())).getFirst()) {
+      ChangesetId open = status.openDraft();
+      if (open != null && !attempts.hasReplacement(open) && hasChange(repository, open, change)) {
+        return open;
+      }
+      if (!status.landings().isEmpty()) {
+        throw new WorkspaceException(
+            "draft=%s of this command has already landed as %s; run piton rebase, then commit any remaining edits"
+                .formatted(first.draft(), status.landings().getLast().changeset()));
+      }
+      ChangesetId replacement = drafts.stageDraft(caller.ensureDraftKey(), change);
+      if (open != null) {
+        attempts.recordReplacement(open);
+      }
+      if (drafts.tryPublishDrafts(caller, DraftUpdate.Publish.ofReplacement(status, replacement))) {
+        return replacement;
+      }
+    }
+  }
+
+  /** Returns null if {@code key} names an abandoned draft of other work. */
+  private static @Nullable ChangesetId requestDraft(
+      Repository repository,
+      BiFunction<Caller, Change, ChangesetId> request,
+      Caller caller,
+      String key,
+      Change change) {
     try {
-      id = drafts.stageDraft(keyed, change);
+      return request.apply(
+          caller.withDraftKey(StoredDraftKeys.BASE_INDEPENDENT_PREFIX + key), change);
     } catch (PitonException e) {
       ChangesetId abandoned = StoredDraftKeys.findAbandonedDraft(e);
       Changeset draft = abandoned == null ? null : repository.readChangeset(abandoned);
@@ -159,6 +187,15 @@ public final class Drafts {
       }
       return null;
     }
+  }
+
+  /**
+   * Returns null unless {@code id} is listed. A draft of another base counts only if it is
+   * evidently the same work.
+   */
+  private static @Nullable DraftStatus findEarlierDraft(
+      Repository repository, ChangesetId id, Change change) {
+    DraftService drafts = repository.getDrafts();
     DraftStatus status = drafts.readStatuses(List.of(id)).stream().findFirst().orElse(null);
     Changeset draft = repository.readChangeset(id);
     if (status == null || change.base().equals(draft.parent())) {

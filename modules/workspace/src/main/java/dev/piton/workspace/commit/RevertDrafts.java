@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Caller;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.HistoryQuery;
 import dev.piton.api.Repository;
@@ -125,7 +126,7 @@ public final class RevertDrafts {
         }
         isAbandoned = true;
       }
-      if (!isAbandoned && findOpenDraft(draft) != null) {
+      if (!isAbandoned && readStatus(draft).openDraft() != null) {
         return draft;
       }
       if (pending.hasEventSinceStart(draft)) {
@@ -158,21 +159,24 @@ public final class RevertDrafts {
                 onto,
                 repository.readChangeset(first).description().author());
     List<FileChange> files = readFiles(staged);
-    ChangesetId open = findOpenDraft(first);
-    if (open != null
-        && readFiles(open).equals(files)
-        && (hasParent(open, onto) || (acceptsOlderBase && canLandOn(open, files, onto)))) {
-      return open;
+    while (true) {
+      DraftStatus status = readStatus(first);
+      ChangesetId open = status.openDraft();
+      if (open != null
+          && readFiles(open).equals(files)
+          && (hasParent(open, onto) || (acceptsOlderBase && canLandOn(open, files, onto)))) {
+        return open;
+      }
+      if (repository
+          .getDrafts()
+          .tryPublishDrafts(caller, DraftUpdate.Publish.ofReplacement(status, staged))) {
+        return staged;
+      }
     }
-    repository
-        .getDrafts()
-        .updateDrafts(
-            caller, new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(first, staged))));
-    return staged;
   }
 
-  private @Nullable ChangesetId findOpenDraft(ChangesetId draft) {
-    return repository.getDrafts().readStatuses(List.of(draft)).getFirst().openDraft();
+  private DraftStatus readStatus(ChangesetId draft) {
+    return repository.getDrafts().readStatuses(List.of(draft)).getFirst();
   }
 
   private boolean hasParent(ChangesetId draft, ChangesetId parent) {

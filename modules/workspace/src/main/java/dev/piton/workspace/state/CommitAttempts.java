@@ -4,38 +4,74 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.piton.api.Change;
 import dev.piton.api.LandRequest;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.Encoder;
 import dev.piton.workspace.files.Directories;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /**
- * The runs of one commit command since it last succeeded.
- *
- * @param key covers the command and its files, so the draft that it names always has those files
- * @param allKeys the distinct keys of all runs, oldest first
+ * The runs of one commit command since it last succeeded. Each method stores what it records before
+ * it returns, so that it precedes the request. Not thread-safe.
  */
-public record CommitAttempts(String key, List<String> allKeys) {
+public final class CommitAttempts {
   private static final String FILE_NAME = "commit-attempts";
+  private static final String REPLACEMENT_TAG = "replaces:";
 
-  /** The file has a line with each key. */
+  private final LockedWorkspace workspace;
+  private final String commandPrefix;
+
+  /** The file's lines: each key, and each draft for which a run has sent a replacement. */
+  private final List<String> lines;
+
+  private CommitAttempts(LockedWorkspace workspace, String command) {
+    this.workspace = workspace;
+    commandPrefix = command + ":";
+    lines = readKeys(workspace);
+  }
+
+  /** The key of a run covers the command and its files, so copies of a workspace share it. */
   public static CommitAttempts recordAttempt(
       LockedWorkspace workspace, long generation, String command, Change change) {
-    String commandPrefix = command + ":";
     Encoder encoder = new Encoder();
     new LandRecord(new LandRequest.OfChange(command, change), change.message()).writeTo(encoder);
-    String attemptId =
-        commandPrefix + Long.toHexString(generation) + ":" + Digest.compute(encoder.toByteArray());
+    CommitAttempts attempts = new CommitAttempts(workspace, command);
+    attempts.addLine(Long.toHexString(generation) + ":" + Digest.compute(encoder.toByteArray()));
+    return attempts;
+  }
 
-    List<String> ids = readKeys(workspace);
+  /** Returns the distinct keys of all runs, oldest first. */
+  public List<String> listKeys() {
+    return lines.stream()
+        .filter(line ->
+            line.startsWith(commandPrefix) && !line.startsWith(commandPrefix + REPLACEMENT_TAG))
+        .toList();
+  }
 
-    if (!ids.contains(attemptId)) {
-      ids.add(attemptId);
-      writeKeys(workspace, ids);
+  /** Returns the key at {@code index} of {@link #listKeys}, or adds one if that is their count. */
+  public String getOrAddKey(int index) {
+    if (index == listKeys().size()) {
+      addLine(UUID.randomUUID().toString());
     }
-    ids.removeIf(id -> !id.startsWith(commandPrefix));
-    return new CommitAttempts(attemptId, ids);
+    return listKeys().get(index);
+  }
+
+  public void recordReplacement(ChangesetId openDraft) {
+    addLine(REPLACEMENT_TAG + openDraft);
+  }
+
+  /** Returns whether a request that supersedes {@code openDraft} may be in flight. */
+  public boolean hasReplacement(ChangesetId openDraft) {
+    return lines.contains(commandPrefix + REPLACEMENT_TAG + openDraft);
+  }
+
+  private void addLine(String suffix) {
+    if (!lines.contains(commandPrefix + suffix)) {
+      lines.add(commandPrefix + suffix);
+      writeKeys(workspace, lines);
+    }
   }
 
   public static void deleteAttempts(LockedWorkspace workspace, String command) {
