@@ -25,5 +25,17 @@ None.
 
 `PendingLandTest.landIsSettledEvenIfTheWorkspaceCannotMoveToIt` and `commitAfterAnUpdateThatIsTooLargeOmitsTheLandedEdit`.
 
-**Still open.** Since the record stays after a 413, so that no commit repeats the landed edits, `commit` accepts no paths in that state (D27). The script commits one path. It
-passed on 0.3.0, and fails at f51333ce. The change stays, because the repeated edits could put wrong content on main.
+## The regression of 0.4.0
+
+`commit` then refused paths, because each commit had to cover the whole workspace and supersede the previous one. Its draft also stayed open
+when the workspace moved and committed the same edits again (D39).
+
+Now a commit has the parent and the files that it would have after the move. The state records the top draft and the stack's paths, each commit
+compares the selected files with that draft, and the move ends there. So no edit is in two drafts.
+
+Adding the selected paths to one shared draft was rejected: once a queue has landed that draft, or its author has abandoned it, nothing can replace it.
+
+**Cost.** One synced write for each such commit. A draft that 0.4.0 committed in this state is not part of the stack.
+
+**Tests.** `UnmovedLandTest`, whose seeded `commitsEqualThoseOfAWorkspaceThatMoved` mixes selections, undone edits, lost responses and
+three ways to move. `PendingLandTest.commitWorksWhileTheUpdateAfterALandFails` now expects a stack where it expected a superseded draft.

@@ -14,7 +14,7 @@ the later edits as a draft on the landed changeset, and leaves the workspace as 
 `update` merged from the base before the land: it erased an edit that undid the land, and a reverted edit landed again.
 A commit on the old base repeated the landed edits, and another tester showed that its rebase applied them again after a revert.
 A third tester found that each further commit listed the same edits again, and that a landed file was deleted once a rule ignored it. Now
-these commits cover the whole workspace and share one change, and such a file is refused.
+these commits [form a stack](bug-d21-landed-workspace-blocked.md), and such a file is refused.
 
 **Cost.** `update`, `rebase`, `revert`, `discard` and a new `land` still need the move first.
 

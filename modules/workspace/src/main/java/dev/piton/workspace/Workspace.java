@@ -32,6 +32,7 @@ import dev.piton.workspace.state.LockedWorkspace;
 import dev.piton.workspace.state.PathMarks;
 import dev.piton.workspace.state.PendingRebase;
 import dev.piton.workspace.state.RootExchange;
+import dev.piton.workspace.state.UnmovedDraft;
 import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.Discarder;
@@ -139,7 +140,7 @@ public final class Workspace implements AutoCloseable {
       unresolvedPaths.add(change.path());
     }
     // A lost edit is no change now, but becomes one when the base moves to the landed changeset.
-    listPendingEdits().forEach(edit -> unresolvedPaths.add(edit.path()));
+    streamPendingPaths().forEach(unresolvedPaths::add);
     if (!unresolvedPaths.isEmpty()) {
       Directories.replaceFile(locked.getMetadata(), Layout.UNREPORTED_REBOOT, new byte[0]);
     }
@@ -164,6 +165,14 @@ public final class Workspace implements AutoCloseable {
     return land != null && land.request() instanceof LandRequest.OfChange request
         ? request.change().files()
         : List.of();
+  }
+
+  /** Returns the paths that were landed or committed since the base last moved. */
+  private Stream<RepositoryPath> streamPendingPaths() {
+    UnmovedDraft draft = UnmovedDraft.findDraft(state);
+    return Stream.concat(
+        listPendingEdits().stream().map(FileEdit::path),
+        draft == null ? Stream.empty() : draft.paths().stream());
   }
 
   /**
@@ -300,9 +309,7 @@ public final class Workspace implements AutoCloseable {
     ScanResult scan = refreshMarks(_ -> false).selectPaths(paths);
     Set<RepositoryPath> recordedPaths = Set.copyOf(state.unresolvedPaths());
     Set<RepositoryPath> unresolvedPaths = new TreeSet<>(scan.uncertainMoves().keySet());
-    Stream.concat(
-            scan.changes().stream().map(LocalChange::path),
-            listPendingEdits().stream().map(FileEdit::path))
+    Stream.concat(scan.changes().stream().map(LocalChange::path), streamPendingPaths())
         .filter(recordedPaths::contains)
         .forEach(unresolvedPaths::add);
     PendingRebase rebase = findPendingRebase();

@@ -195,9 +195,10 @@ class PendingLandTest extends WorkspaceFixture {
     assertThat(repository.readFiles(draft)).containsAllEntriesOf(readMainFiles());
 
     writeFile("c", "unrelated");
-    runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("o")));
-    assertThat(repository.getDrafts().readStatuses(List.of(undo)).getFirst().openDraft())
-        .isEqualTo(draft);
+    ChangesetId last = runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("o")));
+    assertThat(repository.readChangeset(draft).parent()).isEqualTo(undo);
+    assertThat(repository.readChangeset(last).parent()).isEqualTo(draft);
+    assertThat(repository.readChangeset(last).files().getFileCount()).isEqualTo(1);
   }
 
   @Test

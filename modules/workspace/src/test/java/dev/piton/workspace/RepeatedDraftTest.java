@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.piton.api.DraftEntry;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
@@ -175,7 +174,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
       }
       requests.add(repository.delayNextPublication());
       repository.interceptNextDraft(creator -> {
-        requests.set(requests.size() - 1, creator::get);
+        requests.set(requests.size() - 1, () -> assertThat(creator.get()).isNotNull());
         throw PitonException.unavailable("delayed");
       });
       if (catchThrowable(() -> commitChanges("m")) == null) {
@@ -409,7 +408,7 @@ class RepeatedDraftTest extends WorkspaceFixture {
   private Runnable delayDraft(Runnable command) {
     List<Runnable> requests = new ArrayList<>();
     repository.interceptNextDraft(creator -> {
-      requests.add(creator::get);
+      requests.add(() -> assertThat(creator.get()).isNotNull());
       throw PitonException.unavailable("delayed");
     });
     assertThatThrownBy(command::run).hasMessage("delayed");
@@ -442,11 +441,5 @@ class RepeatedDraftTest extends WorkspaceFixture {
     ChangesetId draft = listOpenDrafts().getFirst();
     repository.getDrafts().updateDrafts(ADMIN, new DraftUpdate.Abandon(draft));
     return draft;
-  }
-
-  private List<ChangesetId> listOpenDrafts() {
-    return repository.getDrafts().listDrafts(DraftQuery.of(DraftState.OPEN)).drafts().stream()
-        .map(DraftEntry::changeset)
-        .toList();
   }
 }

@@ -3,7 +3,11 @@ package dev.piton.workspace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftQuery;
+import dev.piton.api.DraftState;
 import dev.piton.api.Revision;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.checkout.Checkout;
@@ -73,6 +77,12 @@ abstract class WorkspaceFixture {
     return runCommand(Workspace::getStatus).scan().changes().stream()
         .map(change ->
             (change.base() == null ? "A " : change.mode() == null ? "D " : "M ") + change.path())
+        .toList();
+  }
+
+  List<ChangesetId> listOpenDrafts() {
+    return repository.getDrafts().listDrafts(DraftQuery.of(DraftState.OPEN)).drafts().stream()
+        .map(DraftEntry::changeset)
         .toList();
   }
 

@@ -47,15 +47,19 @@ final class ChangeBuilder {
 
   static Change buildChange(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
     workspace.checkPathsExist(request.paths(), status.scan());
-    checkNames(status.scan());
-    ConflictReview.checkResolved(workspace, status, request);
-    checkMessage(request);
+    checkChanges(workspace, status, request);
     return new Change(
         workspace.getState().base().changeset(),
         request.author(),
         Objects.requireNonNull(request.message()),
         buildEdits(workspace, status, request.caller(), status.scan().changes()),
         request.requireUnchanged());
+  }
+
+  static void checkChanges(Workspace workspace, WorkspaceStatus status, CommitRequest request) {
+    checkNames(status.scan());
+    ConflictReview.checkResolved(workspace, status, request);
+    checkMessage(request);
   }
 
   static void checkNames(ScanResult scan) {

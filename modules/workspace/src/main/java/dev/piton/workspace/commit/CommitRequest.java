@@ -70,6 +70,10 @@ public record CommitRequest(
     return !paths.contains(RepositoryPath.ROOT);
   }
 
+  WorkspaceException createNoChangesError() {
+    return new WorkspaceException(describeScope() + " has no changes to commit");
+  }
+
   String describeScope() {
     return isPartial()
         ? "the selection " + WorkspaceException.describePaths(paths)

@@ -48,34 +48,26 @@ public final class Drafts {
   public static ChangesetId commitChanges(Workspace workspace, CommitRequest request) {
     UnmovedLand unmoved = WorkspaceLander.finishReportedLand(workspace, request);
     workspace.checkNoPendingRebase();
+    if (unmoved != null) {
+      Change change = unmoved.buildChange(workspace, request);
+      ChangesetId draft =
+          listDraft(workspace, request.caller(), request.computeCommandDigest(), change);
+      workspace.writeState(
+          workspace.getState().withLandedMessage(unmoved.extendStack(draft, change).encode()));
+      workspace.deleteCommitAttempts(request.computeCommandDigest());
+      return draft;
+    }
     WorkspaceStatus status = workspace.getStatusOf(request.paths());
     if (status.scan().changes().isEmpty()) {
       workspace.checkPathsExist(request.paths(), status.scan());
-      throw new WorkspaceException(request.describeScope() + " has no changes to commit");
+      throw request.createNoChangesError();
     }
-    Change change = ChangeBuilder.buildChange(workspace, status, request);
-    if (unmoved == null) {
-      return commitChange(workspace, request, change);
-    }
-    // The workspace keeps its edits, so each such draft has all of them, and replaces the previous
-    // one.
-    try (LocalFiles files = workspace.openLocalFiles()) {
-      return listDraft(
-          workspace,
-          request.caller(),
-          unmoved.changeset().toString(),
-          unmoved.moveChange(workspace.getRepository(), request.caller(), change, files));
-    }
+    return commitStatus(workspace, status, request);
   }
 
   static ChangesetId commitStatus(
       Workspace workspace, WorkspaceStatus status, CommitRequest request) {
-    return commitChange(workspace, request, ChangeBuilder.buildChange(workspace, status, request));
-  }
-
-  private static ChangesetId commitChange(
-      Workspace workspace, CommitRequest request, Change change) {
-
+    Change change = ChangeBuilder.buildChange(workspace, status, request);
     ChangesetId draft =
         listDraft(workspace, request.caller(), request.computeCommandDigest(), change);
     PathSelection selection = PathSelection.of(request.paths());

@@ -86,7 +86,7 @@ public final class EarlierLands {
     return edits.isEmpty();
   }
 
-  private static FileEdit normalizeEdit(FileEdit edit) {
+  static FileEdit normalizeEdit(FileEdit edit) {
     if (!(edit instanceof FileEdit.Write write)) {
       return edit;
     }

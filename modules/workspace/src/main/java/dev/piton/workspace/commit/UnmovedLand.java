@@ -1,77 +1,173 @@
 package dev.piton.workspace.commit;
 
-import dev.piton.api.Caller;
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.Change;
 import dev.piton.api.FileEdit;
+import dev.piton.api.HistoryQuery;
+import dev.piton.api.LandResult;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
+import dev.piton.model.PathSelection;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.PathValues;
+import dev.piton.query.read.DraftStack;
+import dev.piton.workspace.Workspace;
 import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.UnmovedDraft;
 import dev.piton.workspace.state.WorkspaceException;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A reported land of {@code paths}, to whose {@code changeset} the workspace cannot move. */
-record UnmovedLand(ChangesetId changeset, Set<RepositoryPath> paths) {
-  /**
-   * Returns the edits that {@code change}, on the workspace's old base, makes to {@link
-   * #changeset}. A draft that repeated the landed ones would apply them again after a revert.
-   */
-  Change moveChange(Repository repository, Caller caller, Change change, LocalFiles files) {
+/**
+ * A reported land to which the workspace cannot move. A commit has the parent and the files that it
+ * would have after the move: a draft that repeated an edit would apply it again after a revert.
+ *
+ * @param landedPaths the files of the land that were local changes
+ * @param draft the last commit since the land
+ */
+record UnmovedLand(
+    LandResult.Landed landed, Set<RepositoryPath> landedPaths, @Nullable UnmovedDraft draft) {
+  /** Omits a draft that a restore has lost. */
+  static UnmovedLand readLand(
+      Workspace workspace, LandResult.Landed landed, Set<RepositoryPath> landedPaths) {
+    UnmovedDraft draft = UnmovedDraft.findDraft(workspace.getState());
+    boolean isListed =
+        draft != null
+            && !workspace.getRepository().getDrafts().readStatuses(List.of(draft.id())).isEmpty();
+    return new UnmovedLand(landed, landedPaths, isListed ? draft : null);
+  }
+
+  /** Returns the base that the workspace would have if it could move. */
+  ChangesetId getTarget() {
+    return draft == null ? landed.changeset() : draft.id();
+  }
+
+  /** Returns the paths that {@link #getTarget} took from the workspace. */
+  Set<RepositoryPath> collectCommittedPaths() {
+    Set<RepositoryPath> paths = new HashSet<>(landedPaths);
+    if (draft != null) {
+      paths.addAll(draft.paths());
+    }
+    return paths;
+  }
+
+  /** Returns the record of {@code id}, the draft of a result of {@link #buildChange}. */
+  UnmovedDraft extendStack(ChangesetId id, Change change) {
+    Set<RepositoryPath> paths = new TreeSet<>(draft == null ? List.of() : draft.paths());
+    change.files().forEach(edit -> paths.add(edit.path()));
+    return new UnmovedDraft(id, List.copyOf(paths));
+  }
+
+  /** Returns the change from {@link #getTarget} to the files that {@code request} selects. */
+  Change buildChange(Workspace workspace, CommitRequest request) {
+    Set<RepositoryPath> committedPaths = collectCommittedPaths();
+    committedPaths.removeIf(Predicate.not(PathSelection.of(request.paths())::contains));
+    WorkspaceStatus status = workspace.getStatusOf(request.paths());
+    // The scan compares with the old base, so it omits a committed edit that was undone.
     Map<RepositoryPath, FileEdit> edits = new TreeMap<>();
-    change.files().stream()
-        .filter(edit -> !paths.contains(edit.path()))
+    PathValues base =
+        readValues(workspace, workspace.getState().base().changeset(), committedPaths);
+    committedPaths.forEach(path -> edits.put(path, FileEdit.of(path, base.getFile(path), null)));
+    PathValues target = readValues(workspace, getTarget(), committedPaths);
+    workspace.checkPathsExist(
+        request.paths().stream()
+            .filter(path -> target.getFile(path) == null && target.getDirectory(path) == null)
+            .toList(),
+        status.scan());
+    ChangeBuilder.checkChanges(workspace, status, request);
+    ChangeBuilder.buildEdits(workspace, status, request.caller(), status.scan().changes())
         .forEach(edit -> edits.put(edit.path(), edit));
-    PathValues base = readValues(repository, change.base(), edits.keySet());
-    PathValues landed = readValues(repository, changeset, edits.keySet());
-    List<RepositoryPath> stalePaths =
+    base.loadPaths(edits.keySet());
+    target.loadPaths(edits.keySet());
+    checkNoPaths(
+        "has changed",
         edits.keySet().stream()
-            .filter(path -> !Objects.equals(base.getFile(path), landed.getFile(path)))
-            .toList();
-    if (!stalePaths.isEmpty()) {
-      throw new WorkspaceException(
-          "the workspace cannot move to %s, which has changed %s; remove the cause, and run piton land again"
-              .formatted(changeset, WorkspaceException.describePaths(stalePaths)));
+            .filter(path ->
+                !committedPaths.contains(path)
+                    && !Objects.equals(base.getFile(path), target.getFile(path))));
+    edits
+        .values()
+        .removeIf(edit ->
+            EarlierLands.normalizeEdit(edit)
+                .equals(FileEdit.of(edit.path(), target.getFile(edit.path()), null)));
+    try (LocalFiles files = workspace.openLocalFiles()) {
+      checkNoPaths(
+          "tracks the ignored",
+          edits.values().stream()
+              .filter(FileEdit.Delete.class::isInstance)
+              .map(FileEdit::path)
+              .filter(files::hasFile));
     }
-    edits.replaceAll((path, edit) ->
-        edit instanceof FileEdit.Write write
-                && write.copyFrom() != null
-                && paths.contains(write.copyFrom())
-            ? new FileEdit.Write(path, write.content(), write.mode(), null)
-            : edit);
-    PathValues local =
-        readValues(repository, repository.getDrafts().stageDraft(caller, change), paths);
-    landed.loadPaths(paths);
-    List<RepositoryPath> ignoredPaths =
-        paths.stream()
-            .filter(path -> local.getFile(path) == null && files.hasFile(path))
-            .sorted()
-            .toList();
-    if (!ignoredPaths.isEmpty()) {
-      throw new WorkspaceException(
-          "the workspace cannot move to %s, which tracks the ignored %s; remove the cause, and run piton land again"
-              .formatted(changeset, WorkspaceException.describePaths(ignoredPaths)));
-    }
-    paths.stream()
-        .filter(path -> !Objects.equals(local.getFile(path), landed.getFile(path)))
-        .forEach(path -> edits.put(path, FileEdit.of(path, local.getFile(path), null)));
     if (edits.isEmpty()) {
-      throw new WorkspaceException("the local changes have already landed as " + changeset);
+      throw request.createNoChangesError();
     }
+    checkRequiredPaths(workspace, request.requireUnchanged());
     return new Change(
-        changeset,
-        change.author(),
-        change.message(),
-        List.copyOf(edits.values()),
-        change.requireUnchanged());
+        getTarget(),
+        request.author(),
+        requireNonNull(request.message()),
+        edits.values().stream().map(edit -> removeStaleSource(edit, target)).toList(),
+        request.requireUnchanged());
+  }
+
+  /** The rename that the scan found may have been committed, in whole or in part. */
+  private static FileEdit removeStaleSource(FileEdit edit, PathValues target) {
+    return edit instanceof FileEdit.Write write
+            && write.copyFrom() != null
+            && (target.getFile(write.copyFrom()) == null || target.getFile(write.path()) != null)
+        ? new FileEdit.Write(write.path(), write.content(), write.mode(), null)
+        : edit;
+  }
+
+  private void checkNoPaths(String predicate, Stream<RepositoryPath> paths) {
+    List<RepositoryPath> found = paths.toList();
+    if (!found.isEmpty()) {
+      throw new WorkspaceException(describeObstacle(predicate, found));
+    }
+  }
+
+  /** The draft's guard starts at the land, but the workspace has the files of its old base. */
+  private void checkRequiredPaths(Workspace workspace, List<RepositoryPath> paths) {
+    Repository repository = workspace.getRepository();
+    DraftStack stack = DraftStack.readStack(repository, workspace.getState().base().changeset());
+    long lastSequence = landed.sequence() - Math.max(1, stack.drafts().size());
+    List<RepositoryPath> touchedPaths =
+        paths.stream()
+            .filter(path ->
+                lastSequence > stack.getBaseSequence()
+                    && !repository
+                        .readHistory(
+                            new HistoryQuery(
+                                List.of(path), stack.getBaseSequence(), lastSequence, true, 1))
+                        .isEmpty())
+            .toList();
+    if (!touchedPaths.isEmpty()) {
+      throw new PitonException(
+          ErrorCode.CONFLICT, describeObstacle("has changed the required", touchedPaths));
+    }
+  }
+
+  private String describeObstacle(String predicate, List<RepositoryPath> paths) {
+    return "the workspace cannot move to %s, which %s %s; remove the cause, and run piton land again"
+        .formatted(landed.changeset(), predicate, WorkspaceException.describePaths(paths));
   }
 
   private static PathValues readValues(
-      Repository repository, ChangesetId id, Set<RepositoryPath> paths) {
+      Workspace workspace, ChangesetId id, Collection<RepositoryPath> paths) {
+    Repository repository = workspace.getRepository();
     PathValues values = new PathValues(repository, repository.readChangeset(id).root());
     values.loadPaths(paths);
     return values;

@@ -23,7 +23,9 @@ import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.WorkspaceStatus;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.LandRecord;
+import dev.piton.workspace.state.UnmovedDraft;
 import dev.piton.workspace.state.WorkspaceException;
+import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
 import java.util.List;
@@ -95,8 +97,7 @@ public final class WorkspaceLander {
   static @Nullable UnmovedLand finishReportedLand(Workspace workspace, CommitRequest request) {
     LandRecord record = workspace.getState().pendingLand();
     LandResult.Landed landed =
-        record != null
-                && (UNMOVED_PREFIX + record.command()).equals(workspace.getState().landedMessage())
+        record != null && isUnmoved(workspace.getState(), record)
             ? EarlierLands.findLand(workspace.getRepository(), record.request())
             : null;
     if (record != null && landed != null) {
@@ -105,8 +106,8 @@ public final class WorkspaceLander {
       workspace.reloadState();
       if (lander.isComplete || lander.isAtChangeset(landed)) {
         lander.dropRecord();
-      } else if (lander.unmovedRecord != null && !request.isPartial()) {
-        return new UnmovedLand(landed.changeset(), collectPaths(record.request()));
+      } else if (lander.unmovedRecord != null) {
+        return UnmovedLand.readLand(workspace, landed, collectPaths(record.request()));
       }
     }
     workspace.checkNoPendingLand();
@@ -227,7 +228,9 @@ public final class WorkspaceLander {
   }
 
   private void dropRecord() {
-    workspace.writeState(workspace.getState().withPendingLand(null));
+    WorkspaceState state = workspace.getState().withPendingLand(null);
+    workspace.writeState(
+        UnmovedDraft.findDraft(state) == null ? state : state.withLandedMessage(null));
     isComplete = false;
   }
 
@@ -334,9 +337,7 @@ public final class WorkspaceLander {
     try {
       result = workspace.getRepository().land(request.caller(), record.request());
       if (result instanceof LandResult.Conflict
-          && (!hasSameClaims
-              || (UNMOVED_PREFIX + record.command())
-                  .equals(workspace.getState().landedMessage()))) {
+          && (!hasSameClaims || isUnmoved(workspace.getState(), record))) {
         result = Objects.requireNonNullElse(findEarlierLand(record), result);
       }
     } catch (PitonException e) {
@@ -384,21 +385,26 @@ public final class WorkspaceLander {
     if (isAtChangeset(landed)) {
       return null;
     }
-    Set<RepositoryPath> landedPaths = collectPaths(record.request());
     try {
+      UnmovedLand land = UnmovedLand.readLand(workspace, landed, collectPaths(record.request()));
       if (landed.isReplayed()
-          && record.request() instanceof LandRequest.OfDraft land
+          && land.draft() == null
+          && record.request() instanceof LandRequest.OfDraft ofDraft
           && new DraftRewriter(workspace.getRepository())
-              .isReverted(request.caller(), land.draft())) {
+              .isReverted(request.caller(), ofDraft.draft())) {
         return "main has reverted the draft, so the workspace stays at it; piton rebase applies it again";
       }
       workspace.resolveLandedPaths();
       LandRecord pending = workspace.getState().pendingLand();
+      String landedMessage = land.draft() == null ? record.command() : land.draft().encode();
       UpdateResult update =
           workspace.moveBase(
               new UpdateRequest(
-                  new Revision.Id(landed.changeset()), List.of(), true, landedPaths::contains),
-              state -> state.withPendingLand(pending).withLandedMessage(record.command()));
+                  new Revision.Id(land.getTarget()),
+                  List.of(),
+                  true,
+                  land.collectCommittedPaths()::contains),
+              state -> state.withPendingLand(pending).withLandedMessage(landedMessage));
       return update.conflictPaths().isEmpty()
           ? null
           : "local edits conflict with main at "
@@ -425,13 +431,21 @@ public final class WorkspaceLander {
   private void markUnmoved(LandRecord record) {
     Base base = workspace.getState().base();
     workspace.reloadState();
-    if (workspace.getState().base().equals(base)) {
+    if (workspace.getState().base().equals(base) && !isUnmoved(workspace.getState(), record)) {
       workspace.writeState(
           workspace.getState().withLandedMessage(UNMOVED_PREFIX + record.command()));
     }
   }
 
+  private static boolean isUnmoved(WorkspaceState state, LandRecord record) {
+    return (UNMOVED_PREFIX + record.command()).equals(state.landedMessage())
+        || UnmovedDraft.findDraft(state) != null;
+  }
+
+  /** A stack that was committed on the land counts as its changeset. */
   private boolean isAtChangeset(LandResult.Landed landed) {
-    return workspace.getState().base().changeset().equals(landed.changeset());
+    ChangesetId base = workspace.getState().base().changeset();
+    UnmovedDraft draft = UnmovedDraft.findDraft(workspace.getState());
+    return base.equals(landed.changeset()) || (draft != null && base.equals(draft.id()));
   }
 }
