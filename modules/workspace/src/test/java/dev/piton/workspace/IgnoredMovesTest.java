@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,20 @@ class IgnoredMovesTest extends WorkspaceFixture {
     assertThat(listUnresolved()).isEqualTo(hasEqualFile ? List.of("old/config") : List.of());
     discardPaths("");
     assertThat(getRoot().resolve("new/config")).hasContent("private");
+  }
+
+  @Test
+  void existingDirectoryThatGetsEveryOtherFileKeepsItsPrivateFile() throws IOException {
+    Map<String, String> files = new HashMap<>(SERVICE);
+    files.put("new/main", "file:tracked");
+    checkOut(files);
+    writeFile("new/config", "private");
+    moveFile("old/README", "new/README");
+    moveFile("old/LICENSE", "new/LICENSE");
+    deleteFile("old");
+
+    assertThat(listChanges()).doesNotContain("A new/config");
+    assertThat(listUnresolved()).containsExactly("old/config");
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.model.PitonException;
+import dev.piton.model.RepositoryPath;
 import dev.piton.workspace.checkout.Checkout;
 import dev.piton.workspace.checkout.CheckoutRequest;
 import dev.piton.workspace.files.Errno;
@@ -165,10 +166,13 @@ class PublicationTest extends WorkspaceFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"d/x", "d/added"})
-  void changeBelowAReadOnlyMountFailsWithNothingChanged(String path) throws IOException {
+  @CsvSource({"d/x, false", "d/added, false", "d/x, true"})
+  void changeBelowAReadOnlyMountFailsWithNothingChanged(String path, boolean isDeleted)
+      throws IOException {
     checkOut(OLD_FILES);
-    repository.landFiles(FileEdit.writeText("a", "new"), FileEdit.writeText(path, "new"));
+    repository.landFiles(
+        FileEdit.writeText("a", "new"),
+        isDeleted ? new FileEdit.Delete(RepositoryPath.of(path)) : FileEdit.writeText(path, "new"));
     SystemCalls calls = simulateMount(SystemCalls.getNative(), true);
 
     assertThatThrownBy(() -> updateWith(calls)).hasMessageContaining("read-only");
@@ -212,6 +216,39 @@ class PublicationTest extends WorkspaceFixture {
       if (isWritten.get()) {
         assertThat(readAllContents()).as("call %d", callIndex).contains("late edit");
       }
+    }
+  }
+
+  /** The write immediately precedes the file's rename, and the crash follows it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crashAfterAWriteToAnOutgoingFileSavesIt(boolean isMount) throws IOException {
+    UnaryOperator<SystemCalls> restrict = calls -> isMount ? simulateMount(calls, false) : calls;
+    for (int callIndex = 0; callIndex < 10; callIndex++) {
+      checkOut(OLD_FILES);
+      repository.replaceFiles(NEW_FILES);
+      Failpoint failpoint = new Failpoint(Failpoint.Fault.CRASH, callIndex);
+      AtomicBoolean isWritten = new AtomicBoolean();
+      try (var directory = Files.newDirectoryStream(getRoot().resolve("d"))) {
+        SystemCalls calls =
+            (call, first, second, third, fourth, fifth) -> {
+              if (!isWritten.get()
+                  && call == SystemCalls.Call.RENAMEAT2
+                  && TestFiles.readDescriptorPath(first)
+                      .resolve(readName(second))
+                      .equals(getRoot().resolve("d/x"))) {
+                isWritten.set(tryWrite((SecureDirectoryStream<Path>) directory));
+              }
+              return (isWritten.get() ? failpoint : SystemCalls.getNative())
+                  .invoke(call, first, second, third, fourth, fifth);
+            };
+        assertThat(failpoint.runCommand(() -> updateWith(restrict.apply(calls)))).isTrue();
+      }
+
+      updateWith(restrict.apply(SystemCalls.getNative()));
+
+      assertThat(readFiles()).as("call %d", callIndex).isEqualTo(NEW_FILES);
+      assertThat(readAllContents()).as("call %d", callIndex).contains("late edit");
     }
   }
 

@@ -117,6 +117,8 @@ class UnresolvedMarksTest extends WorkspaceFixture {
     assertLandNeedsReview();
     writeFile("later", "3");
     assertThat(listUnresolved()).containsExactly(newPath);
+    moveFile(newPath, "again/" + newPath);
+    assertThat(listUnresolved()).containsExactly("again/" + newPath);
   }
 
   @ParameterizedTest
@@ -135,6 +137,25 @@ class UnresolvedMarksTest extends WorkspaceFixture {
     writeFile("out.gen", "3");
 
     assertThat(listChanges()).isEqualTo(isKept ? List.of("M out.gen") : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void conflictIncludesNeitherALaterFileNorADirectoryAtItsPath(boolean isDirectory)
+      throws IOException {
+    checkOut(Map.of("first.gen", "file:1", "second.gen", "file:1"));
+    writeFile("first.gen", "2");
+    writeFile("second.gen", "2");
+    repository.replaceFiles(Map.of(".gitignore", "file:*.gen"));
+    update(true);
+    if (isDirectory) {
+      deleteFile("first.gen");
+    } else {
+      discardPaths("first.gen");
+    }
+    writeFile(isDirectory ? "first.gen/key" : "first.gen", "private");
+
+    assertThat(listChanges()).containsExactly("A second.gen");
   }
 
   @Test
