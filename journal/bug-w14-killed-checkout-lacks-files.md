@@ -25,7 +25,21 @@ A substitute without the kept files would hide them from that build.
 can always see an incomplete state if two entries change. So can every reader if `DIR` is a mount point or its parent is not writable, since
 `DIR` is then such an inode, or if the file system cannot exchange. Only root can recreate another user's directory or a mount.
 
-**Possible, but not done.** Copying a directory's group, access control list or other attributes needs new operations in the launcher, by
+**Impossible beside a build, with `--keep-ignored`.** Let `D` be the deepest directory above two changed entries, and let it hold a kept file.
+
+1. A kill may follow any system call, so one call must make both changes. Only the replacement of `D`, or of a directory above it, does that.
+2. The replacement must already have each kept entry, so some earlier call was the last to read the original's entries.
+3. A build can create, replace or delete an entry between those two calls. No rename is conditional on a directory's content, and an unprivileged
+   process cannot lock a directory against such calls: `flock` is advisory, and a lease covers only the opening of a regular file.
+4. After the replacement, that build's new file is absent, or its deleted one is back. A kill makes that last until the next command.
+5. No repair is exact. If the build meanwhile deletes the absent file by its path, the call fails without a trace, and the repair revives the file.
+
+So a checkout can be atomic, or leave a concurrent build's files intact, but not both, and it cannot know that no build runs. It keeps the
+build's files: the next command restores a tracked file, and nothing restores an ignored one. Symlinks from the substitute to the kept entries
+would protect writes inside a kept directory, but not `x.o` beside `x.c`. A checkout whose `D` holds no kept file exchanges `D` as usual.
+
+**Possible, but not done.** If `D` holds the working directory and every kept file is outside `D`, a substitute of `D` alone would do; substitutes
+exist only for a root. Copying a directory's group, access control list or other attributes needs new operations in the launcher, by
 which a host could change who may read a job's files. Without links, a substitute would be a full copy. There is also none for a read-only `DIR`, a
 subtree of a `DIR` that is a mount point, a host without the memory, or `--clean` of a damaged
 workspace. `update` and `discard` stay in place: they hold the only copy of local edits, so their substitute would have to be synced.
@@ -42,4 +56,4 @@ shared 32-core machine at a load average of about 40, the medians of two alterna
 `CheckoutTest.faultAtAnyCallFromInsideLeavesOneChangesetAtThePath` and
 `HostedFaultsTest.callerOfAnInterruptedCheckoutReturnsToItsPath`. `faultAtAnyCallInPlaceNeverMixesChangesets` now rejects links, so that it
 still covers the in-place protocol. Both cases of `CheckoutTest` also check the caller's own directory.
-`known-bugs/known_clients/interrupted_in_place_checkout_lacks_files.py` shows a parent that is not writable, and is expected to fail.
+`known-bugs/known_clients/interrupted_in_place_checkout_lacks_files.py` shows a parent that is not writable and a kept file, and is expected to fail.
