@@ -146,6 +146,57 @@ class ResolvedDraftTest extends ClusterTestBase {
     assertThat(listIds(DraftState.OPEN)).containsExactly(resolved);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void amendedDraftKeepsItsEditsAfterItsOlderVersionLanded(boolean landsAsRebase) {
+    ChangesetId first = createDraft(GENESIS, "f");
+    ChangesetId older =
+        landsAsRebase
+            ? rebaseDraft(QUEUE, first, landOnTip(store, writeText("other", "1")))
+            : first;
+    ChangesetId upper =
+        createDraft(amendDraft(first, writeText("f", "draft"), writeText("g", "1")), "h");
+    landDraft(store, older);
+
+    ChangesetId top = rebaseDraft(QUEUE, upper, store.readMain().changeset());
+    assertThat(listPaths(readParent(top))).containsExactly("g");
+    landDraft(store, readParent(top));
+    assertThat(readParent(rebaseDraft(QUEUE, upper, landOnTip(store, deleteFile("f")))))
+        .isEqualTo(store.readMain().changeset());
+  }
+
+  @Test
+  void amendedDraftDoesNotRestoreAnUndoneEditOfItsOlderVersion() {
+    FileEdit[] edits = {writeText("f", "1"), writeText("g", "1")};
+    ChangesetId first = store.createDraft(ADMIN, createChange(GENESIS, edits));
+    ChangesetId amended = amendDraft(first, edits[0], edits[1], writeText("h", "1"));
+    landDraft(store, first);
+    ChangesetId landed = store.readMain().changeset();
+    ChangesetId onto = landOnTip(store, deleteFile("f"));
+
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, amended, onto))
+        .hasMessageContaining("amends changeset=" + landed);
+    assertThat(listPaths(rebaseDraft(ADMIN, rebaseDraft(ADMIN, amended, landed), onto)))
+        .containsExactly("h");
+  }
+
+  /** Replaces {@code draft} as the rerun of a failed commit does. */
+  private ChangesetId amendDraft(ChangesetId draft, FileEdit... edits) {
+    waitForNextMillisecond();
+    ChangesetId amended = store.getDrafts().stageDraft(ADMIN, createChange(GENESIS, edits));
+    store
+        .getDrafts()
+        .updateDrafts(
+            ADMIN, new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(draft, amended))));
+    return amended;
+  }
+
+  private List<String> listPaths(ChangesetId draft) {
+    return store.readChangeset(draft).files().files().stream()
+        .map(file -> file.path().toString())
+        .toList();
+  }
+
   private ChangesetId createDraft(ChangesetId parent, String path) {
     return store.createDraft(ADMIN, createChange(parent, writeText(path, "draft")));
   }

@@ -1,6 +1,7 @@
 package dev.piton.query.merge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.DraftStatus;
 import dev.piton.api.Repository;
@@ -9,6 +10,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.query.merge.Ancestry.Step;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,10 +65,41 @@ final class Counterparts {
     }
     Changeset counterpart = onto.readStep(ontoPosition).changeset();
     Changeset top = stack.getTop().changeset();
-    // Either may be the rebase of the other, and a merge cannot always be reversed.
     return stack.getTop().id().equals(counterpart.description().draft())
-        || SupersededDrafts.isCleanRebase(onto.repository(), counterpart, top, Set.of())
-        || SupersededDrafts.isCleanRebase(onto.repository(), top, counterpart, Set.of());
+        || hasSameEdits(onto.repository(), top, counterpart);
+  }
+
+  /** Either may be the rebase of the other, and a merge cannot always be reversed. */
+  private static boolean hasSameEdits(Repository repository, Changeset draft, Changeset other) {
+    return SupersededDrafts.isCleanRebase(repository, other, draft, Set.of())
+        || SupersededDrafts.isCleanRebase(repository, draft, other, Set.of());
+  }
+
+  /**
+   * Returns the positions of the drafts that amend their counterpart: they are newer, and have
+   * other edits. Such a counterpart is no rebase of the draft, and does not stand for it.
+   */
+  static Set<Long> findAmendedPositions(
+      Ancestry stack, Ancestry onto, Map<Long, Long> counterparts) {
+    Repository repository = stack.repository();
+    Set<Long> positions = new HashSet<>();
+    counterparts.forEach((position, ontoPosition) -> {
+      Step draft = stack.readStep(position);
+      Step counterpart = onto.readStep(ontoPosition);
+      ChangesetId version =
+          requireNonNullElse(counterpart.changeset().description().draft(), counterpart.id());
+      if (!version.equals(draft.id())
+          && isOlder(repository.readChangeset(version), draft.changeset())
+          && !hasSameEdits(repository, draft.changeset(), counterpart.changeset())) {
+        positions.add(position);
+      }
+    });
+    return positions;
+  }
+
+  /** If true, {@code draft} cannot be a rebase of {@code other}. */
+  static boolean isOlder(Changeset draft, Changeset other) {
+    return draft.description().time().isBefore(other.description().time());
   }
 
   /** Returns the status of each listed draft of both stacks. */

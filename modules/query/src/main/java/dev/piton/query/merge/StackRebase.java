@@ -188,7 +188,10 @@ final class StackRebase implements StackMerge.DraftSink {
   private ChangesetId stageStack(List<RepositoryPath> requiredPaths) {
     checkNotAbandoned();
     Map<Long, Long> counterparts = Counterparts.findPositions(stack, ontoStack, statuses);
-    List<Header> drafts = LandedDrafts.listMissingDrafts(stack, ontoStack, counterparts);
+    Set<Long> amendedPositions = Counterparts.findAmendedPositions(stack, ontoStack, counterparts);
+    List<Header> drafts =
+        LandedDrafts.listMissingDrafts(stack, ontoStack, counterparts, amendedPositions);
+    counterparts.keySet().removeAll(amendedPositions);
     if (resolutions.isEmpty()
         && !drafts.isEmpty()
         && onto.equals(drafts.getFirst().changeset().parent())) {

@@ -60,9 +60,9 @@ final class SupersededDrafts {
   }
 
   /**
-   * Returns a staged draft that records the drop of a reverted draft, or null if the states show
-   * the drop. No state does if the change ends with its land. The marker is a copy of the draft on
-   * its old base, which precedes that land, so it is listed as superseded.
+   * Returns a staged draft that records the drop of a draft that had landed, or null if the states
+   * show the drop. No state does if the change ends with its land. The marker is a copy of the
+   * draft on its old base, which precedes that land, so it is listed as superseded.
    */
   static @Nullable ChangesetId stageDropMarker(
       Ancestry stack, Caller caller, DraftStatus status, long ontoSequence) {
@@ -88,7 +88,7 @@ final class SupersededDrafts {
 
   /** This is a stored format. No other draft of the change can know the id of its latest land. */
   private static String formatMarkerMessage(DraftStatus status) {
-    return "Dropped by a rebase after the revert of " + status.landings().getLast().changeset();
+    return "Dropped by a rebase after it landed as " + status.landings().getLast().changeset();
   }
 
   /**
@@ -137,7 +137,7 @@ final class SupersededDrafts {
 
   /**
    * Throws CONFLICT if the change of {@code draft} is open with other content, or else has last
-   * landed with other content, between the stack's base and {@code ontoSequence}.
+   * landed as a newer draft with other content, between the stack's base and {@code ontoSequence}.
    *
    * @param reviewedPaths the paths of the draft's files that conflict in this rebase
    */
@@ -152,13 +152,13 @@ final class SupersededDrafts {
       }
     }
     Repository repository = stack.repository();
-    if (successor != null
-        && !successor.equals(draft.draft())
-        && !isCleanRebase(
-            repository,
-            repository.readChangeset(draft.draft()),
-            repository.readChangeset(successor),
-            reviewedPaths)) {
+    if (successor == null || successor.equals(draft.draft())) {
+      return;
+    }
+    Changeset source = repository.readChangeset(draft.draft());
+    Changeset rebase = repository.readChangeset(successor);
+    if ((draft.openDraft() != null || !Counterparts.isOlder(rebase, source))
+        && !isCleanRebase(repository, source, rebase, reviewedPaths)) {
       boolean isTop = draft.draft().equals(stack.getTop().id());
       String recovery =
           isTop
