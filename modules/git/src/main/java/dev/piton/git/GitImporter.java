@@ -104,14 +104,17 @@ public final class GitImporter {
               ? null
               : ObjectId.fromString(resumePoint.lastCommit().hex());
       List<ObjectId> newCommits = git.listCommits(lastCommit, branch.tip());
-      int restoredCount = mirrorCommits.countRestoredCommits(newCommits, resumePoint);
+      int restoredCount =
+          mirrorCommits.countRestoredCommits(newCommits, resumePoint, importedCount > 0);
       ObjectId base = restoredCount == 0 ? lastCommit : newCommits.get(restoredCount - 1);
       List<ObjectId> commits = newCommits.subList(restoredCount, newCommits.size());
       long previousCount = importedCount;
       commitCount = importedCount + commits.size();
       tip = resumePoint.tip().changeset();
       sequence = resumePoint.tip().sequence();
-      if (importCommits(base, restoredCount > 0, commits, resumePoint)) {
+      int count = mirrorCommits.countCommitsBeforeCarriedLands(commits);
+      if (importCommits(base, restoredCount > 0, commits.subList(0, count), resumePoint)
+          && count == commits.size()) {
         return getProgress();
       }
       failedAttemptCount = importedCount > previousCount ? 0 : failedAttemptCount + 1;

@@ -35,8 +35,11 @@ record MirrorCommits(GitSource git, Repository repository) {
    * whose changesets were lost. Returns the number of commits before the latter; a full export's
    * commits have no trailer, and count too. If none was lost, throws before anything lands. Returns
    * 0 for any other branch.
+   *
+   * @param hasImported whether this run has imported commits, which only carried lands may follow
    */
-  int countRestoredCommits(List<ObjectId> commits, ResumePoint resumePoint) throws IOException {
+  int countRestoredCommits(List<ObjectId> commits, ResumePoint resumePoint, boolean hasImported)
+      throws IOException {
     List<Integer> trailerIndexes = new ArrayList<>();
     for (int index = 0; index < commits.size(); index++) {
       if (git.readTrailer(commits.get(index)) != null) {
@@ -51,11 +54,31 @@ record MirrorCommits(GitSource git, Repository repository) {
     if (count == 0) {
       return countFullExportCommits(commits, resumePoint);
     }
-    if (count == trailerIndexes.size()) {
+    if (count == trailerIndexes.size() && !(hasImported && commits.size() == 1)) {
       ObjectId first = commits.get(trailerIndexes.getFirst());
       throw createMirroredError("commit " + first.name(), git.readTrailer(first));
     }
     return trailerIndexes.get(count - 1) + 1;
+  }
+
+  /**
+   * A commit of carried lands repeats its parent's message, and names the changeset of that parent.
+   * Importing the parent can create the same changeset again, so only after that does {@link
+   * #countRestoredCommits} know whether the lands were lost. The first commit always counts.
+   */
+  int countCommitsBeforeCarriedLands(List<ObjectId> commits) throws IOException {
+    for (int index = 1; index < commits.size(); index++) {
+      ChangesetId source = git.readTrailer(commits.get(index));
+      if (source != null
+          && git.readCommit(commits.get(index))
+              .message()
+              .equals(
+                  ChangesetTrailer.appendTrailer(
+                      git.readCommit(commits.get(index - 1)).message(), source))) {
+        return index;
+      }
+    }
+    return commits.size();
   }
 
   /** Such a commit has the position, the author, the time and the message of a land. */

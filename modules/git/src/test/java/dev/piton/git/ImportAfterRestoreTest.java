@@ -7,6 +7,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.model.FileChange;
+import dev.piton.model.FileMode;
+import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -101,6 +104,60 @@ class ImportAfterRestoreTest extends GitFixture {
     repository.landFiles(deleteFile("undone"));
     importMain();
     assertThat(readMainFiles()).isEqualTo(Map.of("a", "lost"));
+  }
+
+  @Test
+  void continuesAfterCarriedLandsWhoseChangesetTheImportCreatesAgain() throws Exception {
+    List<InMemoryRepository> backups = List.of(new InMemoryRepository(), new InMemoryRepository());
+    git.addCommits(formatFile("a", "1"));
+    for (InMemoryRepository target : List.of(repository, backups.getFirst(), backups.getLast())) {
+      importMain(target);
+      importTrialFile(target);
+    }
+    git.addCommits(formatFile("a", "2"));
+    importMain();
+
+    for (InMemoryRepository restored : backups) {
+      repository.landFiles(writeText("lost" + readTip().sequence(), "1"));
+      exportToMirror();
+      importMain(restored);
+
+      assertThat(restored.readMain().root()).isEqualTo(readTip().root());
+      repository = restored;
+    }
+    exportToMirror();
+  }
+
+  @Test
+  void mirrorContinuesAfterASecondRestoreOfTheSameBackup() throws Exception {
+    List<InMemoryRepository> backups = List.of(new InMemoryRepository(), new InMemoryRepository());
+    git.addCommits(formatFile("a", "1"));
+    for (InMemoryRepository target : List.of(repository, backups.getFirst(), backups.getLast())) {
+      importMain(target);
+      importTrialFile(target);
+    }
+    repository.landFiles(writeText("lost", "1"));
+    exportToMirror();
+
+    for (InMemoryRepository restored : backups) {
+      repository = restored;
+      importMain();
+      exportToMirror();
+    }
+    repository.landFiles(writeText("last", "1"));
+    exportToMirror();
+
+    assertThat(git.runGit("ls-tree", "--name-only", "main").lines())
+        .containsExactly("a", "last", "lost", "trial");
+  }
+
+  /** Unlike a land, this has a fixed time, and so the same id in each repository. */
+  private static void importTrialFile(InMemoryRepository target) {
+    target.importFiles(
+        "trial",
+        List.of(
+            new FileChange(
+                RepositoryPath.of("trial"), target.storeFile(FileMode.FILE, "1"), null)));
   }
 
   @Test
