@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.HistoryId;
 import dev.piton.client.transport.HistoryTracker;
-import dev.piton.io.AtomicFiles;
 import dev.piton.io.FileOperations;
 import dev.piton.server.http.ServedHistory;
 import java.io.IOException;
@@ -66,17 +65,26 @@ final class CacheHistory implements ServedHistory, HistoryTracker {
     }
     CacheHistory history =
         new CacheHistory(file, epoch, !FileOperations.listDirectory(stateDirectory).isEmpty());
-    String text = Files.isRegularFile(file) ? Files.readString(file, ISO_8859_1) : "";
-    if (text.startsWith(epoch)) {
-      history.pinnedId =
-          requireNonNullElse(
-              HistoryId.tryParse(text.substring(epoch.length()).strip()), HistoryId.NONE);
+    history.pinnedId = parseRecord(RecordFile.readText(file), epoch);
+    if (history.pinnedId.isNone() && Files.isRegularFile(file)) {
+      // Release 0.4.0 wrote no checksum.
+      history.pinnedId = parseRecord(Files.readString(file, ISO_8859_1), epoch);
+      if (!history.pinnedId.isNone()) {
+        history.savePinnedId();
+      }
     }
     return history;
   }
 
+  private static HistoryId parseRecord(String text, String epoch) {
+    return text.startsWith(epoch)
+        ? requireNonNullElse(
+            HistoryId.tryParse(text.substring(epoch.length()).strip()), HistoryId.NONE)
+        : HistoryId.NONE;
+  }
+
   private static void writeRecord(Path file, String epoch, HistoryId id) throws IOException {
-    AtomicFiles.writeText(file, epoch + " " + id + "\n", AtomicFiles.PUBLIC);
+    RecordFile.writeText(file, epoch + " " + id);
   }
 
   @Override

@@ -1,8 +1,5 @@
 package dev.piton.server;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import dev.piton.io.AtomicFiles;
 import dev.piton.io.RawClock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +41,7 @@ final class ClusterClock {
   private static @Nullable Instant readRecord(Path file) {
     try {
       String bootId = Files.readString(BOOT_ID_FILE);
-      String text = Files.readString(file, ISO_8859_1);
+      String text = RecordFile.readText(file);
       return text.startsWith(bootId) ? Instant.parse(text.substring(bootId.length())) : null;
     } catch (IOException | DateTimeParseException _) {
       return null;
@@ -71,7 +68,7 @@ final class ClusterClock {
 
   private static void writeRecord(Path file, Instant bootTime) {
     try {
-      AtomicFiles.writeText(file, Files.readString(BOOT_ID_FILE) + bootTime, AtomicFiles.PUBLIC);
+      RecordFile.writeText(file, Files.readString(BOOT_ID_FILE) + bootTime);
     } catch (IOException e) {
       LOG.warn("cannot record the stores' time in file={}: {}", file, e.toString());
     }

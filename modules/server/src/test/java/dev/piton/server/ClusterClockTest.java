@@ -11,7 +11,6 @@ import dev.piton.model.ErrorCode;
 import dev.piton.security.TlsContexts;
 import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -53,8 +52,8 @@ class ClusterClockTest {
 
   @Test
   void ignoresARecordOfAnotherBoot(@TempDir Path directory) throws IOException {
-    Path file =
-        Files.writeString(directory.resolve("clock"), UUID.randomUUID() + "\n" + STORES_TIME);
+    Path file = directory.resolve("clock");
+    RecordFile.writeText(file, UUID.randomUUID() + "\n" + STORES_TIME);
 
     assertThat(new ClusterClock(file).findClusterTime()).isEmpty();
   }
