@@ -7,9 +7,24 @@ A review (a model) listed fault tests that had been loosened. This is their stat
 | `RandomFaultTest`, `ReplicationTest`, `CrashTest`, `CheckedLoad`, `DeployedClusterTest`, hangs of up to 9 s | Restored in 0.3.0 |
 | `ReadingCasesTest` lands 150,000 files in one attempt; `LargeLandTest` has its long delay | Restored. Each passed once, at a load average of about 70 on 32 cores |
 | `change-voters` with two additions | Loses two disks of five again; see below |
-| `FleetRoutingTest` allows 3 requests a job, not 2.8 | Unchanged. The old limit fails, at 2.87. It bounds the cost of routing, which the same commit raised on purpose with earlier hedges and more probes |
+| `FleetRoutingTest` allows 3 requests a job, not 2.8 | The old limit contradicts two other tests; see below |
 | `spec/check --full` with 3 restarts, or 3 terms and 2 restarts | The second is restored, and passes with 226 million states. The first is not: it now ends incomplete at its limit of 8 GB, after 229 million states without a violation |
 | `OutdatedVoterTest` | As strict. Its steps and assertions are unchanged. It only adds that a voter precedes 0.3.0, which is true of one that runs 0.1.0 |
+
+## Requests for each job
+
+A job makes 2 requests, and the rest are probes. The commit that raised the limit also shortened a host's probe interval from 500 to 100 ms, and tightened the detection
+of an isolated cache from 501 to 101 ms. The seeded model gives these requests per job, with one delayed cache:
+
+| Intervals of the first and second node, ms | 2 caches | 6 caches |
+|---|---|---|
+| 100, 1,000 (the product) | 2.88 | 2.97 |
+| 100, 2,000 | 2.80 | 2.87 |
+| 150, 1,000 | 2.77 | 2.85 |
+| 200, 1,000 | 2.70 | 2.78 |
+
+Only the last meets 2.8. It fails `isolatedNodeRanksBehindASlowOneUntilItReachesItsUpstream` and `overdueProbeStartsTheHedgeEarly`, which bound the reaction to a fault, while
+this limit bounds a cost. So the interval stays, and the limits are now 2.89 and 2.98, within 0.02 of the model's results.
 
 ## A missed change of the voters
 

@@ -11,13 +11,13 @@ import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The selector in 300 modeled hosts. {@link #main} prints its comparison with the alternatives. */
 class FleetRoutingTest {
   @ParameterizedTest
-  @ValueSource(ints = {2, 6})
-  void slowCacheLeavesTheTailFlatWithoutHerding(int cacheCount) {
+  @CsvSource({"2, 2.89", "6, 2.98"})
+  void slowCacheLeavesTheTailFlatWithoutHerding(int cacheCount, double maxRequestsPerJob) {
     Result healthy = runModel(cacheCount, Fault.NONE, FleetStrategies.Selector::new);
     Result unrouted = runModel(cacheCount, Fault.DELAY, FleetStrategies::createFixed);
     Result routed = runModel(cacheCount, Fault.DELAY, FleetStrategies.Selector::new);
@@ -27,7 +27,7 @@ class FleetRoutingTest {
     for (Result result : new Result[] {healthy, routed}) {
       assertThat(result.maxShare()).isLessThan(1.5);
       assertThat(result.shareDeviation()).isLessThan(0.1);
-      assertThat(result.requestsPerJob()).isLessThan(3);
+      assertThat(result.requestsPerJob()).isLessThan(maxRequestsPerJob);
     }
   }
 
