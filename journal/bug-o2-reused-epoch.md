@@ -28,6 +28,15 @@ voters that have not responded (`HistoryIdTest`).
 Rejected: refusing the second history, as for S23, since a restore that exits 0 must give a working cluster. Following any new id would let a cache
 alternate between old stores that still run and the restored ones. A first version reopened the whole server, and the script's request lost its connection.
 
+## Still open: a restore with a store of an earlier release
+
+A store of 0.3.0 or earlier cannot apply the entry with the id, and responds with the configured epoch. If such a cluster is restored twice into one deployment, against
+the documented steps and on machines without the record, its files and responses equal those of a correct restore. A newer store cannot change what the earlier one
+serves. It could only keep the cluster from starting, and so fail every correct restore in the middle of an upgrade.
+`known-bugs/operations/restore_with_earlier_release_reuses_epoch.py` shows it, given such a release.
+
+For the same reason a cache of 0.3.0 below restored stores reports the configured epoch. A client that takes the epoch from it gets a 503 from a newer cache, and the reverse.
+
 ## Cost
 
 The node's directory must be writable during a restore. A restore that is killed between the record and the rename needs a new deployment. Stores that

@@ -968,6 +968,9 @@ components:
         token_key_ids:
           type: array
           items: {type: string}
+        revoked_token_key_ids:
+          type: array
+          items: {type: string}
         configured_epoch: {type: string, description: The epoch in the node's configuration.}
         history: {type: [string, 'null'], description: The id of the history that the node holds.}
         ready: {type: boolean}

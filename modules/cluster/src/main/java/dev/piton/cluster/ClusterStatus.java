@@ -264,6 +264,14 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       }
       List<String> actualIds =
           status.path("token_key_ids").valueStream().map(JsonNode::asString).toList();
+      if (status
+          .path("revoked_token_key_ids")
+          .valueStream()
+          .anyMatch(id -> expectedIds.contains(id.asString()))) {
+        problems.add(
+            "has revoked a key that authority/ still has; restore the current authority/, or run `piton token rotate` and `piton token revoke`");
+        return;
+      }
       if (!expectedIds.containsAll(actualIds)) {
         problems.add(
             "accepts revoked tokens, or those of a key that authority/ lacks; copy its token-keys.json, or restore the current authority/");

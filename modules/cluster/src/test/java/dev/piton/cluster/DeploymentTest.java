@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
 
 class DeploymentTest {
   private static final String NODES =
@@ -242,10 +243,12 @@ class DeploymentTest {
       authority.updateTokenKeys(TokenIssuer::addKey);
       deployNodes(NODES, false);
 
-      assertThat(getNodePath("host-0").resolve("token-keys.json"))
-          .content()
-          .contains(authority.readTokenIssuer().getKeyIds())
-          .doesNotContain(original.getKeyIds());
+      assertThat(
+              JsonMapper.shared()
+                  .readTree(getNodePath("host-0").resolve("token-keys.json"))
+                  .findValuesAsString("kid"))
+          .isEqualTo(authority.readTokenIssuer().getKeyIds())
+          .doesNotContainAnyElementsOf(original.getKeyIds());
     }
   }
 

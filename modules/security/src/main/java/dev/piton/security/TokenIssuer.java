@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Signs tokens with the newest of a cluster's keys. Older keys still verify. Immutable. */
@@ -38,7 +39,7 @@ public final class TokenIssuer {
 
   /** Returns an issuer with one new key. */
   public static TokenIssuer create() {
-    return new TokenIssuer(new TokenKeys(List.of(generateKey())), null);
+    return new TokenIssuer(new TokenKeys(List.of(generateKey()), List.of()), null);
   }
 
   public static TokenIssuer read(Path signingKeysFile) {
@@ -62,7 +63,7 @@ public final class TokenIssuer {
   public TokenIssuer addKey() {
     List<ECKey> newKeys = new ArrayList<>(getPublicKeys());
     newKeys.add(generateKey());
-    return new TokenIssuer(new TokenKeys(newKeys), epoch);
+    return new TokenIssuer(new TokenKeys(newKeys, keys.revokedIds()), epoch);
   }
 
   /** Returns an issuer for which only the tokens of the newest key are valid. */
@@ -72,7 +73,10 @@ public final class TokenIssuer {
 
   /** Returns an issuer without the oldest {@code keyCount} keys. */
   public TokenIssuer removeOldestKeys(int keyCount) {
-    return new TokenIssuer(new TokenKeys(keys.keys().subList(keyCount, keys.keys().size())), epoch);
+    List<String> revokedIds = new ArrayList<>(keys.revokedIds());
+    revokedIds.addAll(getKeyIds().subList(0, keyCount));
+    return new TokenIssuer(
+        new TokenKeys(keys.keys().subList(keyCount, keys.keys().size()), revokedIds), epoch);
   }
 
   /** Returns the key ids, oldest first. The last one signs. */
@@ -138,8 +142,13 @@ public final class TokenIssuer {
     return keys.keys().stream().map(ECKey::toPublicJWK).toList();
   }
 
-  private static String formatKeys(List<ECKey> keys) {
-    return new JWKSet(List.<JWK>copyOf(keys)).toString(/* publicKeysOnly= */ false) + "\n";
+  private String formatKeys(List<ECKey> writtenKeys) {
+    Map<String, Object> members =
+        keys.revokedIds().isEmpty()
+            ? Map.of()
+            : Map.of(TokenKeys.REVOKED_MEMBER, keys.revokedIds());
+    return new JWKSet(List.<JWK>copyOf(writtenKeys), members).toString(/* publicKeysOnly= */ false)
+        + "\n";
   }
 
   private static ECKey generateKey() {

@@ -28,8 +28,13 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A set of P-256 keys, oldest first, and the verification of a token's signature and claims. */
-record TokenKeys(List<ECKey> keys) {
+/**
+ * A set of P-256 keys, oldest first, and the verification of a token's signature and claims.
+ *
+ * @param revokedIds the ids of the keys that were removed from the set
+ */
+record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
+  static final String REVOKED_MEMBER = "revoked";
   static final JWSAlgorithm ALGORITHM = JWSAlgorithm.ES256;
   static final String LAND_CLAIM = "land";
   static final String DRAFT_CLAIM = "draft";
@@ -44,12 +49,14 @@ record TokenKeys(List<ECKey> keys) {
 
   TokenKeys {
     keys = List.copyOf(keys);
+    revokedIds = List.copyOf(revokedIds);
   }
 
   static TokenKeys read(Path file) {
     try {
       List<ECKey> keys = new ArrayList<>();
-      for (JWK key : JWKSet.parse(Files.readString(file)).getKeys()) {
+      JWKSet keySet = JWKSet.parse(Files.readString(file));
+      for (JWK key : keySet.getKeys()) {
         if (!(key instanceof ECKey ecKey)
             || !ecKey.getCurve().equals(Curve.P_256)
             || key.getKeyID() == null) {
@@ -60,7 +67,11 @@ record TokenKeys(List<ECKey> keys) {
       if (keys.isEmpty()) {
         throw new ConfigException(file, "the key set is empty");
       }
-      return new TokenKeys(keys);
+      return new TokenKeys(
+          keys,
+          keySet.getAdditionalMembers().get(REVOKED_MEMBER) instanceof List<?> ids
+              ? ids.stream().map(String::valueOf).toList()
+              : List.of());
     } catch (IOException e) {
       throw new ConfigException(file, "cannot read the token keys: " + e, e);
     } catch (ParseException e) {

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,20 +25,35 @@ public final class TokenVerifier {
 
   private final ReloadingFile<CachingKeys> keys;
   private final TokenKeys initialKeys;
+  private final Set<String> revokedIds = new ConcurrentSkipListSet<>();
   private final Supplier<Optional<Instant>> clock;
 
   public TokenVerifier(Path tokenKeysFile) {
-    this(tokenKeysFile, () -> Optional.of(Instant.now()));
+    this(tokenKeysFile, () -> Optional.of(Instant.now()), List.of());
   }
 
   /**
    * {@code clock} returns nothing while the time is in doubt. The local clock then applies, but is
    * no proof of an expiry.
+   *
+   * @param earlierRevokedIds an earlier result of {@link #readRevokedKeyIds}
    */
-  public TokenVerifier(Path tokenKeysFile, Supplier<Optional<Instant>> clock) {
-    this.keys = new ReloadingFile<>(tokenKeysFile, file -> new CachingKeys(TokenKeys.read(file)));
+  public TokenVerifier(
+      Path tokenKeysFile, Supplier<Optional<Instant>> clock, List<String> earlierRevokedIds) {
+    revokedIds.addAll(earlierRevokedIds);
+    this.keys = new ReloadingFile<>(tokenKeysFile, this::readKeys);
     this.initialKeys = keys.getValue().keys;
     this.clock = clock;
+  }
+
+  /** A revocation is final, since the file may be replaced by one from an older deployment. */
+  private CachingKeys readKeys(Path file) {
+    TokenKeys listed = TokenKeys.read(file);
+    revokedIds.addAll(listed.revokedIds());
+    return new CachingKeys(
+        new TokenKeys(
+            listed.keys().stream().filter(key -> !revokedIds.contains(key.getKeyID())).toList(),
+            List.copyOf(revokedIds)));
   }
 
   /**
@@ -83,6 +100,11 @@ public final class TokenVerifier {
   /** Returns the ids of the keys that it accepts now. */
   public List<String> readKeyIds() {
     return keys.reloadIfChanged().keys.listKeyIds();
+  }
+
+  /** Returns, in order, the ids of the keys that any version of the file has revoked. */
+  public List<String> readRevokedKeyIds() {
+    return keys.getValue().keys.revokedIds();
   }
 
   /** The cache is replaced with the key set, so removing a key revokes its cached tokens too. */

@@ -37,7 +37,8 @@ class TokenVerifierTest {
   @BeforeEach
   void createVerifier() throws IOException {
     verifier =
-        new TokenVerifier(publishKeys(issuer.formatPublicKeys()), () -> Optional.ofNullable(now));
+        new TokenVerifier(
+            publishKeys(issuer.formatPublicKeys()), () -> Optional.ofNullable(now), List.of());
   }
 
   @Test

@@ -41,6 +41,7 @@ final class ApiServer implements AutoCloseable {
   private final NodeConfig config;
   private final HostRoutes hostRoutes;
   private final TokenVerifier tokenVerifier;
+  private final RevocationRecord revocations;
   private final ApiHandler handler;
   private final HttpServer http;
   private volatile Backend backend;
@@ -61,7 +62,10 @@ final class ApiServer implements AutoCloseable {
     this.config = config;
     this.hostRoutes = hostRoutes;
     this.backend = firstBackend;
-    tokenVerifier = new TokenVerifier(config.keys().tokenKeys(), () -> backend.findTime());
+    revocations = new RevocationRecord(config.dataDirectory());
+    tokenVerifier =
+        new TokenVerifier(
+            config.keys().tokenKeys(), () -> backend.findTime(), revocations.getKeyIds());
     registry
         .config()
         .commonTags(
@@ -143,6 +147,11 @@ final class ApiServer implements AutoCloseable {
 
   List<Route> getRoutes() {
     return routes;
+  }
+
+  /** For one thread only. It may wait for the disk. */
+  void saveRevocations() {
+    revocations.saveKeyIds(tokenVerifier.readRevokedKeyIds());
   }
 
   void drainRequests(Duration timeout) throws InterruptedException {

@@ -234,6 +234,7 @@ public final class Node {
       LOG.info("draining");
       backend.prepareShutdown();
       server.drainRequests(DRAIN_TIMEOUT);
+      server.saveRevocations();
       return false;
     }
   }
@@ -249,6 +250,7 @@ public final class Node {
         return;
       } catch (TimeoutException _) {
         server.abortOverdueRequests(backend.getDiskStallTime());
+        server.saveRevocations();
         reloadPeers(backend::updatePeers);
       }
     }

@@ -101,10 +101,13 @@ class DeployedClusterTest {
         .contains("store: rejects new tokens")
         .doesNotContain("no leader", "failed", "not ready");
     ROLES.forEach(this::copyNodeDirectory);
+    Path oldDeployment = scratch.getPath().resolve("old-deployment");
+    TestCommand.of("cp", "-a", deployment, oldDeployment).runSuccessfully();
     runPiton("token", "revoke", deployment);
     assertThat(runPiton("cluster", "status", deployment)).contains("host: accepts revoked tokens");
     ROLES.forEach(this::copyNodeDirectory);
     assertThat(runPiton("cluster", "status", deployment)).contains("No problems.");
+    assertRevocationOutlastsOldDeployment(host, oldDeployment);
     Path restored = scratch.getPath().resolve("restored");
     runPiton("deploy", topology, restored);
     assertThat(runPiton("cluster", "status", restored))
@@ -117,6 +120,24 @@ class DeployedClusterTest {
 
     TestCommand.of("cp", "-r", restored.resolve("nodes/host"), scratch.getPath()).runSuccessfully();
     assertThat(nodes.getLast().waitForExit().stderr()).contains("the configuration now has epoch=");
+  }
+
+  /** {@code host} has a token of the revoked key, which every file of {@code old} still has. */
+  private void assertRevocationOutlastsOldDeployment(HttpApi host, Path old) {
+    runPiton("deploy", topology, old);
+    TestCommand.of("cp", "-r", old.resolve("nodes/host"), scratch.getPath()).runSuccessfully();
+    assertThat(runPiton("cluster", "status", old)).contains("host: has revoked a key");
+    assertThat(host.sendRequest("GET", "/v1/main", new byte[0]).statusCode()).isEqualTo(401);
+
+    Polling.waitUntil(
+        "the record", () -> Files.exists(scratch.getPath().resolve("data-host/revoked-keys")));
+    nodes.removeLast().close();
+    Path configFile = scratch.getPath().resolve("host/node.toml");
+    nodes.add(
+        TestCommand.of(Distribution.getExecutable(), "serve", "--config", configFile).start());
+    Polling.waitUntil(
+        "no problems", () -> runPiton("cluster", "status", deployment).contains("No problems."));
+    assertThat(host.sendRequest("GET", "/v1/main", new byte[0]).statusCode()).isEqualTo(401);
   }
 
   private String formatNode(String role, NodeConfig ports) {
