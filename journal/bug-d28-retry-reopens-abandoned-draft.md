@@ -13,12 +13,17 @@ A revert's key outlives the command, and a new request after an abandon must wor
 draft event, in a file that it deletes once it has a result. It skips only a change that has had no event since. Otherwise it exits 1, and
 deletes the file.
 
-A rerun without that file, as in a new container, sends the same bytes to the same state as a new request, so it lists a draft.
+A rerun on another machine has no such file. So after printing its result or that refusal, the command uploads a receipt: a small blob whose
+content derives from the change's id. A closed change is skipped only if it has a receipt or a successor. A lost receipt causes a refusal, never a draft.
 
-**Failed and rejected attempts.** Refusing every revert after an abandon brings D24 back. An acknowledgment stored on the server can be lost
-like the response.
+One case has no fix. A revert succeeds, a second run fails before its first request, the user abandons the printed draft, and a third run starts
+on another machine. That run has the inputs and the server state of D24's new request, so it lists a draft.
 
-**Cost.** A revert takes one more read and one synced write of a small file, outside a workspace in `~/.local/state/piton`. Copies of one
-workspace share their commit key.
+**Failed and rejected attempts.** Refusing every revert after an abandon brings D24 back. A receipt was first rejected because it can be lost like
+the response, which overlooked that its loss is safe. A receipt in the draft index would never expire, but needs a new type of log entry.
 
-**Tests.** `RepeatedDraftTest`: the four tests whose names end in `AbandonedDraft`.
+**Cost.** A revert takes one more read, one upload and one synced write of a small file, outside a workspace in `~/.local/state/piton`. A new
+request exits 1 once if the previous revert's receipt is missing: it was lost, is over 7 days old, or a release before 0.5.0 made that revert.
+Copies of one workspace share their commit key.
+
+**Tests.** `RepeatedDraftTest`: the five tests whose names end in `AbandonedDraft`, and `revertNeedsNoReceiptOfAChangeWithASuccessor`.

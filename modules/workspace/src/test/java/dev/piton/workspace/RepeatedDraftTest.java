@@ -1,6 +1,7 @@
 package dev.piton.workspace;
 
 import static dev.piton.testing.InMemoryRepository.ADMIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -12,8 +13,11 @@ import dev.piton.api.FileEdit;
 import dev.piton.api.LandResult;
 import dev.piton.api.Revision;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ObjectKind;
 import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
 import dev.piton.query.RepositoryQueries;
+import dev.piton.workspace.commit.ClosedRevertException;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.Rebases;
@@ -29,6 +33,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -284,6 +289,43 @@ class RepeatedDraftTest extends WorkspaceFixture {
   }
 
   @Test
+  void rerunOfRevertWithoutItsRecordDoesNotReopenAbandonedDraft() throws IOException {
+    for (int changeIndex = 0; changeIndex < 2; changeIndex++) {
+      repository.interceptNextDraft(this::loseResponseOfNewDraft);
+      assertThatThrownBy(this::revertOnMain).hasMessageStartingWith("lost");
+      ChangesetId draft = abandonOpenDraft();
+      TestFiles.deleteTree(parent.resolve("state"));
+
+      assertThatThrownBy(this::revertOnMain).hasMessageContainingAll(draft.toString(), "abandoned");
+      assertThat(listOpenDrafts()).isEmpty();
+    }
+    assertThat(List.of(revertOnMain())).isEqualTo(listOpenDrafts());
+  }
+
+  @Test
+  void revertNeedsNoReceiptOfAChangeWithASuccessor() {
+    ChangesetId first = revertOnMain();
+    abandonOpenDraft();
+    ChangesetId second = revertOnMain();
+    repository.hideObject(
+        StoredObject.create(
+                ObjectKind.BLOB, ("piton revert reported change=" + first).getBytes(UTF_8))
+            .id());
+
+    assertThat(revertOnMain()).isEqualTo(second);
+    abandonOpenDraft();
+    assertThat(List.of(revertOnMain())).isEqualTo(listOpenDrafts());
+  }
+
+  /** Lets the requests for abandoned drafts pass. */
+  private ChangesetId loseResponseOfNewDraft(Supplier<ChangesetId> creator) {
+    repository.interceptNextDraft(this::loseResponseOfNewDraft);
+    ChangesetId draft = creator.get();
+    repository.removeInterceptors();
+    throw PitonException.unavailable("lost " + draft);
+  }
+
+  @Test
   void retryWithinOneRevertDoesNotReopenAbandonedDraft() {
     repository.interceptNextDraft(creator -> {
       var _ = creator.get();
@@ -426,9 +468,14 @@ class RepeatedDraftTest extends WorkspaceFixture {
 
   private ChangesetId revertOnMain() {
     RevertDrafts revert = createRevert();
-    ChangesetId draft = revert.revertOnMain();
-    revert.confirmResult();
-    return draft;
+    try {
+      ChangesetId draft = revert.revertOnMain();
+      revert.confirmResult();
+      return draft;
+    } catch (ClosedRevertException e) {
+      revert.confirmResult();
+      throw e;
+    }
   }
 
   private ChangesetId landDraft(ChangesetId draft) {

@@ -20,6 +20,7 @@ import dev.piton.api.Want;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileMode;
 import dev.piton.model.GitCommitId;
+import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.StoredObject;
@@ -48,6 +49,7 @@ class TestRepository extends InMemoryRepository {
       new AtomicReference<>(Runnable::run);
   private Map<String, String> files = Map.of();
   private volatile @Nullable Tip recentTip;
+  private volatile @Nullable ObjectId hiddenId;
   private volatile CountDownLatch speculationStarted = new CountDownLatch(0);
 
   /** Makes main hold exactly {@code newFiles}. */
@@ -132,6 +134,19 @@ class TestRepository extends InMemoryRepository {
       throw PitonException.unavailable("delayed");
     });
     return () -> Objects.requireNonNull(delayed.get()).run();
+  }
+
+  /** Makes {@link #readObject} miss {@code id}, as after its collection. */
+  void hideObject(ObjectId id) {
+    hiddenId = id;
+  }
+
+  @Override
+  public StoredObject readObject(ObjectId id) {
+    if (id.equals(hiddenId)) {
+      throw PitonException.notFound("id=" + id + " is hidden");
+    }
+    return super.readObject(id);
   }
 
   void removeInterceptors() {

@@ -2,14 +2,16 @@ package dev.piton.cli.workspace;
 
 import dev.piton.api.Revision;
 import dev.piton.api.query.ConflictException;
+import dev.piton.cli.framework.CommandException;
+import dev.piton.cli.framework.ExitCode;
 import dev.piton.cli.framework.Invocation;
 import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.Subcommand;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.commit.ClosedRevertException;
 import dev.piton.workspace.commit.RevertDrafts;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.Layout;
-import dev.piton.workspace.update.UpdateResult;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,19 +49,45 @@ public final class RevertCommand implements Subcommand {
     Path root = Workspace.findRoot(invocation.getWorkingDirectory());
     if (!keepsConflicts && root == null) {
       RevertDrafts revert = createRevert(invocation, findStateDirectory(invocation));
-      Workspaces.printChangeset(invocation, json, new Base(revert.revertOnMain(), null));
-      invocation.getStdout().flush();
-      revert.confirmResult();
+      reportRevert(
+          invocation,
+          revert,
+          () -> Workspaces.printChangeset(invocation, json, new Base(revert.revertOnMain(), null)));
       return;
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       RevertDrafts revert =
           createRevert(invocation, root == null ? null : root.resolve(Layout.METADATA));
-      UpdateResult result = revert.moveToRevert(workspace, keepsConflicts);
-      revert.confirmResult();
-      Workspaces.printUpdate(invocation, json, workspace, result);
+      reportRevert(
+          invocation,
+          revert,
+          () ->
+              Workspaces.printUpdate(
+                  invocation, json, workspace, revert.moveToRevert(workspace, keepsConflicts)));
     } catch (ConflictException e) {
       throw Workspaces.describeConflict("the revert", e);
+    }
+  }
+
+  /** Confirms the outcome of {@code action} only once it has been written. */
+  private static void reportRevert(Invocation invocation, RevertDrafts revert, Runnable action) {
+    CommandException failure = null;
+    try {
+      action.run();
+    } catch (ClosedRevertException e) {
+      invocation.printWarning(String.valueOf(e.getMessage()));
+      failure =
+          new CommandException(
+              ExitCode.ERROR,
+              "no draft was created; to propose the revert again, repeat the command",
+              e);
+    } catch (CommandException e) {
+      failure = e; // The result has been printed, and has conflicts.
+    }
+    invocation.getStdout().flush();
+    revert.confirmResult();
+    if (failure != null) {
+      throw failure;
     }
   }
 

@@ -13,9 +13,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last draft event before the first run of a revert that has not reported its result. A rerun
- * and a new request send the same bytes, and only this tells whose draft was abandoned. Without a
- * writable file it covers one run. Not thread-safe.
+ * The last draft event before the first run of a revert that has not reported its result. It
+ * identifies a rerun even if an earlier command has reported the change; see {@link
+ * RevertReceipts}. Without a writable file it covers one run. Not thread-safe.
  */
 final class PendingRevert {
   private final DraftService drafts;
@@ -67,7 +67,6 @@ final class PendingRevert {
     try {
       if (file != null && startEventId != null) {
         Files.deleteIfExists(file);
-        startEventId = null;
         startEventId = null;
       }
     } catch (IOException _) {

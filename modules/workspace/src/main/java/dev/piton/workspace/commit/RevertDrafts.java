@@ -19,7 +19,6 @@ import dev.piton.model.PitonException;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.state.Base;
-import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.update.UpdateResult;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,6 +41,10 @@ public final class RevertDrafts {
   private final ChangesetId reverted;
   private final @Nullable String author;
   private final PendingRevert pending;
+
+  /** The change of the command's result or refusal. */
+  private @Nullable ChangesetId change;
+
   private boolean hasDraft;
 
   /**
@@ -97,8 +100,14 @@ public final class RevertDrafts {
     return rebases.moveToListedDraft(draft, true);
   }
 
-  /** Follows the delivery of the result. The next run is then a new request. */
+  /**
+   * Follows the delivery of the result or of a {@link ClosedRevertException}. The next run is then
+   * a new request.
+   */
   public void confirmResult() {
+    if (change != null) {
+      RevertReceipts.uploadReceipt(repository, caller, change);
+    }
     pending.deleteRecord();
   }
 
@@ -106,7 +115,9 @@ public final class RevertDrafts {
     return StoredDraftKeys.BASE_INDEPENDENT_PREFIX + DRAFT_KEY + reverted;
   }
 
-  /** Skips the keys of the changes that were closed before the command's first run. */
+  /**
+   * Skips the keys of the changes that were reported, and closed before the command's first run.
+   */
   private ChangesetId findOrCreateDraft(String key, ChangesetId onto) {
     Caller keyed = caller.withDraftKey(key);
     while (true) {
@@ -126,20 +137,42 @@ public final class RevertDrafts {
         }
         isAbandoned = true;
       }
+      change = draft;
       if (!isAbandoned && readStatus(draft).openDraft() != null) {
         return draft;
       }
-      if (pending.hasEventSinceStart(draft)) {
-        if (!isAbandoned && hasParent(draft, onto)) {
-          return draft; // A queue may land it at once.
-        }
-        pending.deleteRecord();
-        throw new WorkspaceException(
-            "draft=%s of an earlier attempt of this revert %s, so no draft was created; to propose the revert again, repeat the command"
-                .formatted(draft, isAbandoned ? "was abandoned" : "is no longer open"));
+      boolean hasEvent = pending.hasEventSinceStart(draft);
+      if (hasEvent && !isAbandoned && hasParent(draft, onto)) {
+        return draft; // A queue may land it at once.
       }
       keyed = keyed.deriveDraftKey(draft);
+      if (hasEvent
+          || !(RevertReceipts.hasReceipt(repository, draft) || isKeyTaken(keyed, onto, draft))) {
+        throw new ClosedRevertException(draft, isAbandoned);
+      }
     }
+  }
+
+  /** A change with a successor needs no receipt, so lost ones cause one refusal in all. */
+  private boolean isKeyTaken(Caller keyed, ChangesetId onto, ChangesetId previous) {
+    try {
+      return !repository
+          .getDrafts()
+          .readStatuses(List.of(stageRevert(keyed, onto, previous)))
+          .isEmpty();
+    } catch (PitonException e) {
+      if (StoredDraftKeys.findAbandonedDraft(e) == null) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  /** Takes the author of {@code earlier}, since a client does not know its subject. */
+  private ChangesetId stageRevert(Caller keyed, ChangesetId onto, ChangesetId earlier) {
+    return new DraftRewriter(repository)
+        .stageRevert(
+            keyed, reverted, onto, repository.readChangeset(earlier).description().author());
   }
 
   /**
@@ -151,13 +184,7 @@ public final class RevertDrafts {
     if (hasParent(first, onto)) {
       return first;
     }
-    ChangesetId staged =
-        new DraftRewriter(repository)
-            .stageRevert(
-                caller.ensureDraftKey(),
-                reverted,
-                onto,
-                repository.readChangeset(first).description().author());
+    ChangesetId staged = stageRevert(caller.ensureDraftKey(), onto, first);
     List<FileChange> files = readFiles(staged);
     while (true) {
       DraftStatus status = readStatus(first);
