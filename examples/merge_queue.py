@@ -125,15 +125,36 @@ def list_stack_changes(draft: str, projects: list[str]) -> list[str]:
     return changes
 
 
+def list_proposals(changes: set[str], own_subject: str) -> set[str]:
+    """Returns other subjects' drafts of `changes`. The states are read in the order in which a draft passes them."""
+    return {
+        draft["changeset"]
+        for change in changes
+        for state in ("open", "superseded", "landed")
+        for draft in run_piton("drafts", "--change", change, "--state", state)["drafts"]
+        if draft["subject"] != own_subject
+    }
+
+
 def land_change(change, options):
-    while drafts := run_piton("drafts", "--change", change)["drafts"]:
+    while True:
+        proposals = list_proposals({change}, options.subject)
+        if not (drafts := run_piton("drafts", "--change", change)["drafts"]):
+            return "closed"
         draft = run_piton("rebase", "--draft", drafts[0]["changeset"])["changeset"]
         projects = list_projects(draft)
+        lower_changes = set(list_stack_changes(draft, projects)) - {change}
+        proposals |= list_proposals(lower_changes, options.subject)
         # The rebase of a stack applies a reverted lower draft again, and opens its change.
-        if not all(is_requested(each, options.subject) for each in {change, *list_stack_changes(draft, projects)}):
+        if not all(is_requested(each, options.subject) for each in {change, *lower_changes}):
             return "reverted"
         if not check_draft(draft, projects, options):
             return "failed"
+        # A superseded draft can land, although its author has replaced or dropped it during the check.
+        if list_proposals({change, *lower_changes}, options.subject) - proposals:
+            continue
+        if not run_piton("drafts", "--change", change)["drafts"]:
+            return "closed"
         try:
             # The check read all of each project, so it holds only while main leaves them unchanged.
             guards = [f"--require-unchanged={project}" for project in projects]
@@ -141,7 +162,6 @@ def land_change(change, options):
         except subprocess.CalledProcessError as error:
             if error.returncode != EXIT_CONFLICT:
                 raise
-    return "closed"
 
 
 def report_change(change, options, lock):

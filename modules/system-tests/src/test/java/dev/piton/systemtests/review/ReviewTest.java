@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -222,6 +223,25 @@ class ReviewTest {
     agent.postJson("/v1/rebase", Map.of("draft", lower));
     agent.postJson("/v1/drafts/abandon", Map.of("draft", upper));
     assertThat(runQueue(1, "false")).isEqualTo(lower + " failed\n");
+  }
+
+  @Test
+  void queueDoesNotLandADraftThatWasReplacedDuringItsCheck() throws Exception {
+    String first = createDraft("app/replaced/first");
+    Path barrier = Files.createDirectory(CLUSTER.allocatePath());
+    String check = "touch \"$0/started\"; until test -e \"$0/released\"; do sleep 0.05; done";
+    CompletableFuture<String> outcome =
+        CompletableFuture.supplyAsync(
+            () -> runQueue(2, "--share", barrier, "--", "sh", "-c", check, barrier),
+            Thread::startVirtualThread);
+    Polling.waitUntil("the check", () -> Files.exists(barrier.resolve("started")));
+    api.landFiles("Change another project", Map.of("unchecked/file", "1"));
+    JsonNode replacement = agent.postJson("/v1/rebase", Map.of("draft", first)).get("changeset");
+    Files.createFile(barrier.resolve("released"));
+
+    assertThat(outcome.get()).contains(" landed ");
+    assertThat(api.getJson("/v1/drafts?state=landed&change=" + first).findValues("changeset"))
+        .containsExactly(replacement);
   }
 
   private static String runQueue(int outcomeCount, Object... arguments) {
