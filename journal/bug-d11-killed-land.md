@@ -13,7 +13,17 @@ It stays until the id has reached standard output. In the daemon, the launcher a
 ## Still open
 
 A kill between dropping the record and the exit leaves the same workspace as a command that ended, so its rerun lands later edits. The id has then been
-printed. No process can write a file and exit in one step. Keeping the record would make the next land with the same message a rerun, which is D9.
+printed. No fix is possible, since these two cases have the same output, files, server state and next command:
+
+| First `piton land -m wip` | Then, after an edit, `piton land -m wip` | Required result |
+|---|---|---|
+| Is killed just before its exit | Is a rerun | The first id; nothing lands |
+| Exits 0 | Is a new command | The edit lands |
+
+Only the first process's parent sees the difference. No process can write a file and exit in one step, and the daemon is not the parent. Keeping the
+record, or refusing the repeated command, gives the second case the wrong result, which is D9.
+
+The later edits need not land silently, though: the state names the last land's command, so the second run warns and names the first changeset.
 
 Three testers (models) saw a second changeset under load and kills, and inferred this cause.
 `known-bugs/drafts/land_killed_after_output_lands_later_edit.py` shows it.

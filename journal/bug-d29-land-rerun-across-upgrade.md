@@ -13,3 +13,6 @@ cover the recorded files.
 **Cost.** One more request after such a conflict.
 
 **Tests.** `PendingLandTest`: `guardedLandFindsItsResultUnderTheKeyWithoutGuards` and `pendingLandWithOnlyAMessageIsNoRerunOfOtherPaths`.
+
+**A variant.** An independent tester of drafts (a model) showed that any paths matched such a record of a draft, since only a change's files were
+compared with them. The draft's files are now read. The test is the draft case of `pendingLandWithOnlyAMessageIsNoRerunOfOtherPaths`.

@@ -114,7 +114,8 @@ class PendingLandTest extends WorkspaceFixture {
 
     assertThat(land(createCommit("m")).result()).isEqualTo(createReplay());
     assertThat(readMainFiles()).containsEntry("a", "file:2");
-    land(createCommit("m"));
+    assertThat(land(createCommit("m")).warning())
+        .contains("an earlier run with these arguments landed as " + repository.resolveSequence(2));
     assertThat(readMainFiles()).containsEntry("a", "file:3");
   }
 
@@ -336,8 +337,13 @@ class PendingLandTest extends WorkspaceFixture {
     }
   }
 
-  @Test
-  void pendingLandWithOnlyAMessageIsNoRerunOfOtherPaths() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pendingLandWithOnlyAMessageIsNoRerunOfOtherPaths(boolean isDraft) throws IOException {
+    if (isDraft) {
+      writeFile("c", "1");
+      runCommand(workspace -> Drafts.commitChanges(workspace, createCommitOf("lower", "c")));
+    }
     loseResponse(createRequest("token", "a"));
     runCommand(workspace -> {
       LandRecord record =

@@ -28,6 +28,7 @@ import dev.piton.workspace.state.WorkspaceException;
 import dev.piton.workspace.state.WorkspaceState;
 import dev.piton.workspace.update.UpdateRequest;
 import dev.piton.workspace.update.UpdateResult;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -188,9 +189,24 @@ public final class WorkspaceLander {
     }
   }
 
+  /** A record without the digest of its command belongs to a run that selected its files. */
   private boolean selectsAllPaths(LandRecord record) {
-    return collectPaths(record.request()).stream()
-        .allMatch(PathSelection.of(request.paths())::contains);
+    Set<RepositoryPath> paths = new HashSet<>(collectPaths(record.request()));
+    if (record.request() instanceof LandRequest.OfDraft land
+        && request.isPartial()
+        && !request.computeCommandDigest().equals(record.command())) {
+      Repository repository = workspace.getRepository();
+      try {
+        repository
+            .readChangeset(land.draft())
+            .files()
+            .iterateFiles(repository::readObject)
+            .forEachRemaining(file -> paths.add(file.path()));
+      } catch (PitonException _) {
+        return true; // The land may have succeeded, so only its repetition can give a result.
+      }
+    }
+    return paths.stream().allMatch(PathSelection.of(request.paths())::contains);
   }
 
   /** Before release 0.3.0, only a command's message was recorded. */
@@ -256,13 +272,19 @@ public final class WorkspaceLander {
     WorkspaceStatus status = workspace.getStatusOf(request.paths());
     Base base = workspace.getState().base();
     if (!status.scan().changes().isEmpty()) {
-      return sendNew(
-          base.isDraft()
-              ? createDraftRequest(Drafts.commitStatus(workspace, status, request))
-              : new LandRequest.OfChange(
-                  UUID.randomUUID().toString(),
-                  ChangeBuilder.buildChange(workspace, status, request)),
-          message);
+      boolean repeatsCommand =
+          request.computeCommandDigest().equals(workspace.getState().landedMessage());
+      LandOutcome outcome =
+          sendNew(
+              base.isDraft()
+                  ? createDraftRequest(Drafts.commitStatus(workspace, status, request))
+                  : new LandRequest.OfChange(
+                      UUID.randomUUID().toString(),
+                      ChangeBuilder.buildChange(workspace, status, request)),
+              message);
+      return repeatsCommand && outcome.result() instanceof LandResult.Landed
+          ? addRepetitionWarning(outcome, base.changeset())
+          : outcome;
     }
     if (base.sequence() == null
         && (!request.isPartial()
@@ -280,6 +302,16 @@ public final class WorkspaceLander {
     }
     workspace.checkPathsExist(request.paths(), status.scan());
     throw new WorkspaceException(request.describeScope() + " has no changes to land");
+  }
+
+  /** A run that was killed after its output leaves the same state as one that exited. */
+  private static LandOutcome addRepetitionWarning(LandOutcome outcome, ChangesetId earlier) {
+    String notice =
+        "an earlier run with these arguments landed as "
+            + earlier
+            + ", and this run landed the edits made since";
+    return new LandOutcome(
+        outcome.result(), outcome.warning() == null ? notice : outcome.warning() + "; " + notice);
   }
 
   /**
