@@ -60,6 +60,7 @@ class StateComparisonTest extends ClusterTestBase {
       }
 
       assertThatThrownBy(() -> verifySnapshot(other))
+          .isInstanceOf(IOException.class)
           .isNotInstanceOf(CorruptLogException.class)
           .hasMessageContaining("the snapshot lacks this store's " + kind);
       assertThatThrownBy(() -> compareWithPeer(other))
