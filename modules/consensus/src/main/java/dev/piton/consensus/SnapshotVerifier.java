@@ -21,4 +21,13 @@ public interface SnapshotVerifier {
    * @throws CorruptLogException if they do not
    */
   default void verifySnapshot(Path directory, long lastDataIndex) throws IOException {}
+
+  /**
+   * Runs before the downloaded and verified snapshot in {@code directory} replaces the state and
+   * {@code log}.
+   *
+   * @throws IOException to refuse the snapshot
+   */
+  default void prepareReplacement(Path directory, long lastDataIndex, LogReader log)
+      throws IOException {}
 }

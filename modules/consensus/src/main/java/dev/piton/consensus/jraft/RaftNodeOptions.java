@@ -109,7 +109,7 @@ final class RaftNodeOptions extends NodeOptions {
 
     @Override
     public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
-      return new RaftSnapshotStorage(storage.snapshots, client);
+      return new RaftSnapshotStorage(storage.snapshots, new RaftLogReader(storage.log), client);
     }
 
     @Override

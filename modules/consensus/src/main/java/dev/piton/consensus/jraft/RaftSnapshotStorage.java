@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import dev.piton.consensus.LogReader;
 import dev.piton.consensus.storage.SnapshotDownload;
 import dev.piton.consensus.storage.SnapshotStore;
 import dev.piton.consensus.storage.StoredSnapshot;
@@ -25,10 +26,12 @@ final class RaftSnapshotStorage implements SnapshotStorage {
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(30);
 
   private final SnapshotStore store;
+  private final LogReader log;
   private final TransportClient client;
 
-  RaftSnapshotStorage(SnapshotStore store, TransportClient client) {
+  RaftSnapshotStorage(SnapshotStore store, LogReader log, TransportClient client) {
     this.store = store;
+    this.log = log;
     this.client = client;
   }
 
@@ -105,7 +108,7 @@ final class RaftSnapshotStorage implements SnapshotStorage {
     private void runDownload() {
       LOG.info("downloading snapshotIndex={} from leaderId={}", snapshotIndex, leaderId);
       try {
-        download.run();
+        download.run(log);
       } catch (IOException | RuntimeException e) {
         LOG.warn("the download of snapshotIndex={} failed: {}", snapshotIndex, e.toString());
         StoredSnapshot latest = store.peekLatest();

@@ -142,7 +142,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     }
   }
 
-  private static byte[] toByteArray(ByteBuffer buffer) {
+  static byte[] toByteArray(ByteBuffer buffer) {
     byte[] bytes = new byte[buffer.remaining()];
     buffer.get(buffer.position(), bytes);
     return bytes;

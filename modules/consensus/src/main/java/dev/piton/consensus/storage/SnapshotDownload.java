@@ -1,6 +1,7 @@
 package dev.piton.consensus.storage;
 
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.LogReader;
 import dev.piton.io.FileOperations;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -55,15 +56,15 @@ public final class SnapshotDownload {
   }
 
   /** Downloads the snapshot, and publishes it as the store's latest. */
-  public void run() throws IOException {
+  public void run(LogReader log) throws IOException {
     try {
-      downloadSnapshot();
+      downloadSnapshot(log);
     } catch (FileSystemException e) {
       throw refuseSnapshot(new IOException(e.toString(), e));
     }
   }
 
-  private void downloadSnapshot() throws IOException {
+  private void downloadSnapshot(LogReader log) throws IOException {
     var manifest = SnapshotManifest.decode(awaitResponse(sendRequest(SnapshotRequest.MANIFEST, 0)));
     Files.createDirectories(store.downloadDirectory);
     Set<Path> expectedPaths =
@@ -97,6 +98,7 @@ public final class SnapshotDownload {
     }
     try {
       store.getVerifier().verifySnapshot(filesDirectory, manifest.lastDataIndex());
+      store.getVerifier().prepareReplacement(filesDirectory, manifest.lastDataIndex(), log);
     } catch (CorruptLogException e) {
       awaitResponse(sendRequest(SnapshotRequest.MANIFEST, SnapshotRequest.VERIFY));
       throw e;

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,7 +46,7 @@ class UnconfirmedWriteTest {
       Files.setLastModifiedTime(Files.write(leftover, content), OLD_TIME);
 
       new SnapshotDownload(store, 5, _ -> CompletableFuture.completedFuture(manifest.encode()))
-          .run();
+          .run(_ -> Stream.empty());
 
       Path published = store.peekLatest().resolveFile(file);
       assertThat(Files.getLastModifiedTime(published)).isGreaterThan(OLD_TIME);

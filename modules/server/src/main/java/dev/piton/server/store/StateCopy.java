@@ -5,6 +5,7 @@ import dev.piton.consensus.storage.ReplicaFiles;
 import dev.piton.io.FileOperations;
 import dev.piton.store.storage.StateComparison;
 import dev.piton.store.storage.StorageVerifier;
+import dev.piton.store.storage.WriteRetention;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -59,9 +60,18 @@ record StateCopy(Path dataDirectory, Path directory) {
     return index;
   }
 
+  private List<Path> listKeptFiles(long comparedIndex) throws IOException {
+    List<Path> files = new ArrayList<>(getReplicaFiles().listLogFilesAfter(comparedIndex));
+    Path retained = WriteRetention.getDirectory(StoreSettings.getDatabaseDirectory(directory));
+    if (Files.isDirectory(retained)) {
+      files.addAll(FileOperations.listDirectory(retained));
+    }
+    return files;
+  }
+
   /** Returns what {@link #deleteThrough} would free. A file with a link elsewhere frees nothing. */
   long measureFreedBytes(long comparedIndex) throws IOException {
-    List<Path> keptFiles = getReplicaFiles().listLogFilesAfter(comparedIndex);
+    List<Path> keptFiles = listKeptFiles(comparedIndex);
     Map<Object, Integer> linkCounts = new HashMap<>();
     long sizeBytes = 0;
     try (Stream<Path> paths = Files.walk(directory)) {
@@ -84,12 +94,12 @@ record StateCopy(Path dataDirectory, Path directory) {
   /**
    * Deletes the copy, atomically with respect to a crash. The log after {@code comparedIndex} goes
    * to {@code unapplied/N}: nothing records which of its entries were committed, so they cannot be
-   * compared.
+   * compared. So do the writes that snapshots lacked.
    */
   void deleteThrough(long comparedIndex) throws IOException {
     Path target = StoreRecovery.allocateNumberedPath(dataDirectory.resolve("unapplied"));
     Files.createDirectory(target);
-    for (Path file : getReplicaFiles().listLogFilesAfter(comparedIndex)) {
+    for (Path file : listKeptFiles(comparedIndex)) {
       Files.createLink(target.resolve(file.getFileName()), file);
     }
     FileOperations.createDirectory(target);

@@ -3,6 +3,7 @@ package dev.piton.server.store;
 import dev.piton.api.Deadline;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.LogReader;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
@@ -12,8 +13,10 @@ import dev.piton.consensus.recovery.PeerSurvey;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.ReplicaFiles;
 import dev.piton.io.FileOperations;
+import dev.piton.store.replication.LoggedWrites;
 import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.StorageVerifier;
+import dev.piton.store.storage.WriteRetention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,6 +38,7 @@ final class Witness implements AutoCloseable {
 
   private @Nullable ReplicatedLog log;
   private final Path databaseDirectory;
+  private final Path retainedDirectory;
   private StatelessMachine machine = new StatelessMachine();
   private boolean isLogDamaged;
   private @Nullable LogPosition salvagedPosition;
@@ -43,6 +47,8 @@ final class Witness implements AutoCloseable {
   Witness(Path stateDirectory) {
     databaseDirectory =
         StorageVerifier.getCheckpointDirectory(StoreSettings.getDatabaseDirectory(stateDirectory));
+    retainedDirectory =
+        WriteRetention.getDirectory(StoreSettings.getDatabaseDirectory(stateDirectory));
   }
 
   /**
@@ -183,6 +189,13 @@ final class Witness implements AutoCloseable {
     @Override
     public void verifySnapshot(Path directory, long lastDataIndex) throws IOException {
       CheckpointFiles.verifyDirectory(directory, lastDataIndex);
+    }
+
+    /** Its database stays, but may be unreadable, so every entry counts as unapplied. */
+    @Override
+    public void prepareReplacement(Path directory, long lastDataIndex, LogReader entries)
+        throws IOException {
+      LoggedWrites.retainEntries(retainedDirectory, directory, entries.streamEntriesAfter(0));
     }
 
     @Override

@@ -26,6 +26,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -131,6 +133,24 @@ class WitnessTest {
     }
   }
 
+  private static void awaitReads(List<Store> stores) {
+    while (!stores.stream().allMatch(store -> isSuccessful(store::readMain))) {
+      assertThat(Thread.currentThread().isInterrupted()).isFalse();
+    }
+  }
+
+  /** Runs {@code action} on three stores, which are current before and after it. */
+  private void runStores(Consumer<List<Store>> action) throws IOException {
+    try (Store first = openStore(0);
+        Store second = openStore(1);
+        Store third = openStore(2)) {
+      List<Store> stores = List.of(first, second, third);
+      awaitReads(stores);
+      action.accept(stores);
+      awaitReads(stores);
+    }
+  }
+
   @Test
   void witnessesRepairTheSnapshotThatTheOnlyIntactStoreNeeds() throws IOException {
     cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
@@ -170,6 +190,27 @@ class WitnessTest {
             .isEqualTo(content);
       }
     }
+  }
+
+  /** Store 2 has the log of another history, and a database that has applied none of it. */
+  @Test
+  void snapshotKeepsAWriteThatOnlyTheReplacedLogHas() throws IOException {
+    cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
+    byte[] content = "only in the log".getBytes(ISO_8859_1);
+    runStores(stores -> uploadBlob(stores, content));
+    Files.move(getStateDirectory(2), directory.resolve("diverged"));
+    FileOperations.deleteRecursively(directory.resolve("diverged/database"));
+    for (int index = 0; index < 2; index++) {
+      FileOperations.deleteRecursively(getStateDirectory(index));
+    }
+    runStores(stores -> IntStream.range(0, 3).forEach(_ -> awaitSnapshots(stores)));
+    FileOperations.deleteRecursively(getStateDirectory(2));
+    Files.move(directory.resolve("diverged"), getStateDirectory(2));
+
+    runStores(_ -> {});
+
+    assertThat(FileOperations.listDirectory(getStateDirectory(2).resolve("database/retained")))
+        .anySatisfy(file -> assertThat(file).binaryContent().containsSequence(content));
   }
 
   @ParameterizedTest

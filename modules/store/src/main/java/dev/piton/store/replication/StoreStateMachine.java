@@ -8,6 +8,7 @@ import dev.piton.api.HistoryId;
 import dev.piton.api.Tip;
 import dev.piton.api.visibility.PolicyRecord;
 import dev.piton.consensus.CommittedEntry;
+import dev.piton.consensus.LogReader;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.StateHistory;
 import dev.piton.model.Changeset;
@@ -21,6 +22,7 @@ import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.StateComparison;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
+import dev.piton.store.storage.WriteRetention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -106,8 +108,20 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   @Override
   public void verifySnapshot(Path directory, long lastDataIndex) throws IOException {
     CheckpointFiles.verifyDirectory(directory, lastDataIndex);
-    if (getAppliedIndex() < lastDataIndex) { // Otherwise the snapshot would not be loaded.
+  }
+
+  @Override
+  public void prepareReplacement(Path directory, long lastDataIndex, LogReader log)
+      throws IOException {
+    // Read first, so that an entry that is applied meanwhile counts as unapplied.
+    long appliedIndex = getAppliedIndex();
+    if (appliedIndex < lastDataIndex) { // Otherwise the snapshot would not be loaded.
       StateComparison.compareWithSnapshot(storage, directory);
+      boolean hasRetainedEntry =
+          LoggedWrites.retainEntries(
+              storage.getRetainedDirectory(), directory, log.streamEntriesAfter(appliedIndex));
+      // Such an entry may refer to an upload of any age.
+      WriteRetention.retainUploads(storage, directory, hasRetainedEntry);
     }
   }
 

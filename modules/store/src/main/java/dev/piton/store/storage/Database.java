@@ -138,6 +138,10 @@ final class Database implements AutoCloseable {
     }
   }
 
+  Path getRetainedDirectory() {
+    return directory.getRetained();
+  }
+
   Duration getReadStallTime() {
     return reads.getStallTime();
   }

@@ -27,6 +27,10 @@ final class DatabaseDirectory {
     return current;
   }
 
+  Path getRetained() {
+    return root.resolve("retained");
+  }
+
   /** Finishes a replacement and returns the directory to open. The database must be closed. */
   Path prepareCurrent() throws IOException {
     FileOperations.createDirectory(root);

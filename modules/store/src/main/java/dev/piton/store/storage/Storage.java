@@ -138,6 +138,11 @@ public final class Storage implements AutoCloseable {
     });
   }
 
+  /** Returns the directory of the {@link WriteRetention}. */
+  public Path getRetainedDirectory() {
+    return database.getRetainedDirectory();
+  }
+
   public Duration getReadStallTime() {
     return database.getReadStallTime();
   }

@@ -1,0 +1,64 @@
+package dev.piton.store.replication;
+
+import dev.piton.api.DraftUpdate;
+import dev.piton.consensus.CommittedEntry;
+import dev.piton.model.Digest;
+import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
+import dev.piton.store.storage.WriteRetention;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.stream.Stream;
+
+/** Examines the writes in log entries without applying them. */
+public final class LoggedWrites {
+  private LoggedWrites() {}
+
+  /**
+   * Saves in {@code directory} each of {@code entries} with a write that {@code snapshot} lacks.
+   * Returns whether there was one.
+   */
+  public static boolean retainEntries(Path directory, Path snapshot, Stream<CommittedEntry> entries)
+      throws IOException {
+    try (var retention = new WriteRetention(directory, snapshot)) {
+      boolean hasRetained = false;
+      for (Iterator<CommittedEntry> iterator = entries.iterator(); iterator.hasNext(); ) {
+        CommittedEntry entry = iterator.next();
+        if (!isInSnapshot(StoreCommand.decode(entry.data()), retention)) {
+          retention.retainFile(
+              "entry-" + entry.index() + "-" + Digest.compute(entry.data()),
+              Stream.of(entry.data()));
+          hasRetained = true;
+        }
+      }
+      return hasRetained;
+    } catch (PitonException | UncheckedIOException e) {
+      throw new IOException(
+          "cannot retain the entries that the snapshot lacks: " + e.getMessage(), e);
+    }
+  }
+
+  private static boolean isInSnapshot(StoreCommand command, WriteRetention snapshot) {
+    return switch (command) {
+      case StoreCommand.UpdateDrafts(DraftUpdate.Abandon abandon, boolean _) ->
+          snapshot.hasAbandonedDraft(abandon.draft());
+      case StoreCommand.UpdateDrafts(DraftUpdate.Publish publish, boolean _) ->
+          publish.replacements().stream().allMatch(item -> snapshot.hasListedDraft(item.draft()));
+      default -> streamObjects(command).map(StoredObject::id).allMatch(snapshot::hasObject);
+    };
+  }
+
+  private static Stream<StoredObject> streamObjects(StoreCommand command) {
+    return switch (command) {
+      case StoreCommand.Upload upload -> upload.objects().stream();
+      case StoreCommand.Draft draft ->
+          Stream.concat(Stream.of(draft.changeset()), draft.objects().stream());
+      case StoreCommand.Advance advance ->
+          advance.lands().stream()
+              .flatMap(land -> Stream.concat(land.changesets().stream(), land.objects().stream()));
+      default -> Stream.empty();
+    };
+  }
+}
