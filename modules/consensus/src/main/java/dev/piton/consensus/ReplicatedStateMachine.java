@@ -40,7 +40,7 @@ public interface ReplicatedStateMachine extends SnapshotVerifier {
    * Returns the immutable record {@code key}, with which a peer repairs its snapshot. Runs on any
    * thread.
    */
-  default byte[] readRecord(byte[] key) throws IOException {
+  default byte[] readRecord(byte[] key, LogReader log) throws IOException {
     throw new IOException("the state machine serves no records");
   }
 

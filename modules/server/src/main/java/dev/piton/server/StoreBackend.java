@@ -79,7 +79,7 @@ final class StoreBackend implements Backend {
             fatalErrorHandler);
     ReplicatedLogOptions logOptions = StoreSettings.createLogOptions(config, stateDirectory);
     FileOperations.createDirectory(stateDirectory);
-    Path checkpointsDirectory = stateDirectory.resolve("checkpoints");
+    Path checkpointsDirectory = StoreSettings.getCheckpointsDirectory(stateDirectory);
     FileOperations.deleteRecursively(checkpointsDirectory); // Left by a crash.
     Files.createDirectories(checkpointsDirectory);
     StorePeers peers = new StorePeers(config, transport);

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,12 @@ final class FakeCluster implements AutoCloseable {
 
   synchronized List<byte[]> getCommittedEntries() {
     return List.copyOf(committedEntries);
+  }
+
+  Stream<CommittedEntry> streamEntriesAfter(long index) {
+    List<byte[]> log = getCommittedEntries();
+    return IntStream.range((int) index, log.size())
+        .mapToObj(offset -> new CommittedEntry(offset + 1L, log.get(offset), null));
   }
 
   synchronized void releaseProposals() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
-import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
 import dev.piton.model.ChangesetId;
@@ -23,7 +22,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,7 +46,6 @@ class StateComparisonTest extends ClusterTestBase {
   }
 
   private void verifySnapshot(FakeCluster other, int storeIndex) throws IOException {
-    List<byte[]> log = cluster.getCommittedEntries();
     for (int index = 0; index < 3; index++) {
       Lands.landOnTip(other.getLeader(), FileEdit.writeText("later-" + index, "1"));
     }
@@ -58,9 +55,7 @@ class StateComparisonTest extends ClusterTestBase {
         .prepareReplacement(
             directory.resolve("snapshot"),
             other.getMachine(0).getAppliedIndex(),
-            afterIndex ->
-                IntStream.range((int) afterIndex, log.size())
-                    .mapToObj(offset -> new CommittedEntry(offset + 1L, log.get(offset), null)));
+            cluster::streamEntriesAfter);
   }
 
   private List<byte[]> readRetainedFiles(int storeIndex) throws IOException {

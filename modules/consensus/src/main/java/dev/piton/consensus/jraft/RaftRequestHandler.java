@@ -88,7 +88,9 @@ final class RaftRequestHandler implements RequestHandler {
       case READ_INDEX -> handleReadIndex(ReadIndexRequest.parseFrom(body));
       case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequest.parseFrom(body));
       case READ_SNAPSHOT -> CompletableFuture.completedFuture(readSnapshot(body));
-      case READ_RECORD -> CompletableFuture.completedFuture(machine.readRecord(body));
+      case READ_RECORD ->
+          CompletableFuture.completedFuture(
+              machine.readRecord(body, new RaftLogReader(storage.log)));
       case HANDSHAKE, RESPONSE, ERROR -> throw new IOException("type=" + type + " is no request");
     };
   }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.core.State;
 import dev.piton.consensus.ConsensusException;
 import dev.piton.consensus.ConsensusException.Reason;
 import dev.piton.consensus.CorruptLogException;
+import dev.piton.consensus.LogReader;
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.LogStatus.Role;
 import dev.piton.consensus.ReplicatedLog;
@@ -281,6 +282,11 @@ public final class Replica implements ReplicatedLog {
       isSnapshotRequested = true;
     }
     loggedDifferingIds = differingIds;
+  }
+
+  /** Works after a fatal error too, until {@link #close}. */
+  public LogReader getLogReader() {
+    return new RaftLogReader(storage.log);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.piton.consensus.transport.MessageType;
 import dev.piton.consensus.transport.MutualTls;
 import dev.piton.consensus.transport.TransportClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ import java.util.stream.Collectors;
 
 /** Probes the configured peers on behalf of a store whose own log may not open. */
 public final class PeerSurvey {
+  /** A peer may have to open its database and scan its log. */
+  private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(10);
+
   private PeerSurvey() {}
 
   /** Returns the responses by node id, within a few seconds. */
@@ -24,7 +28,8 @@ public final class PeerSurvey {
       throws IOException, InterruptedException {
     Map<String, PeerState> states = new HashMap<>();
     for (var response :
-        callPeers(options, MessageType.PROBE, Prober.encodeAnonymousRequest()).entrySet()) {
+        callPeers(options, MessageType.PROBE, Prober.encodeAnonymousRequest(), Prober.TIMEOUT)
+            .entrySet()) {
       states.put(response.getKey(), PeerState.decode(response.getValue()));
     }
     return states;
@@ -33,11 +38,11 @@ public final class PeerSurvey {
   /** Returns the values that peers have for the record {@code key}. */
   public static List<byte[]> readRecords(ReplicatedLogOptions options, byte[] key)
       throws IOException, InterruptedException {
-    return List.copyOf(callPeers(options, MessageType.READ_RECORD, key).values());
+    return List.copyOf(callPeers(options, MessageType.READ_RECORD, key, RECORD_TIMEOUT).values());
   }
 
   private static Map<String, byte[]> callPeers(
-      ReplicatedLogOptions options, MessageType type, byte[] request)
+      ReplicatedLogOptions options, MessageType type, byte[] request, Duration timeout)
       throws IOException, InterruptedException {
     Set<String> peerIds =
         options.voters().stream()
@@ -52,7 +57,7 @@ public final class PeerSurvey {
             new Incarnations(options.nodeId(), null, _ -> {}))) {
 
       Map<String, CompletableFuture<byte[]>> calls = new HashMap<>();
-      peerIds.forEach(id -> calls.put(id, client.callPeer(id, type, request, Prober.TIMEOUT)));
+      peerIds.forEach(id -> calls.put(id, client.callPeer(id, type, request, timeout)));
       Map<String, byte[]> responses = new HashMap<>();
       for (var call : calls.entrySet()) {
         while (!call.getValue().isDone()) {

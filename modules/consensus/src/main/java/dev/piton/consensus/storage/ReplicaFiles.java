@@ -1,12 +1,12 @@
 package dev.piton.consensus.storage;
 
+import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Finds files in a replica's data directory by their names alone, so it works on a damaged one. */
 public record ReplicaFiles(Path directory) {
@@ -17,23 +17,30 @@ public record ReplicaFiles(Path directory) {
         .map(path -> path.resolve(StoredSnapshot.FILES_NAME));
   }
 
+  /** Returns the last entry that the snapshot with {@code filesDirectory} must have applied. */
+  public static long readLastDataIndex(Path filesDirectory) throws IOException {
+    return readManifest(filesDirectory).lastDataIndex();
+  }
+
+  private static SnapshotManifest readManifest(Path filesDirectory) throws IOException {
+    return SnapshotManifest.decode(
+        ChecksummedFile.read(filesDirectory.resolveSibling(StoredSnapshot.MANIFEST_NAME)));
+  }
+
   /**
-   * Renews the checksums of the snapshot's files {@code names}, which date from the save and so may
-   * be those of damaged content. The replica must be closed.
+   * Makes a snapshot's manifest describe its present files, which the caller has verified. Its
+   * checksums date from the save, and so may be those of damaged content. The replica must be
+   * closed.
    */
-  public static void renewChecksums(Path filesDirectory, Set<String> names) throws IOException {
-    Path manifestFile = filesDirectory.resolveSibling(StoredSnapshot.MANIFEST_NAME);
-    SnapshotManifest manifest = SnapshotManifest.decode(ChecksummedFile.read(manifestFile));
+  public static void renewChecksums(Path filesDirectory) throws IOException {
+    SnapshotManifest manifest = readManifest(filesDirectory);
     List<SnapshotFile> files = new ArrayList<>();
-    for (SnapshotFile file : manifest.files()) {
-      files.add(
-          names.contains(file.name())
-              ? SnapshotFile.describeFile(filesDirectory.resolve(file.name()))
-              : file);
+    for (Path file : FileOperations.listDirectory(filesDirectory)) {
+      files.add(SnapshotFile.describeFile(file));
     }
     if (!files.equals(manifest.files())) {
       ChecksummedFile.write(
-          manifestFile,
+          filesDirectory.resolveSibling(StoredSnapshot.MANIFEST_NAME),
           new SnapshotManifest(
                   manifest.position(), manifest.lastDataIndex(), manifest.membership(), files)
               .encode());

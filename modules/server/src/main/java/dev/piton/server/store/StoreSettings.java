@@ -18,6 +18,11 @@ public final class StoreSettings {
     return stateDirectory.resolve("database");
   }
 
+  /** Holds temporary databases, which a store deletes at its start. */
+  public static Path getCheckpointsDirectory(Path stateDirectory) {
+    return stateDirectory.resolve("checkpoints");
+  }
+
   public static List<Voter> listConfiguredVoters(NodeConfig config) {
     return config.getRaft().stores().stream()
         .map(peer -> new Voter(peer.name(), peer.raftAddress().host(), peer.raftAddress().port()))

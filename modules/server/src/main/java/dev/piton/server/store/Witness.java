@@ -4,27 +4,21 @@ import dev.piton.api.Deadline;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.LogReader;
-import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.jraft.Replica;
 import dev.piton.consensus.recovery.PeerState;
-import dev.piton.consensus.recovery.PeerSurvey;
 import dev.piton.consensus.storage.LogPosition;
-import dev.piton.consensus.storage.ReplicaFiles;
-import dev.piton.io.FileOperations;
 import dev.piton.store.replication.LoggedWrites;
 import dev.piton.store.storage.CheckpointFiles;
+import dev.piton.store.storage.DatabaseMerge;
 import dev.piton.store.storage.StorageVerifier;
 import dev.piton.store.storage.WriteRetention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,17 +30,20 @@ import org.slf4j.LoggerFactory;
 final class Witness implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
 
-  private @Nullable ReplicatedLog log;
+  private @Nullable Replica log;
   private final Path databaseDirectory;
   private final Path retainedDirectory;
+  private final Path repairDirectory;
   private StatelessMachine machine = new StatelessMachine();
   private boolean isLogDamaged;
+  private long commitIndex;
   private @Nullable LogPosition salvagedPosition;
   private Deadline nextRepair = Deadline.after(Duration.ZERO);
 
   Witness(Path stateDirectory) {
     databaseDirectory =
         StorageVerifier.getCheckpointDirectory(StoreSettings.getDatabaseDirectory(stateDirectory));
+    repairDirectory = StoreSettings.getCheckpointsDirectory(stateDirectory).resolve("repair");
     retainedDirectory =
         WriteRetention.getDirectory(StoreSettings.getDatabaseDirectory(stateDirectory));
   }
@@ -70,9 +67,12 @@ final class Witness implements AutoCloseable {
 
   /** Starts an intact log, again if it has failed. */
   void keepRunning(ReplicatedLogOptions options) {
+    if (log != null) {
+      commitIndex = Math.max(commitIndex, log.getStatus().commitIndex());
+    }
     if (log != null && machine.failure != null) {
       if (machine.failure instanceof CorruptLogException && nextRepair.isExpired()) {
-        repairSnapshot(options);
+        repairSnapshot(options, log);
       }
       close();
     }
@@ -94,43 +94,16 @@ final class Witness implements AutoCloseable {
    * A witness finds damage only when it leads and a follower needs its snapshot, so no other store
    * may be able to send one. It serves its own records to other witnesses until it closes its log.
    */
-  private void repairSnapshot(ReplicatedLogOptions options) {
+  private void repairSnapshot(ReplicatedLogOptions options, Replica stoppedLog) {
     long startNanos = System.nanoTime();
     try {
-      Path snapshot =
-          new ReplicaFiles(options.dataDirectory())
-              .findSnapshot()
-              .orElseThrow(() -> new IOException("it has none"));
-      Set<String> intactNames = new HashSet<>();
-      for (Path file : FileOperations.listDirectory(snapshot)) {
-        String name = file.getFileName().toString();
-        if (name.endsWith(".blob")
-            && CheckpointFiles.repairBlobFile(file, key -> readPeerRecords(options, key))) {
-          intactNames.add(name);
-        }
-      }
-      close();
-      ReplicaFiles.renewChecksums(snapshot, intactNames);
+      new SnapshotRepair(options, databaseDirectory, repairDirectory)
+          .repairSnapshot(stoppedLog, commitIndex);
     } catch (IOException e) {
       LOG.warn("the damaged store cannot repair its snapshot: {}", e.getMessage());
     }
     // A repair reads the whole snapshot, and the store does not vote meanwhile.
     nextRepair = Deadline.after(Duration.ofNanos(4 * (System.nanoTime() - startNanos)));
-  }
-
-  private static List<byte[]> readPeerRecords(ReplicatedLogOptions options, byte[] key)
-      throws IOException {
-    try {
-      List<byte[]> values = PeerSurvey.readRecords(options, key);
-      LOG.warn(
-          "the snapshot's record with key={} is damaged; other witnesses have copy_count={}",
-          HexFormat.of().formatHex(key),
-          values.size());
-      return values;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("the store is stopping", e);
-    }
   }
 
   @Override
@@ -145,8 +118,10 @@ final class Witness implements AutoCloseable {
     private volatile @Nullable Throwable failure;
 
     @Override
-    public byte[] readRecord(byte[] key) throws IOException {
-      return CheckpointFiles.readRecord(databaseDirectory, key);
+    public byte[] readRecord(byte[] key, LogReader entries) throws IOException {
+      return DatabaseMerge.isRequest(key)
+          ? DatabaseMerge.handleRequest(databaseDirectory, key)
+          : CheckpointFiles.readRecord(databaseDirectory, key);
     }
 
     @Override

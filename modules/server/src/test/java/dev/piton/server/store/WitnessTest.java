@@ -19,10 +19,11 @@ import dev.piton.store.StoreOptions;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -103,22 +104,46 @@ class WitnessTest {
     }
   }
 
-  private void flipBit(int index, byte[] content) throws IOException {
-    for (Path file :
-        FileOperations.listDirectory(getStateDirectory(index).resolve("database/current"))) {
-      int offset =
-          file.toString().endsWith(".blob")
-              ? Files.readString(file, ISO_8859_1).indexOf(new String(content, ISO_8859_1))
-              : -1;
+  /** Inverts {@code length} bytes of a blob file, from {@code distance} before {@code content}. */
+  private void damageBlobFile(int index, byte[] content, int distance, int length)
+      throws IOException {
+    for (Path file : listDatabaseFiles(index, ".blob")) {
+      int offset = Files.readString(file, ISO_8859_1).indexOf(new String(content, ISO_8859_1));
       if (offset >= 0) {
-        try (var output = new RandomAccessFile(file.toFile(), "rw")) {
-          output.seek(offset);
-          output.write(content[0] ^ 1);
-        }
+        invertBytes(file, offset - distance, length);
         return;
       }
     }
     throw new AssertionError("no blob file has the content");
+  }
+
+  /** Damages the first block of each table of {@code column}. */
+  private void damageTables(int index, String column) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path file : listDatabaseFiles(index, ".sst")) {
+      if (Files.readString(file, ISO_8859_1).contains("name" + column)) {
+        files.add(file);
+        invertBytes(file, 8, 1);
+      }
+    }
+    assertThat(files).isNotEmpty();
+  }
+
+  private List<Path> listDatabaseFiles(int index, String suffix) throws IOException {
+    return FileOperations.listDirectory(getStateDirectory(index).resolve("database/current"))
+        .stream()
+        .filter(file -> file.toString().endsWith(suffix))
+        .toList();
+  }
+
+  private Path findSnapshot(int index) throws IOException {
+    return new ReplicaFiles(createOptions(index).dataDirectory()).findSnapshot().orElseThrow();
+  }
+
+  private static void invertBytes(Path file, int offset, int length) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    IntStream.range(offset, offset + length).forEach(position -> bytes[position] ^= (byte) 0xff);
+    Files.write(file, bytes); // In place, so that a snapshot's link has it too.
   }
 
   /** Returns once each store has saved a snapshot of all that it had before. */
@@ -151,30 +176,38 @@ class WitnessTest {
     }
   }
 
-  @Test
-  void witnessesRepairTheSnapshotThatTheOnlyIntactStoreNeeds() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"value", "same value", "same logged value", "key", "sector", "table", "manifest"})
+  void witnessesRepairTheSnapshotThatTheOnlyIntactStoreNeeds(String damage) throws IOException {
     cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
+    List<byte[]> contents = IntStream.range(0, 2).mapToObj(WitnessTest::createContent).toList();
+    byte[] sharedContent = Arrays.copyOf(createContent(4), 256);
     try (Store first = openStore(0);
         Store second = openStore(1)) {
       List<Store> stores = List.of(first, second);
       try (Store lagging = openStore(2)) {
-        while (!Stream.of(first, second, lagging)
-            .allMatch(store -> isSuccessful(store::readMain))) {
-          assertThat(Thread.currentThread().isInterrupted()).isFalse();
-        }
+        awaitReads(List.of(first, second, lagging));
+        uploadBlob(List.of(first, second, lagging), sharedContent);
+        awaitReads(List.of(lagging));
       }
-      uploadBlob(stores, createContent(0));
-      uploadBlob(stores, createContent(1));
-      awaitSnapshots(stores);
-      awaitSnapshots(stores);
-      awaitSnapshots(stores);
+      contents.forEach(content -> uploadBlob(stores, content));
+      IntStream.range(0, 3).forEach(_ -> awaitSnapshots(stores));
+      awaitReads(stores);
+    }
+    if (damage.equals("same logged value")) {
+      FileOperations.deleteRecursively(getStateDirectory(2).resolve("database"));
     }
     for (int index = 0; index < 2; index++) {
-      flipBit(index, createContent(index));
-      // As if the damage had preceded the save.
-      Path snapshot =
-          new ReplicaFiles(createOptions(index).dataDirectory()).findSnapshot().orElseThrow();
-      ReplicaFiles.renewChecksums(snapshot, Set.of(snapshot.toFile().list()));
+      switch (damage) {
+        case "value" -> damageBlobFile(index, contents.get(index), 0, 1);
+        case "same value", "same logged value" -> damageBlobFile(index, sharedContent, 0, 1);
+        case "key" -> damageBlobFile(index, contents.get(index), 5, 1);
+        case "sector" -> damageBlobFile(index, contents.get(index), 90, 512);
+        case "table" -> damageTables(index, index == 0 ? "lookups" : "objects");
+        default -> Files.writeString(findSnapshot(index).resolve("CURRENT"), "damaged");
+      }
+      ReplicaFiles.renewChecksums(findSnapshot(index)); // As if the damage had preceded the save.
     }
 
     try (Witness first = new Witness(getStateDirectory(0));
@@ -185,7 +218,7 @@ class WitnessTest {
         second.keepRunning(createOptions(1));
       } while (!isSuccessful(lagging::readMain));
 
-      for (byte[] content : List.of(createContent(0), createContent(1))) {
+      for (byte[] content : Stream.concat(contents.stream(), Stream.of(sharedContent)).toList()) {
         assertThat(lagging.readObject(new BlobId(Digest.compute(content))).decode())
             .isEqualTo(content);
       }

@@ -3,6 +3,7 @@ package dev.piton.store.replication;
 import dev.piton.api.DraftUpdate;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.model.Digest;
+import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
 import dev.piton.store.storage.WriteRetention;
@@ -38,6 +39,16 @@ public final class LoggedWrites {
       throw new IOException(
           "cannot retain the entries that the snapshot lacks: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the stored form of the object {@code id} from one of {@code entries}. */
+  static byte[] readObject(ObjectId id, Stream<CommittedEntry> entries) throws IOException {
+    return entries
+        .flatMap(entry -> streamObjects(StoreCommand.decode(entry.data())))
+        .filter(object -> object.id().equals(id))
+        .findFirst()
+        .orElseThrow(() -> new IOException("the log lacks " + id.describe()))
+        .encoded();
   }
 
   private static boolean isInSnapshot(StoreCommand command, WriteRetention snapshot) {

@@ -14,10 +14,12 @@ import dev.piton.consensus.StateHistory;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.FileChange;
+import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.TreeId;
 import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.CheckpointFiles;
+import dev.piton.store.storage.DatabaseMerge;
 import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.StateComparison;
 import dev.piton.store.storage.Storage;
@@ -122,6 +124,21 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
               storage.getRetainedDirectory(), directory, log.streamEntriesAfter(appliedIndex));
       // Such an entry may refer to an upload of any age.
       WriteRetention.retainUploads(storage, directory, hasRetainedEntry);
+    }
+  }
+
+  /** A store that needs a snapshot cannot apply the entries that a crash left only in its log. */
+  @Override
+  public byte[] readRecord(byte[] key, LogReader log) throws IOException {
+    if (DatabaseMerge.isRequest(key)) {
+      throw new IOException("only a witness has a constant state to merge with");
+    }
+    ObjectId id = ObjectId.fromKey(key, 0);
+    long appliedIndex = getAppliedIndex();
+    try {
+      return storage.getObjects().readObject(id).encoded();
+    } catch (PitonException _) {
+      return LoggedWrites.readObject(id, log.streamEntriesAfter(appliedIndex));
     }
   }
 

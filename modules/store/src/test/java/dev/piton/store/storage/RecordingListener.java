@@ -11,8 +11,6 @@ import java.util.List;
 public final class RecordingListener implements StorageVerifier.Listener {
   private final List<String> problems = new ArrayList<>();
 
-  private RecordingListener() {}
-
   /** Returns the problems of the checkpoint in {@code workDirectory}. */
   public static List<String> listProblems(Path workDirectory) throws IOException {
     return listProblems(workDirectory, true);

@@ -1,0 +1,135 @@
+package dev.piton.store.replication;
+
+import dev.piton.consensus.LogReader;
+import dev.piton.io.FileOperations;
+import dev.piton.model.PitonException;
+import dev.piton.store.storage.CheckpointFiles;
+import dev.piton.store.storage.CheckpointFiles.RecordSource;
+import dev.piton.store.storage.DatabaseMerge;
+import dev.piton.store.storage.DatabaseMerge.State;
+import dev.piton.store.storage.Storage;
+import dev.piton.store.storage.StorageVerifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds an intact snapshot from damaged databases. A copy of a local one applies the log until it
+ * has a peer's state, so that each can fill the other's gaps. Only a result that passes a full
+ * verification is used. No input is modified.
+ *
+ * @param commitIndex the last entry of {@code log} that is known to be committed
+ * @param workDirectory on the databases' file system; the caller deletes it
+ */
+public record SnapshotRebuild(
+    LogReader log, long commitIndex, RecordSource peers, Path workDirectory) {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotRebuild.class);
+
+  private record Attempt(Path source, long sourceIndex, long targetIndex) {}
+
+  /**
+   * Returns the directory of the new files.
+   *
+   * @param sources directories of RocksDB files, in the order of preference
+   * @param lastDataIndex that of the snapshot to replace. The log has every later entry
+   */
+  public Path rebuildSnapshot(List<Path> sources, long lastDataIndex) throws IOException {
+    for (Attempt attempt : listAttempts(sources, lastDataIndex)) {
+      try {
+        FileOperations.deleteRecursively(workDirectory);
+        Files.createDirectories(workDirectory);
+        Path files = runAttempt(attempt);
+        CheckpointFiles.verifyDirectory(files, lastDataIndex);
+        return files;
+      } catch (IOException | RuntimeException e) {
+        LOG.warn("cannot rebuild the snapshot from {}: {}", attempt, e.toString());
+      }
+    }
+    throw new IOException("the readable databases do not complete each other");
+  }
+
+  private List<Attempt> listAttempts(List<Path> sources, long lastDataIndex) throws IOException {
+    List<State> peerStates = DatabaseMerge.readPeerStates(peers);
+    List<Attempt> attempts = new ArrayList<>();
+    List<Attempt> localAttempts = new ArrayList<>();
+    for (Path source : sources) {
+      try {
+        long index = DatabaseMerge.readState(source).appliedIndex();
+        if (index >= lastDataIndex) {
+          peerStates.stream()
+              .map(State::appliedIndex)
+              .filter(target -> target == index || (target > index && target <= commitIndex))
+              .forEach(target -> attempts.add(new Attempt(source, index, target)));
+          localAttempts.add(new Attempt(source, index, index));
+        }
+      } catch (IOException | PitonException e) {
+        LOG.warn("cannot rebuild the snapshot from source={}: {}", source, e.getMessage());
+      }
+    }
+    attempts.addAll(localAttempts);
+    return attempts.stream().distinct().toList();
+  }
+
+  private Path runAttempt(Attempt attempt) throws IOException {
+    checkFreeSpace(attempt.source());
+    Path source =
+        attempt.targetIndex() > attempt.sourceIndex() ? replayLog(attempt) : attempt.source();
+    Path merged = workDirectory.resolve("merged");
+    DatabaseMerge.mergeDatabases(source, peers, merged);
+    // As after a crash, the records of an entry may precede its applied index.
+    long problemCount =
+        StorageVerifier.verifyCheckpoint(merged, false, new LoggingListener()).problemCount();
+    if (problemCount > 0) {
+      throw new IOException("the merged database has problem_count=" + problemCount);
+    }
+    Path files = workDirectory.resolve("files");
+    try (Storage storage = Storage.open(merged, _ -> {})) {
+      storage.saveSnapshot(files);
+    }
+    return files;
+  }
+
+  /** A full disk would stop the log. The margin is for compactions and the verification. */
+  private void checkFreeSpace(Path source) throws IOException {
+    long requiredBytes =
+        FileOperations.listDirectory(source).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum()
+            * 5
+            / 4;
+    if (Files.getFileStore(workDirectory).getUsableSpace() < requiredBytes) {
+      throw new IOException("the disk lacks space for required_bytes=" + requiredBytes);
+    }
+  }
+
+  private Path replayLog(Attempt attempt) throws IOException {
+    Path replayed = workDirectory.resolve("replayed");
+    DatabaseMerge.linkDatabase(attempt.source(), replayed);
+    try (Storage storage = Storage.open(replayed, _ -> {})) {
+      var machine = new StoreStateMachine(storage, new StoreCounters(), _ -> {});
+      log.streamEntriesAfter(attempt.sourceIndex())
+          .takeWhile(entry -> entry.index() <= attempt.targetIndex())
+          .forEach(entry -> machine.applyEntries(List.of(entry)));
+    }
+    return StorageVerifier.getCheckpointDirectory(replayed);
+  }
+
+  private static final class LoggingListener implements StorageVerifier.Listener {
+    private boolean hasLogged;
+
+    @Override
+    public void onProblem(String description) {
+      if (!hasLogged) {
+        hasLogged = true;
+        LOG.warn("the first problem of the merged database is: {}", description);
+      }
+    }
+
+    @Override
+    public void onProgress(long checkCount) {}
+  }
+}

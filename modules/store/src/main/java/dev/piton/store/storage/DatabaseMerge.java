@@ -1,0 +1,222 @@
+package dev.piton.store.storage;
+
+import dev.piton.api.Deadline;
+import dev.piton.api.Tip;
+import dev.piton.model.Decoder;
+import dev.piton.model.Encoder;
+import dev.piton.store.storage.CheckpointFiles.RecordSource;
+import dev.piton.store.storage.RecordStreams.KeyValue;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Copies a damaged database record by record, and takes what is unreadable from the databases of
+ * peers in the same {@link State}. Its requests are keys of a {@link RecordSource} that start with
+ * a zero byte, which no object's key does.
+ */
+public final class DatabaseMerge {
+  private static final int STATE_REQUEST = 1;
+  private static final int PAGE_REQUEST = 2;
+  private static final int PAGE_BYTES = 4 << 20;
+
+  /** A peer does not respond while it restarts its log. */
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A store derives the other columns again. */
+  private static final List<Column> REPLICATED_COLUMNS =
+      List.of(Column.MAIN, Column.LOOKUPS, Column.DRAFTS, Column.HISTORY, Column.OBJECTS);
+
+  /** Databases in one state have the same records, once their history backlogs are indexed. */
+  public record State(long appliedIndex, Tip tip) {
+    private static State read(Database database) {
+      MainTable main = new MainTable(database);
+      return new State(main.readAppliedIndex(), main.readTip());
+    }
+
+    private static State readFrom(Decoder input) {
+      return new State(input.readVarint(), Tip.readFrom(input));
+    }
+
+    private void writeTo(Encoder output) {
+      tip.writeTo(output.writeVarint(appliedIndex));
+    }
+  }
+
+  /** Consecutive records. It is empty and not the last if its first record is unreadable. */
+  private record Page(List<KeyValue> records, boolean isLast) {
+    static Page read(Database database, Column column, byte[] firstKey) {
+      return database.scanColumn(
+          column,
+          iterator -> {
+            List<KeyValue> records = new ArrayList<>();
+            int sizeBytes = 0;
+            for (iterator.seek(firstKey); iterator.isValid(); iterator.next()) {
+              if (sizeBytes >= PAGE_BYTES) {
+                return new Page(records, false);
+              }
+              records.add(new KeyValue(iterator.key(), iterator.value()));
+              sizeBytes += records.getLast().key().length + records.getLast().value().length;
+            }
+            try {
+              iterator.status();
+              return new Page(records, true);
+            } catch (RocksDBException _) {
+              return new Page(records, false);
+            }
+          });
+    }
+
+    static Page readFrom(Decoder input) {
+      return new Page(
+          input.readList(item -> new KeyValue(item.readBytes(), item.readBytes())),
+          input.readBoolean());
+    }
+
+    void writeTo(Encoder output) {
+      output
+          .writeList(
+              records, (record, item) -> item.writeBytes(record.key()).writeBytes(record.value()))
+          .writeBoolean(isLast);
+    }
+
+    boolean isReadable() {
+      return isLast || !records.isEmpty();
+    }
+  }
+
+  private final Database source;
+  private final State state;
+  private final RecordSource peers;
+  private final WriteBuffer buffer;
+  private boolean hasPeerRecords;
+
+  private DatabaseMerge(Database source, RecordSource peers, Database target) {
+    this.source = source;
+    this.state = State.read(source);
+    this.peers = peers;
+    this.buffer = new WriteBuffer(target);
+  }
+
+  public static State readState(Path files) throws IOException {
+    try (Database database = Database.openReadOnly(files, _ -> {})) {
+      return State.read(database);
+    }
+  }
+
+  public static List<State> readPeerStates(RecordSource peers) throws IOException {
+    return peers.findValues(new byte[] {0, STATE_REQUEST}).stream()
+        .map(response -> Decoder.decodeAll(response, State::readFrom))
+        .toList();
+  }
+
+  public static boolean isRequest(byte[] key) {
+    return key.length > 0 && key[0] == 0;
+  }
+
+  /** Responds to a peer's request from the RocksDB files in {@code files}. */
+  public static byte[] handleRequest(Path files, byte[] request) throws IOException {
+    try (Database database = Database.openReadOnly(files, _ -> {})) {
+      State state = State.read(database);
+      Decoder input = new Decoder(Arrays.copyOfRange(request, 1, request.length));
+      int type = input.readByte();
+      if (type == STATE_REQUEST) {
+        return Encoder.encodeAll(state::writeTo);
+      }
+      if (type != PAGE_REQUEST || !State.readFrom(input).equals(state)) {
+        throw new IOException("the database cannot serve the request in state=" + state);
+      }
+      Column column = Column.valueOf(input.readString());
+      return Encoder.encodeAll(Page.read(database, column, input.readBytes())::writeTo);
+    }
+  }
+
+  /** Links the RocksDB files in {@code files} as the state of a new {@link Storage}. */
+  public static void linkDatabase(Path files, Path databaseDirectory) throws IOException {
+    DatabaseDirectory directory = new DatabaseDirectory(databaseDirectory);
+    directory.prepareCurrent();
+    directory.stageSnapshot(files);
+  }
+
+  /** Writes the merge of {@code files} and {@code peers} as the state of a new {@link Storage}. */
+  public static void mergeDatabases(Path files, RecordSource peers, Path databaseDirectory)
+      throws IOException {
+    try (Database source = Database.openReadOnly(files, _ -> {});
+        Database target = new Database(databaseDirectory, _ -> {})) {
+      DatabaseMerge merge = new DatabaseMerge(source, peers, target);
+      for (Column column : REPLICATED_COLUMNS) {
+        merge.copyColumn(column);
+      }
+      merge.copyPeerBacklog();
+      merge.buffer.writeRecords();
+      target.flushWrites();
+    }
+  }
+
+  private void copyColumn(Column column) throws IOException {
+    byte[] firstKey = {};
+    while (true) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new IOException("the store is stopping");
+      }
+      Page page = Page.read(source, column, firstKey);
+      if (!page.isReadable()) {
+        String range = "column=" + column + " from key=" + HexFormat.of().formatHex(firstKey);
+        page =
+            fetchPage(column, firstKey)
+                .orElseThrow(() ->
+                    new IOException(
+                        "no store can read " + range + " at index=" + state.appliedIndex()));
+        hasPeerRecords = true;
+      }
+      addRecords(column, page.records());
+      if (page.isLast()) {
+        return;
+      }
+      byte[] lastKey = page.records().getLast().key();
+      firstKey = Arrays.copyOf(lastKey, lastKey.length + 1);
+    }
+  }
+
+  /** A peer's records lack the history of its backlog, which the merged database then indexes. */
+  private void copyPeerBacklog() throws IOException {
+    if (hasPeerRecords) {
+      var range = RecordStreams.KeyRange.ofPrefix(Keys.BACKLOG_PREFIX);
+      fetchPage(Column.MAIN, Keys.BACKLOG_PREFIX)
+          .ifPresent(page ->
+              addRecords(
+                  Column.MAIN,
+                  page.records().stream().filter(record -> range.contains(record.key())).toList()));
+    }
+  }
+
+  private void addRecords(Column column, List<KeyValue> records) {
+    for (KeyValue record : records) {
+      buffer.addRecord(column, record.key(), record.value());
+      buffer.spillIfLarge();
+    }
+  }
+
+  private Optional<Page> fetchPage(Column column, byte[] firstKey) throws IOException {
+    Encoder request = new Encoder().writeByte(0).writeByte(PAGE_REQUEST);
+    state.writeTo(request);
+    request.writeString(column.name()).writeBytes(firstKey);
+    Deadline deadline = Deadline.after(PEER_TIMEOUT);
+    List<byte[]> responses = peers.findValues(request.toByteArray());
+    while (responses.isEmpty() && !deadline.isExpired()) {
+      Deadline.after(PEER_TIMEOUT.dividedBy(20)).sleepUntilExpired();
+      responses = peers.findValues(request.toByteArray());
+    }
+    return responses.stream()
+        .map(response -> Decoder.decodeAll(response, Page::readFrom))
+        .filter(Page::isReadable)
+        .max(Comparator.comparingInt(page -> page.records().size()));
+  }
+}

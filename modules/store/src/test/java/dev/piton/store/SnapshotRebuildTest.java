@@ -1,0 +1,116 @@
+package dev.piton.store;
+
+import static dev.piton.store.Lands.ADMIN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.piton.api.FileEdit;
+import dev.piton.io.FileOperations;
+import dev.piton.store.replication.SnapshotRebuild;
+import dev.piton.store.storage.DatabaseMerge;
+import dev.piton.store.storage.RecordingListener;
+import dev.piton.store.storage.StorageVerifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The local database is an earlier checkpoint of one store, and the peer's a later one of another.
+ */
+class SnapshotRebuildTest extends ClusterTestBase {
+  private Path local;
+  private Path peer;
+
+  private void commitWrites(int first, int last) {
+    for (int index = first; index < last; index++) {
+      byte[] content = new byte[2000];
+      new Random(index).nextBytes(content);
+      Lands.uploadBlob(store, content);
+      store.createDraft(
+          ADMIN, Lands.createChange(GENESIS, FileEdit.writeText("draft" + index, "1")));
+      Lands.landOnTip(store, FileEdit.writeText("file" + index % 7, "version " + index));
+    }
+  }
+
+  /** The copy shares no file with the store. */
+  private Path copyCheckpoint(int storeIndex, String name) throws IOException {
+    Path checkpoint = directory.resolve(name + "-checkpoint");
+    cluster.getStore(storeIndex).saveCheckpoint(checkpoint);
+    Path copy = Files.createDirectory(directory.resolve(name));
+    for (Path file : FileOperations.listDirectory(checkpoint)) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    return copy;
+  }
+
+  @BeforeEach
+  void createDatabases() throws IOException {
+    commitWrites(0, 20);
+    local = copyCheckpoint(0, "local");
+    commitWrites(20, 25);
+    peer = copyCheckpoint(1, "peer");
+  }
+
+  private Path rebuildSnapshot(long commitIndex) throws IOException {
+    return new SnapshotRebuild(
+            cluster::streamEntriesAfter,
+            commitIndex,
+            request -> List.of(DatabaseMerge.handleRequest(peer, request)),
+            directory.resolve("work"))
+        .rebuildSnapshot(List.of(local), 1);
+  }
+
+  private StorageVerifier.Summary verifyFiles(Path files) throws IOException {
+    Path work = Files.createTempDirectory(directory, "verify");
+    DatabaseMerge.linkDatabase(files, work);
+    return StorageVerifier.verifyCheckpoint(work, new RecordingListener());
+  }
+
+  /** Flips a bit in the key of the upload with {@code seed}. */
+  private static void flipKeyBit(Path files, int seed) throws IOException {
+    byte[] content = new byte[2000];
+    new Random(seed).nextBytes(content);
+    for (Path file : FileOperations.listDirectory(files)) {
+      byte[] bytes = Files.readAllBytes(file);
+      int offset = new String(bytes, ISO_8859_1).indexOf(new String(content, ISO_8859_1));
+      if (offset >= 0) {
+        bytes[offset - 5] ^= 1;
+        Files.write(file, bytes);
+        return;
+      }
+    }
+    throw new AssertionError("no file has the upload of seed=" + seed);
+  }
+
+  @Test
+  void mergesDatabasesWithDamageInDifferentRecordsAtThePeersIndex() throws IOException {
+    StorageVerifier.Summary expected = verifyFiles(peer);
+    assertThat(expected.stateDigest()).isNotNull();
+    for (int seed = 0; seed < 20; seed++) {
+      flipKeyBit(seed % 2 == 0 ? local : peer, seed);
+    }
+
+    assertThat(verifyFiles(rebuildSnapshot(Long.MAX_VALUE))).isEqualTo(expected);
+  }
+
+  @Test
+  void failsIfNoDatabaseHasARecord() throws IOException {
+    flipKeyBit(local, 3);
+    flipKeyBit(peer, 3);
+
+    assertThatThrownBy(() -> rebuildSnapshot(Long.MAX_VALUE))
+        .hasMessageContaining("do not complete");
+  }
+
+  @Test
+  void appliesNoEntryAfterTheCommitIndex() throws IOException {
+    Path files = rebuildSnapshot(cluster.getCommittedEntries().size() - 1L);
+
+    assertThat(DatabaseMerge.readState(files)).isEqualTo(DatabaseMerge.readState(local));
+  }
+}
