@@ -9,7 +9,6 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Decoder;
 import dev.piton.model.Manifest;
 import dev.piton.model.ObjectId;
-import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeEditor;
 import dev.piton.model.TreeId;
@@ -44,10 +43,12 @@ final class ChangesetReplay {
     this.findings = findings;
   }
 
+  /** Checks existence and size. The scan of the objects hashes each content, once. */
   static void verifyBlob(ObjectTable objects, BlobRef blob) {
-    StoredObject first = objects.readObject(blob.getFirstObject());
     long sizeBytes =
-        blob.manifest() == null ? first.getSizeBytes() : Manifest.decode(first).sizeBytes();
+        blob.manifest() == null
+            ? objects.readUnverified(blob.id()).getSizeBytes()
+            : Manifest.decode(objects.readObject(blob.manifest())).sizeBytes();
     requireEqual(blob.id().describe() + " has size_bytes", sizeBytes, blob.sizeBytes());
   }
 
