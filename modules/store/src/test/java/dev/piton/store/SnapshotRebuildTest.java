@@ -67,7 +67,7 @@ class SnapshotRebuildTest extends ClusterTestBase {
 
   private StorageVerifier.Summary verifyFiles(Path files) throws IOException {
     Path work = Files.createTempDirectory(directory, "verify");
-    DatabaseMerge.linkDatabase(files, work);
+    DatabaseMerge.openCopy(files, work).close();
     return StorageVerifier.verifyCheckpoint(work, new RecordingListener());
   }
 
@@ -94,6 +94,30 @@ class SnapshotRebuildTest extends ClusterTestBase {
     for (int seed = 0; seed < 20; seed++) {
       flipKeyBit(seed % 2 == 0 ? local : peer, seed);
     }
+
+    assertThat(verifyFiles(rebuildSnapshot(Long.MAX_VALUE))).isEqualTo(expected);
+  }
+
+  /** Damages the footer of each table of {@code column}. */
+  private static void damageTables(Path files, String column) throws IOException {
+    int tableCount = 0;
+    for (Path file : FileOperations.listDirectory(files)) {
+      byte[] bytes = Files.readAllBytes(file);
+      if (file.toString().endsWith(".sst")
+          && new String(bytes, ISO_8859_1).contains("name" + column)) {
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(file, bytes);
+        tableCount++;
+      }
+    }
+    assertThat(tableCount).isPositive();
+  }
+
+  @Test
+  void mergesDatabasesWithTablesThatCannotBeOpened() throws IOException {
+    StorageVerifier.Summary expected = verifyFiles(peer);
+    damageTables(local, "history");
+    damageTables(peer, "drafts");
 
     assertThat(verifyFiles(rebuildSnapshot(Long.MAX_VALUE))).isEqualTo(expected);
   }

@@ -108,8 +108,7 @@ public record SnapshotRebuild(
 
   private Path replayLog(Attempt attempt) throws IOException {
     Path replayed = workDirectory.resolve("replayed");
-    DatabaseMerge.linkDatabase(attempt.source(), replayed);
-    try (Storage storage = Storage.open(replayed, _ -> {})) {
+    try (Storage storage = DatabaseMerge.openCopy(attempt.source(), replayed)) {
       var machine = new StoreStateMachine(storage, new StoreCounters(), _ -> {});
       log.streamEntriesAfter(attempt.sourceIndex())
           .takeWhile(entry -> entry.index() <= attempt.targetIndex())

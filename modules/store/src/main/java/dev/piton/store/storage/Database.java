@@ -86,7 +86,7 @@ final class Database implements AutoCloseable {
   private final AtomicLong openCount = new AtomicLong();
 
   Database(Path dataDirectory, Consumer<Throwable> fatalErrorHandler) throws IOException {
-    this(dataDirectory, false, fatalErrorHandler);
+    this(dataDirectory, false, true, fatalErrorHandler);
   }
 
   /**
@@ -95,13 +95,23 @@ final class Database implements AutoCloseable {
    */
   static Database openReadOnly(Path path, Consumer<Throwable> readFailureHandler)
       throws IOException {
-    return new Database(path, true, readFailureHandler);
+    return new Database(path, true, true, readFailureHandler);
   }
 
-  private Database(Path dataDirectory, boolean isReadOnly, Consumer<Throwable> fatalErrorHandler)
+  /** Opens a database even if a table file cannot be opened. Reads of that file's keys fail. */
+  static Database openDamaged(Path path, boolean isReadOnly) throws IOException {
+    return new Database(path, isReadOnly, false, _ -> {});
+  }
+
+  private Database(
+      Path dataDirectory,
+      boolean isReadOnly,
+      boolean checksTables,
+      Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     DatabaseOptions.loadNativeLibrary();
     this.options = new DatabaseOptions();
+    options.getDatabaseOptions().setParanoidChecks(checksTables);
     this.directory = new DatabaseDirectory(dataDirectory);
     this.path = isReadOnly ? dataDirectory : directory.getCurrent();
     this.isReadOnly = isReadOnly;

@@ -106,7 +106,7 @@ public final class DatabaseMerge {
   }
 
   public static State readState(Path files) throws IOException {
-    try (Database database = Database.openReadOnly(files, _ -> {})) {
+    try (Database database = Database.openDamaged(files, true)) {
       return State.read(database);
     }
   }
@@ -123,7 +123,7 @@ public final class DatabaseMerge {
 
   /** Responds to a peer's request from the RocksDB files in {@code files}. */
   public static byte[] handleRequest(Path files, byte[] request) throws IOException {
-    try (Database database = Database.openReadOnly(files, _ -> {})) {
+    try (Database database = Database.openDamaged(files, true)) {
       State state = State.read(database);
       Decoder input = new Decoder(Arrays.copyOfRange(request, 1, request.length));
       int type = input.readByte();
@@ -138,17 +138,18 @@ public final class DatabaseMerge {
     }
   }
 
-  /** Links the RocksDB files in {@code files} as the state of a new {@link Storage}. */
-  public static void linkDatabase(Path files, Path databaseDirectory) throws IOException {
+  /** Opens a writable copy of the RocksDB files in {@code files}, which may be damaged. */
+  public static Storage openCopy(Path files, Path databaseDirectory) throws IOException {
     DatabaseDirectory directory = new DatabaseDirectory(databaseDirectory);
     directory.prepareCurrent();
     directory.stageSnapshot(files);
+    return Storage.open(Database.openDamaged(databaseDirectory, false));
   }
 
   /** Writes the merge of {@code files} and {@code peers} as the state of a new {@link Storage}. */
   public static void mergeDatabases(Path files, RecordSource peers, Path databaseDirectory)
       throws IOException {
-    try (Database source = Database.openReadOnly(files, _ -> {});
+    try (Database source = Database.openDamaged(files, true);
         Database target = new Database(databaseDirectory, _ -> {})) {
       DatabaseMerge merge = new DatabaseMerge(source, peers, target);
       for (Column column : REPLICATED_COLUMNS) {

@@ -54,7 +54,10 @@ public final class Storage implements AutoCloseable {
   /** Opens the state in {@code dataDirectory}, or creates that of a new repository. */
   public static Storage open(Path dataDirectory, Consumer<Throwable> fatalErrorHandler)
       throws IOException {
-    Database database = new Database(dataDirectory, fatalErrorHandler);
+    return open(new Database(dataDirectory, fatalErrorHandler));
+  }
+
+  static Storage open(Database database) throws IOException {
     try {
       Storage storage = new Storage(database);
       if (storage.database.readValue(Column.MAIN, Keys.VERSION) == null) {
