@@ -14,6 +14,7 @@ import dev.piton.api.MainUnavailableException;
 import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
+import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
 import dev.piton.model.Changeset;
@@ -119,6 +120,34 @@ class FailureTest {
     repository.beforeMain = disk::acquireUninterruptibly;
     try (Socket socket = server.openRawRequest("GET /v1/main", "Piton-Timeout: 1000");
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          timer.scheduleWithFixedDelay(
+              () -> server.server.abortOverdueRequests(Duration.ofSeconds(1)),
+              0,
+              20,
+              TimeUnit.MILLISECONDS);
+
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    } finally {
+      disk.release();
+    }
+  }
+
+  @Test
+  void fetchThatIsBlockedOnADiskEndsSoonAfterItsDeadline() throws Exception {
+    byte[] body =
+        FetchProtocol.Request.CODEC.encode(
+            new FetchProtocol.Request(
+                List.of(new Want.Single(repository.readMain().changeset())), 0));
+    Semaphore disk = new Semaphore(0);
+    repository.beforeObject = _ -> disk.acquireUninterruptibly();
+    try (Socket socket =
+            server.openRawRequest(
+                "POST " + FetchProtocol.PATH,
+                "Piton-Timeout: 1000",
+                "Content-Length: " + body.length);
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      socket.getOutputStream().write(body);
       var _ =
           timer.scheduleWithFixedDelay(
               () -> server.server.abortOverdueRequests(Duration.ofSeconds(1)),

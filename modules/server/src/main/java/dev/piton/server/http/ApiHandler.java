@@ -7,6 +7,7 @@ import dev.piton.api.Caller;
 import dev.piton.api.LandResult;
 import dev.piton.api.RequestContext;
 import dev.piton.client.protocol.ErrorBody;
+import dev.piton.client.protocol.FetchProtocol;
 import dev.piton.client.protocol.Headers;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.Limits;
@@ -297,12 +298,17 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       if (!delaysDrain || System.nanoTime() - startNanos <= timeout.toNanos()) {
         return false;
       }
-      // A query, a backup and a verification work past their deadlines.
+      // A query, a backup and a verification work past their deadlines. So does a fetch that
+      // writes.
+      boolean isIdleFetch =
+          route != null
+              && route.path().equals(FetchProtocol.PATH)
+              && System.nanoTime() - channel.getLastWriteNanos() > timeout.toNanos();
       boolean hasStrictDeadline =
           getRequestClass() != RequestClass.QUERY
               && !(getRequestClass() == RequestClass.BULK && request.getMethod().equals("POST"));
       return diskStallTime.compareTo(LONG_DISK_STALL) >= 0
-          || (hasStrictDeadline
+          || ((hasStrictDeadline || isIdleFetch)
               && channel.getStallNanos() == 0
               && System.nanoTime() - requireNonNull(runningTicket).getDeadline().nanos()
                   > DEADLINE_GRACE.toNanos());

@@ -39,6 +39,7 @@ final class ClientChannel {
   private final Runnable beforeCommit;
   private volatile @Nullable Wait wait;
   private volatile @Nullable Throwable failure;
+  private volatile long lastWriteNanos = System.nanoTime();
   private long stalledNanos;
   private long movedBytes;
 
@@ -90,6 +91,12 @@ final class ClientChannel {
     }
     // Every completed write is progress: a quiet stream writes little, but does not wait.
     recordProgress(PROGRESS_BYTES);
+    lastWriteNanos = System.nanoTime();
+  }
+
+  /** Returns when the last write of the response ended, or else when the request arrived. */
+  long getLastWriteNanos() {
+    return lastWriteNanos;
   }
 
   /**
