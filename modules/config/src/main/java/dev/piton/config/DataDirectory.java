@@ -110,6 +110,10 @@ public final class DataDirectory implements AutoCloseable {
     if (marker.isEmpty()) {
       return false;
     }
+    if (copy.equals(Optional.of(new Marker(FORMAT_VERSION, epoch)))
+        && hasEpoch(markerFile, epoch)) {
+      return true; // A newer version is damage: a newer format must raise it in both files.
+    }
     if (marker.get().formatVersion() > FORMAT_VERSION) {
       throw new ConfigException(
           markerFile,
@@ -118,8 +122,7 @@ public final class DataDirectory implements AutoCloseable {
     }
     boolean isSameEpoch =
         marker.get().epoch().equals(epoch)
-            || (copy.equals(Optional.of(new Marker(FORMAT_VERSION, epoch)))
-                && isDamagedEpoch(marker.get().epoch(), epoch));
+            || (hasStoreState && isDamagedEpoch(marker.get().epoch(), epoch));
     if (!isSameEpoch && role == Role.STORE) {
       throw new ConfigException(
           markerFile,
@@ -127,6 +130,14 @@ public final class DataDirectory implements AutoCloseable {
               .formatted(marker.get().epoch(), epoch));
     }
     return isSameEpoch;
+  }
+
+  private static boolean hasEpoch(Path markerFile, String epoch) {
+    try {
+      return TomlTable.read(markerFile).getValue("epoch", text -> text).equals(epoch);
+    } catch (ConfigException _) {
+      return false;
+    }
   }
 
   /** Epochs are random, so two never have most of their digits in common. */

@@ -68,6 +68,40 @@ class DataDirectoryTest {
   }
 
   @Test
+  void storeRepairsEachFlippedBitOfItsMarker() throws IOException {
+    createState(Role.STORE);
+    Path marker = directory.resolve("format.toml");
+    byte[] intact = Files.readAllBytes(marker);
+    for (int bitIndex = 0; bitIndex < 8 * intact.length; bitIndex++) {
+      byte[] damaged = intact.clone();
+      damaged[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+      Files.write(marker, damaged);
+      DataDirectory.open(directory, Role.STORE, EPOCH).close();
+      assertThat(marker).content().contains("format_version = 1").containsIgnoringCase(EPOCH);
+    }
+  }
+
+  @Test
+  void storeRepairsAFlippedEpochBesideADamagedCopy() throws IOException {
+    createState(Role.STORE);
+    Path marker = directory.resolve("format.toml");
+    Files.writeString(marker, Files.readString(marker).replace("\"a", "\"c"));
+    Files.write(directory.resolve("format-copy.toml"), new byte[] {-1, 0, 7});
+    DataDirectory.open(directory, Role.STORE, EPOCH).close();
+    assertThat(marker).content().contains(EPOCH);
+  }
+
+  @Test
+  void storeRejectsNewerFormatInBothMarkers() throws IOException {
+    createState(Role.STORE);
+    for (String name : List.of("format.toml", "format-copy.toml")) {
+      Path marker = directory.resolve(name);
+      Files.writeString(marker, Files.readString(marker).replace("= 1", "= 3"));
+    }
+    assertRejectedAndUntouched(Role.STORE, EPOCH, "format_version=3");
+  }
+
+  @Test
   void cacheRejectsDirectoryOfStore() throws IOException {
     createState(Role.STORE);
     assertRejectedAndUntouched(Role.HOST, OTHER_EPOCH, "holds a store's data");

@@ -5,8 +5,10 @@ import dev.piton.config.NodeConfig;
 import dev.piton.consensus.CorruptLogException;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.SystemError;
+import dev.piton.consensus.jraft.Replica;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.recovery.PeerSurvey;
+import dev.piton.consensus.storage.LogPosition;
 import dev.piton.io.FileOperations;
 import dev.piton.server.endpoint.NodeStatus;
 import java.io.IOException;
@@ -127,19 +129,20 @@ public final class StoreRecovery {
   }
 
   /**
-   * Moves aside state whose epoch is unknown, and removes {@code stateDirectory}. Its log may be
-   * intact or of another cluster, so it waits for ready peers, but not as a witness.
+   * Moves aside state whose epoch is unknown, and removes {@code stateDirectory}. Its log may be of
+   * another cluster, so it never runs, and the rule is that for a log that cannot run.
    */
   public static void discardUnmarkedState(
       Supplier<NodeConfig> configSource, Path stateDirectory, HttpTransport transport)
       throws IOException, InterruptedException {
     try (StorePeers peers = new StorePeers(configSource.get(), transport)) {
       for (int probeCount = 0;
-          !DiscardRule.allowsLogDiscard(peers.readStatuses(peers.getNames()), Set.of());
+          !allowsUnmarkedDiscard(
+              peers, StoreSettings.createLogOptions(configSource.get(), stateDirectory));
           probeCount++) {
         if (probeCount % PROBES_PER_WARNING == 0) {
           LOG.error(
-              "the format.toml of directory={} is damaged; waiting until half of the voters are ready."
+              "the format.toml of directory={} is damaged; waiting until half of the voters run with complete state, and are ready or have its last log entry."
                   + " If the data is this cluster's, copy that file from another store and restart",
               stateDirectory.getParent());
         }
@@ -152,6 +155,27 @@ public final class StoreRecovery {
     LOG.error(
         "moved state without a format.toml to directory={}; recovering from the other stores",
         target);
+  }
+
+  /** After a restart of every store, no peer becomes ready before this one responds to its gate. */
+  private static boolean allowsUnmarkedDiscard(StorePeers peers, ReplicatedLogOptions options)
+      throws IOException, InterruptedException {
+    List<NodeStatus> statuses = peers.readStatuses(peers.getNames());
+    if (DiscardRule.allowsLogDiscard(statuses, Set.of())) {
+      return true;
+    }
+    if (!DiscardRule.allowsDiscard(statuses, Set.of())) {
+      return false;
+    }
+    LogPosition position;
+    try {
+      position = Replica.salvageLog(options);
+    } catch (IOException e) {
+      LOG.debug("the unmarked log is unreadable or of another store", e);
+      return false;
+    }
+    return PeerSurvey.probePeers(options).values().stream()
+        .anyMatch(peer -> peer.lastPosition().isAtLeast(position));
   }
 
   private static Set<String> findWitnessNames(Map<String, PeerState> peerStates) {

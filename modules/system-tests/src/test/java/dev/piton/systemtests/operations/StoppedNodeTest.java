@@ -111,6 +111,28 @@ class StoppedNodeTest {
   }
 
   @Test
+  void storeWithBothMarkersDamagedRecoversAfterARestartOfEveryStore() throws IOException {
+    String tip = CLUSTER.getApi().landFiles("Add", Map.of("markers", "content"));
+    TestNode leader = CLUSTER.findLeader();
+    List<TestNode> followers =
+        CLUSTER.getNodes("store").stream()
+            .filter(node -> !node.name().equals(leader.name()))
+            .toList();
+    TestNode store = followers.getFirst();
+    Polling.waitUntil(
+        "the land on the follower", () -> CLUSTER.getApi(store).readTip().equals(tip));
+    List.of(store, leader, followers.getLast())
+        .forEach(node -> CLUSTER.stopNode(node, Signal.KILL));
+    for (String name : List.of("format.toml", "format-copy.toml")) {
+      Files.write(store.dataDirectory().resolve(name), new byte[] {-1, 0, 7});
+    }
+
+    CLUSTER.runClusterCommand("up");
+
+    assertThat(CLUSTER.getApi(store).readTip()).isEqualTo(tip);
+  }
+
+  @Test
   void storeWithADamagedMarkerRecoversFromItsPeers() throws IOException {
     String tip = CLUSTER.getApi().landFiles("Add", Map.of("marker", "content"));
     TestNode store = CLUSTER.findLeader();
