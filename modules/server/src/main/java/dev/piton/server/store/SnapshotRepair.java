@@ -60,6 +60,7 @@ record SnapshotRepair(ReplicatedLogOptions options, Path databaseFiles, Path wor
       String name = file.getFileName().toString();
       try {
         if (name.endsWith(".blob")) {
+          CheckpointFiles.restoreBlobHeader(file);
           isIntact &= CheckpointFiles.repairBlobFile(file, this::readPeerObject);
         } else {
           CheckpointFiles.verifyFile(name, file);

@@ -178,7 +178,16 @@ class WitnessTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"value", "same value", "same logged value", "key", "sector", "table", "manifest"})
+      strings = {
+        "value",
+        "same value",
+        "same logged value",
+        "key",
+        "sector",
+        "file header",
+        "table",
+        "manifest"
+      })
   void witnessesRepairTheSnapshotThatTheOnlyIntactStoreNeeds(String damage) throws IOException {
     cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
     List<byte[]> contents = IntStream.range(0, 2).mapToObj(WitnessTest::createContent).toList();
@@ -191,8 +200,11 @@ class WitnessTest {
         uploadBlob(List.of(first, second, lagging), sharedContent);
         awaitReads(List.of(lagging));
       }
-      contents.forEach(content -> uploadBlob(stores, content));
-      IntStream.range(0, 3).forEach(_ -> awaitSnapshots(stores));
+      for (byte[] content : contents) { // In separate files, so that no damage spans both.
+        uploadBlob(stores, content);
+        IntStream.range(0, 2).forEach(_ -> awaitSnapshots(stores));
+      }
+      awaitSnapshots(stores);
       awaitReads(stores);
     }
     if (damage.equals("same logged value")) {
@@ -204,6 +216,11 @@ class WitnessTest {
         case "same value", "same logged value" -> damageBlobFile(index, sharedContent, 0, 1);
         case "key" -> damageBlobFile(index, contents.get(index), 5, 1);
         case "sector" -> damageBlobFile(index, contents.get(index), 90, 512);
+        case "file header" -> {
+          for (Path file : listDatabaseFiles(index, ".blob")) {
+            invertBytes(file, 0, 1);
+          }
+        }
         case "table" -> damageTables(index, index == 0 ? "lookups" : "objects");
         default -> Files.writeString(findSnapshot(index).resolve("CURRENT"), "damaged");
       }

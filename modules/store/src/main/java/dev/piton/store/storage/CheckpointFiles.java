@@ -76,15 +76,7 @@ public final class CheckpointFiles {
   public static boolean repairBlobFile(Path file, RecordSource source) throws IOException {
     try (var input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 256 << 10))) {
-      // The header has no checksum. After the version and the column family, it has only unused
-      // options.
-      ByteBuffer expectedHeader =
-          ByteBuffer.allocate(BLOB_HEADER_BYTES)
-              .order(ByteOrder.LITTLE_ENDIAN)
-              .putInt(0, BLOB_MAGIC)
-              .putInt(4, 1)
-              .putInt(8, Column.OBJECTS.ordinal());
-      if (!readBytes(input, BLOB_HEADER_BYTES).equals(expectedHeader)) {
+      if (!readBytes(input, BLOB_HEADER_BYTES).equals(createBlobHeader())) {
         return false;
       }
       byte[] buffer = new byte[64 << 10];
@@ -111,6 +103,32 @@ public final class CheckpointFiles {
       return hasChecksumAt(readBytes(input, BLOB_FOOTER_BYTES), 28);
     } catch (EOFException e) {
       return false;
+    } catch (IOException e) {
+      throw CorruptLogException.classifyReadFailure(file, e);
+    }
+  }
+
+  /**
+   * The header has no checksum, and is the same in every file: after the version and the column
+   * family, it has only unused options.
+   */
+  private static ByteBuffer createBlobHeader() {
+    return ByteBuffer.allocate(BLOB_HEADER_BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(0, BLOB_MAGIC)
+        .putInt(4, 1)
+        .putInt(8, Column.OBJECTS.ordinal());
+  }
+
+  /** Rewrites a damaged header, with which RocksDB reads no record of the blob {@code file}. */
+  public static void restoreBlobHeader(Path file) throws IOException {
+    byte[] expected = createBlobHeader().array();
+    try (var access = new RandomAccessFile(file.toFile(), "rwd")) {
+      byte[] actual = new byte[BLOB_HEADER_BYTES];
+      if (access.read(actual) == actual.length && !Arrays.equals(actual, expected)) {
+        access.seek(0);
+        access.write(expected);
+      }
     } catch (IOException e) {
       throw CorruptLogException.classifyReadFailure(file, e);
     }
