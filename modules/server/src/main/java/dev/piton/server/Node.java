@@ -180,11 +180,13 @@ public final class Node {
   private void runStore(Path stateDirectory) throws IOException, InterruptedException {
     SpaceRecovery.finishDeletion(stateDirectory);
     Instant lastRecovery = Instant.MIN;
+    boolean mayRetryStart = true;
     while (true) {
       CompletableFuture<Throwable> failure = new CompletableFuture<>();
       try (Backend backend =
               StoreBackend.open(config, stateDirectory, transport, failure::complete);
           ApiServer server = startServer(backend)) {
+        mayRetryStart = false;
         if (!serveUntilStopped(backend, server, failure)) {
           return;
         }
@@ -194,6 +196,12 @@ public final class Node {
             ? corruption
             : new IOException("the store cannot continue: " + cause.getMessage(), cause);
       } catch (CorruptLogException e) {
+        StoreRecovery.repairLogFiles(config, stateDirectory);
+        if (mayRetryStart) { // The damage may have been in those files alone.
+          LOG.warn("starting again after checking the log's small files: {}", e.getMessage());
+          mayRetryStart = false;
+          continue;
+        }
         if (lastRecovery.plus(MIN_RECOVERY_INTERVAL).isAfter(Instant.now())) {
           throw e;
         }

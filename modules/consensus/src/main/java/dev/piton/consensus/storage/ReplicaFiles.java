@@ -1,9 +1,11 @@
 package dev.piton.consensus.storage;
 
+import dev.piton.consensus.CorruptLogException;
 import dev.piton.io.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +47,28 @@ public record ReplicaFiles(Path directory) {
                   manifest.position(), manifest.lastDataIndex(), manifest.membership(), files)
               .encode());
     }
+  }
+
+  /**
+   * Gives the snapshots to a new replica in {@code targetDirectory}, unless the manifest is
+   * damaged. That replica then needs only the later entries.
+   */
+  public void moveSnapshotsIfReadable(Path targetDirectory) throws IOException {
+    Optional<Path> snapshot = findSnapshot();
+    if (snapshot.isEmpty()) {
+      return;
+    }
+    try {
+      readManifest(snapshot.get());
+    } catch (CorruptLogException _) {
+      return;
+    }
+    FileOperations.createDirectory(targetDirectory);
+    Files.move(
+        directory.resolve("snapshots"),
+        targetDirectory.resolve("snapshots"),
+        StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.syncPath(targetDirectory);
   }
 
   /** Returns whether no entry has been compacted. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.recovery.PeerState;
 import dev.piton.server.endpoint.NodeStatus;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -54,6 +56,24 @@ final class DiscardRule {
             .filter(findVoterNames(leaders)::contains)
             .allMatch(other -> other.compareTo(name) > 0)
         && allowsLogDiscard(peers, witnessNames);
+  }
+
+  /**
+   * Returns whether a store may replace its damaged log, and keep a database at {@code
+   * appliedIndex}: the {@code witnesses} intersect every quorum, and have every entry that it has
+   * applied.
+   */
+  static boolean allowsLogReplacement(Map<String, PeerState> witnesses, OptionalLong appliedIndex) {
+    PeerState latest =
+        witnesses.values().stream()
+            .max(Comparator.comparing(PeerState::syncedPosition))
+            .orElse(null);
+    if (latest == null || appliedIndex.orElse(Long.MAX_VALUE) > latest.syncedPosition().index()) {
+      return false;
+    }
+    List<String> voterNames = latest.membership().voterIds();
+    return voterNames.stream().filter(witnesses::containsKey).count()
+        >= Math.max(1, Math.ceilDiv(voterNames.size(), 2));
   }
 
   /** Returns the voters of the most recent log. An empty store would report its configuration. */

@@ -9,8 +9,12 @@ import dev.piton.consensus.jraft.Replica;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.recovery.PeerSurvey;
 import dev.piton.consensus.storage.LogPosition;
+import dev.piton.consensus.storage.ReplicaFiles;
 import dev.piton.io.FileOperations;
+import dev.piton.model.PitonException;
 import dev.piton.server.endpoint.NodeStatus;
+import dev.piton.store.storage.DatabaseMerge;
+import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +23,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -66,9 +71,19 @@ public final class StoreRecovery {
         || Files.getFileStore(stateDirectory).getUsableSpace() < 1 << 20;
   }
 
+  /** Restores or resets the damaged small files of the closed log, if its entries are intact. */
+  public static void repairLogFiles(NodeConfig config, Path stateDirectory) {
+    try {
+      Replica.salvageLog(StoreSettings.createLogOptions(config, stateDirectory));
+    } catch (IOException e) {
+      LOG.warn("cannot repair the log's files in directory={}: {}", stateDirectory, e.toString());
+    }
+  }
+
   /**
    * Moves damaged state aside, so that the store starts empty and copies its peers. First waits for
-   * the {@link DiscardRule}, as a {@link Witness} if its log is intact.
+   * the {@link DiscardRule}, as a {@link Witness} if its log is intact. If only witnesses can
+   * replace a damaged log, the database stays.
    *
    * @param configSource returns the configuration with the current peers
    */
@@ -102,23 +117,29 @@ public final class StoreRecovery {
               stateDirectory,
               damage.getMessage());
         }
-        if (!statuses.isEmpty()) {
-          witness.keepRunning(options);
-          Map<String, PeerState> peerStates = PeerSurvey.probePeers(options);
-          Set<String> witnessNames = findWitnessNames(peerStates);
-          boolean hasOnlyCopy =
-              !witness.hasIntactLog(options) && witness.isAheadOf(peerStates.values());
-          if (hasOnlyCopy && probeCount % PROBES_PER_WARNING == 0) {
-            LOG.error(
-                "directory={} cannot run its log, whose last entries no peer has. To continue without them, stop this store and move that directory away",
-                stateDirectory);
-          }
-          // The peers' gates await a store without a log, so it cannot wait for a leader.
-          if (witness.hasIntactLog(options)
-              ? DiscardRule.allowsWitnessDiscard(config.name(), statuses, witnessNames)
-              : !hasOnlyCopy && DiscardRule.allowsDiscard(statuses, witnessNames)) {
-            break;
-          }
+        witness.keepRunning(options);
+        Map<String, PeerState> peerStates = PeerSurvey.probePeers(options);
+        Set<String> witnessNames = findWitnesses(peerStates).keySet();
+        boolean hasOnlyCopy =
+            !witness.hasIntactLog(options) && witness.isAheadOf(peerStates.values());
+        if (hasOnlyCopy && probeCount % PROBES_PER_WARNING == 0) {
+          LOG.error(
+              "directory={} cannot run its log, whose last entries no peer has. To continue without them, stop this store and move that directory away",
+              stateDirectory);
+        }
+        // The peers' gates await a store without a log, so it cannot wait for a leader.
+        if (witness.hasIntactLog(options)
+            ? DiscardRule.allowsWitnessDiscard(config.name(), statuses, witnessNames)
+            : !hasOnlyCopy && DiscardRule.allowsDiscard(statuses, witnessNames)) {
+          break;
+        }
+        if (witness.isLogDamaged()
+            && !hasOnlyCopy
+            && statuses.stream().noneMatch(DiscardRule::hasCompleteState)
+            && DiscardRule.allowsLogReplacement(
+                findWitnesses(peerStates), readAppliedIndex(stateDirectory))) {
+          moveLogAside(stateDirectory, damage);
+          return;
         }
         Thread.sleep(PROBE_INTERVAL);
       }
@@ -178,10 +199,40 @@ public final class StoreRecovery {
         .anyMatch(peer -> peer.lastPosition().isAtLeast(position));
   }
 
-  private static Set<String> findWitnessNames(Map<String, PeerState> peerStates) {
+  private static Map<String, PeerState> findWitnesses(Map<String, PeerState> peerStates) {
     Map<String, PeerState> states = new HashMap<>(peerStates);
     states.values().removeIf(state -> !state.passive() || state.sample().index() > 0);
-    return states.keySet();
+    return states;
+  }
+
+  /** Returns nothing if the database cannot be opened. */
+  private static OptionalLong readAppliedIndex(Path stateDirectory) {
+    try {
+      return OptionalLong.of(
+          DatabaseMerge.readState(
+                  StorageVerifier.getCheckpointDirectory(
+                      StoreSettings.getDatabaseDirectory(stateDirectory)))
+              .appliedIndex());
+    } catch (IOException | PitonException e) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** The store then has a new log, and a database that is ahead of it. */
+  private static void moveLogAside(Path stateDirectory, CorruptLogException damage)
+      throws IOException {
+    Path copy = allocateNumberedPath(getDamagedDirectory(stateDirectory));
+    FileOperations.createDirectory(copy);
+    Path source = StoreSettings.getLogDirectory(stateDirectory);
+    Path target = StoreSettings.getLogDirectory(copy);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.syncParent(target);
+    FileOperations.syncParent(source);
+    new ReplicaFiles(target).moveSnapshotsIfReadable(source);
+    LOG.error(
+        "moved the damaged log to directory={}; keeping the database, since no peer has one",
+        target,
+        damage);
   }
 
   /** Keeps earlier copies, since this state may be only part of a download. */

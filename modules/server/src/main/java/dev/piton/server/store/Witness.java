@@ -55,6 +55,10 @@ final class Witness implements AutoCloseable {
     return !isLogDamaged && Replica.hasCompleteLog(options);
   }
 
+  boolean isLogDamaged() {
+    return isLogDamaged;
+  }
+
   /**
    * Returns whether the readable entries of a log that cannot run go beyond all of {@code peers}.
    */

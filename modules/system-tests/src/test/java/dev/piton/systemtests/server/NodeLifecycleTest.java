@@ -27,6 +27,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeLifecycleTest {
   @AutoClose private final TestCluster cluster = TestCluster.startSmall();
@@ -82,18 +84,14 @@ class NodeLifecycleTest {
         .allSatisfy(store -> assertThat(cluster.getApi(store).readTip()).isEqualTo(tip));
   }
 
-  @Test
-  void damagedStorePassesItsLogOnToPeerWithAnOldDisk() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"database/current/CURRENT", "raft/identity"})
+  void damagedStorePassesItsLogOnToPeerWithAnOldDisk(String damagedFile) throws IOException {
     List<TestNode> stores = cluster.getNodes("store");
     TestNode damaged = stores.get(0);
     TestNode rolledBack = stores.get(1);
     cluster.getApi().landFiles("first", Map.of("first", "content"));
-    Polling.waitUntil(
-        "complete logs",
-        () ->
-            stores.stream()
-                .allMatch(store ->
-                    Files.notExists(store.dataDirectory().resolve("store/raft/incomplete"))));
+    waitForCompleteLogs();
     cluster.stopNode(stores.get(2), Signal.TERM);
     cluster.findLeader();
     Path stateDirectory = rolledBack.dataDirectory().resolve("store");
@@ -108,7 +106,12 @@ class NodeLifecycleTest {
     cluster.stopNode(rolledBack, Signal.KILL);
     FileOperations.deleteRecursively(stateDirectory);
     Files.move(oldState, stateDirectory);
-    Files.writeString(findFile(damaged, "CURRENT"), "damaged");
+    Path file = damaged.dataDirectory().resolve("store").resolve(damagedFile);
+    if (file.endsWith("identity")) {
+      Files.delete(file);
+    } else {
+      Files.writeString(file, "damaged");
+    }
 
     for (TestNode store : stores.subList(1, 3)) {
       cluster.startNode(store);
@@ -123,6 +126,43 @@ class NodeLifecycleTest {
 
     assertThat(stores)
         .allSatisfy(store -> assertThat(cluster.getApi(store).readTip()).isEqualTo(tip));
+  }
+
+  private void waitForCompleteLogs() {
+    Polling.waitUntil(
+        "complete logs",
+        () ->
+            cluster.getNodes("store").stream()
+                .allMatch(store ->
+                    Files.notExists(store.dataDirectory().resolve("store/raft/incomplete"))));
+  }
+
+  /** The first store has the only intact database, unless every {@code term} is damaged instead. */
+  @ParameterizedTest
+  @ValueSource(strings = {"log/0000000000000000001", "identity", "term"})
+  void mainResumesIfEveryStoreHasDamage(String raftFile) throws IOException {
+    cluster.getApi().landFiles("first", Map.of("first", "content"));
+    String tip = cluster.getApi().landFiles("second", Map.of("second", "content"));
+    List<TestNode> stores = cluster.getNodes("store");
+    waitForCompleteLogs();
+    stores.forEach(store -> assertThat(cluster.getApi(store).readTip()).isEqualTo(tip));
+    stores.forEach(store -> cluster.stopNode(store, Signal.TERM));
+    for (TestNode store : stores) {
+      Path file =
+          raftFile.equals("term") || store.equals(stores.getFirst())
+              ? store.dataDirectory().resolve("store/raft").resolve(raftFile)
+              : findFile(store, "CURRENT");
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[7] ^= 1;
+      Files.write(file, bytes);
+    }
+
+    stores.forEach(cluster::startNode);
+
+    for (TestNode store : stores) {
+      Polling.waitUntil(
+          store.name() + " to serve main", () -> cluster.getApi(store).readTip().equals(tip));
+    }
   }
 
   @Test
