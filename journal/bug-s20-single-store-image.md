@@ -27,3 +27,10 @@ A cluster of one store starts about 3 s later.
 
 The argument holds for a store that no peer reaches. A token for the first start would not help, since an old node directory has it too. It did not hold
 for a contact before a restart, or for a handshake in progress: see [S20c](bug-s20c-contact-is-forgotten.md).
+
+## A third reading
+
+The two halves differ. For an image, no local rule helps: the restart of an only store has the same files and input, and must open unattended. A longer wait only
+lengthens the partition that the fork needs. For an empty disk, the argument assumes that a first start is unattended too. A command that an operator runs once to begin a
+history, and that leaves nothing in the node directory, would close that half and S23. It was not added: it is a new step in every deployment, and one that a provisioning script repeats
+on a replaced machine has the same bug.

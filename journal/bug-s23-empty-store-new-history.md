@@ -16,7 +16,8 @@ store that such a cache has contacted is not ready and serves nothing, so it beg
 A history from an earlier release has a fixed id, so an upgrade writes no entry and is protected all the same.
 
 A client that addresses an empty store directly, before any cache with the old history has, still sees a new cluster. The store's files and input are then those
-of a first start, as in S20. Central caches contact the stores several times a second.
+of a first start, as in [S20](bug-s20-single-store-image.md#a-third-reading), so only a manual step in every first start could prevent it. Waiting for a cache cannot: a cluster needs none, and a
+replaced one has no history either. Central caches contact the stores several times a second.
 
 Rejected:
 

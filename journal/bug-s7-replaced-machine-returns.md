@@ -22,9 +22,11 @@ in both directions. That includes probes, since it would never stop by itself, a
 Two cases cannot be fenced:
 
 - **An only voter.** Two machines that start from copies of its disk exchange no message, and each has the input of a plain restart, which must open.
+  Binding the disk to a machine would forbid moving it. Caches cannot arbitrate, since each machine may serve its own, or clients directly.
 - **A memory image of the current process.** Follower B acknowledges an entry that C lacks, B returns to an earlier image, and leader A fails. B and C
   then have exactly the state of a run in which B's machine was suspended and A failed before it sent the entry. In that run they must elect a
   leader, and B's gate, which would await A, must not close. Clocks do not help, since a suspension has the same effect on them.
+  A hypervisor's generation id can tell the two apart, but it is an input from outside that not every platform has.
 
 The rule is not in the Spin models.
 
