@@ -15,6 +15,10 @@ in `onto` for that draft, and a later one moves it. That case, 3 of 120,000 rand
 Any tree for that draft would drop a file, invent a path, or take over a later draft's edit of a file without a conflict. The 400 asks to rebase
 that draft first, where its author chooses the path.
 
+In `known-bugs/known_core/lower_draft_without_free_path_is_rejected.py`, the file is known by three paths: `f`, `tools` and `notes`. The rebased lower draft must
+keep its new `f`, main's `tools/run` and the untouched `notes`, since it can land alone. It must also keep the file, which has an edit of main. Four
+files need a fourth path, and neither side nor the request names one. Joining the two drafts would lose one's author and message.
+
 **Rejected:** Leaving the file out of that draft would delete main's file if the draft landed alone. Trying the file's paths of later drafts
 fixed only one of the three stacks.
 

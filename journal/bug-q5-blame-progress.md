@@ -16,5 +16,8 @@
 
 **No fix exists** for the first 503. An exact blame needs one diff for each version, and a request must end within 8 s.
 
-**Still open.** At f51333ce, beside other scripts, `long_history_blame_makes_no_progress` got seven 503s in 56 s. It had passed a tester's run of the same fix. Load is the
-suspected cause, and has not been shown to be.
+**Third fix.** The script still got seven 503s in some runs and passed in others, by how much the caches had derived during its import. With the caches
+stopped, 0.4.0 took 52 s and 0.3.0 41 s, at load averages of 70 to 100, so it was no regression. Thread dumps showed the cause: on a request's virtual thread, each
+version costs two scans and a write, and each of those is a hand-off to another thread. The store's own thread needs none, but a client that retries at once
+keeps the derivation from it. A long derivation now runs each 512 versions as one call on a platform thread. The same run took 14 s, at a load average of 55.
+A request whose disk hangs inside such a call waits for the disk, as it did in a scan. The test is `BlameFollowerTest.longDerivationLeavesTheVirtualThread`.

@@ -6,7 +6,10 @@ import static dev.piton.store.Lands.writeFile;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Blame;
+import dev.piton.api.Deadline;
 import dev.piton.api.FileEdit;
+import dev.piton.api.RequestContext;
 import dev.piton.consensus.CommittedEntry;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.RepositoryPath;
@@ -21,6 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,6 +74,43 @@ class BlameFollowerTest extends ClusterTestBase {
             .as("%s", query)
             .isEqualTo(store.readBlame(query.changeset(), query.path()));
       }
+    }
+  }
+
+  /** On a request's virtual thread, each version would cost three hand-offs to other threads. */
+  @Test
+  void longDerivationLeavesTheVirtualThread() throws IOException {
+    int versionCount = 600;
+    for (int index = 0; index < versionCount; index++) {
+      landOnTip(store, writeText("f", index + "\n"));
+    }
+    AtomicInteger virtualStepCount = new AtomicInteger();
+    RequestContext context =
+        new RequestContext() {
+          @Override
+          public Deadline getDeadline() {
+            return Deadline.after(TIMEOUT);
+          }
+
+          @Override
+          public void checkDeadline() {
+            virtualStepCount.addAndGet(Thread.currentThread().isVirtual() ? 1 : 0);
+          }
+        };
+    ChangesetId tip = store.readMain().changeset();
+    try (Storage storage =
+        Storage.open(directory.resolve("underived"), cluster.getFatalError()::complete)) {
+      BlameService service = new BlameService(store, storage.getBlames());
+      Blame blame =
+          CompletableFuture.supplyAsync(
+                  () ->
+                      ScopedValue.where(RequestContext.CURRENT, context)
+                          .call(() -> service.readBlame(tip, RepositoryPath.of("f"))),
+                  Thread::startVirtualThread)
+              .join();
+
+      assertThat(blame.lastChange().sequence()).isEqualTo(versionCount);
+      assertThat(virtualStepCount).hasValueLessThan(versionCount);
     }
   }
 

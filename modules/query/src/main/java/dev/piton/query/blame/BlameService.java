@@ -19,6 +19,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeValue;
 import dev.piton.query.blame.BlameRecords.State;
 import dev.piton.query.blame.FileHistory.Write;
+import dev.piton.query.read.Interruptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,6 +45,7 @@ public final class BlameService {
   private static final Duration CHECKPOINT_LIFETIME = Duration.ofHours(1);
 
   private final Repository repository;
+  private final BlameStorage storage;
   private final FileHistory history;
   private final BlameRecords records;
   private final DerivationGate gate = new DerivationGate();
@@ -65,6 +67,7 @@ public final class BlameService {
 
   public BlameService(Repository repository, BlameStorage storage) {
     this.repository = repository;
+    this.storage = storage;
     history = new FileHistory(repository);
     records = new BlameRecords(storage);
   }
@@ -154,10 +157,13 @@ public final class BlameService {
     // A saved map is never modified, since resumeDerivations reads it outside the gate.
     Optional.ofNullable(checkpoints.asMap().remove(target.path())).ifPresent(versions::putAll);
     versions.put(target.getVersion().sequence(), target);
+    boolean isLong = false;
     try {
       while (true) {
         Write oldest = versions.firstEntry().getValue();
-        State state = deriveSegment(oldest, versions);
+        isLong |= versions.size() > 1;
+        State state =
+            isLong ? deriveSegmentAsBatch(oldest, versions) : deriveSegment(oldest, versions);
         if (state != null) {
           versions.pollFirstEntry();
           if (oldest.equals(target)) {
@@ -173,6 +179,16 @@ public final class BlameService {
       }
       throw e;
     }
+  }
+
+  /** The batch may run on another thread, which sees the request's deadline but no interrupt. */
+  private @Nullable State deriveSegmentAsBatch(Write target, NavigableMap<Long, Write> versions) {
+    Interruptions.yieldOrCancel("blame");
+    ScopedValue.Carrier context =
+        ScopedValue.where(RequestContext.CURRENT, RequestContext.getCurrent());
+    return storage
+        .runBatch(() -> context.call(() -> Optional.ofNullable(deriveSegment(target, versions))))
+        .orElse(null);
   }
 
   private void saveCheckpoints(RepositoryPath path, NavigableMap<Long, Write> versions) {

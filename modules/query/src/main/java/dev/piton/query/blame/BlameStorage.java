@@ -1,6 +1,7 @@
 package dev.piton.query.blame;
 
 import dev.piton.model.RepositoryPath;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,4 +12,11 @@ public interface BlameStorage {
   byte @Nullable [] readRecord(RepositoryPath path, long sequence);
 
   void writeRecord(RepositoryPath path, long sequence, byte[] record);
+
+  /**
+   * Runs {@code work}, which makes many reads and writes, on the thread on which they cost least.
+   */
+  default <T> T runBatch(Supplier<T> work) {
+    return work.get();
+  }
 }

@@ -1,10 +1,12 @@
 package dev.piton.store.storage;
 
+import dev.piton.io.BlockingCalls;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.blame.BlameStorage;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This replica's derived blame. A lost record is derived again. Thread-safe. */
@@ -23,6 +25,12 @@ public final class BlameTable implements BlameStorage {
   @Override
   public void writeRecord(RepositoryPath path, long sequence, byte[] value) {
     writeValue(Keys.encodePathAtSequence(path, sequence), value);
+  }
+
+  /** On a virtual thread, each scan and each write would be a hand-off of its own. */
+  @Override
+  public <T> T runBatch(Supplier<T> work) {
+    return BlockingCalls.<T, RuntimeException>runCall(work::get);
   }
 
   /** Returns the sequence through which the background derivation has run. */
