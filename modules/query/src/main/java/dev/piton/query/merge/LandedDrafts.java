@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,12 @@ import org.jspecify.annotations.Nullable;
  * applying the draft again would discard. Not thread-safe.
  */
 final class LandedDrafts {
-  /** The changeset of {@code onto} that stands for the draft at {@code draftPosition}. */
-  private record Land(long draftPosition, long position, Delta delta) {}
+  /**
+   * The changeset of {@code onto} that stands for the draft at {@code draftPosition}.
+   *
+   * @param paths those of both. Main may have renamed a file between the lands of two drafts
+   */
+  private record Land(long draftPosition, long position, Delta delta, Set<RepositoryPath> paths) {}
 
   private static final int PAGE_CHANGESET_COUNT = 256;
 
@@ -38,7 +43,7 @@ final class LandedDrafts {
   private final ScratchContent content;
   private final List<Land> lands = new ArrayList<>();
 
-  private LandedDrafts(Ancestry onto, Map<Long, Long> counterparts) {
+  private LandedDrafts(Ancestry stack, Ancestry onto, Map<Long, Long> counterparts) {
     this.onto = onto;
     content = new ScratchContent(onto.repository());
     LongSummaryStatistics sizes =
@@ -51,12 +56,22 @@ final class LandedDrafts {
     memory.retainBytes((sizes.getSum() - largestBytes) / DELTA_SIZE_DIVISOR);
     memory.beginMerge(largestBytes);
     new TreeMap<>(counterparts)
-        .forEach((draftPosition, position) ->
-            lands.add(
-                new Land(
-                    draftPosition,
-                    position,
-                    Delta.readChange(onto.repository(), onto.readStep(position).changeset()))));
+        .forEach((draftPosition, position) -> {
+          Delta delta = Delta.readChange(onto.repository(), onto.readStep(position).changeset());
+          lands.add(
+              new Land(
+                  draftPosition, position, delta, listPaths(stack.readStep(draftPosition), delta)));
+        });
+  }
+
+  private Set<RepositoryPath> listPaths(Step draft, Delta delta) {
+    Set<RepositoryPath> paths = new HashSet<>(delta.changes().keySet());
+    draft
+        .changeset()
+        .files()
+        .iterateFiles(onto.repository()::readObject)
+        .forEachRemaining(file -> paths.add(file.path()));
+    return paths;
   }
 
   /**
@@ -69,7 +84,7 @@ final class LandedDrafts {
       Ancestry stack, Ancestry onto, Map<Long, Long> counterparts, Set<Long> amendedPositions) {
     Set<Long> containedPositions = new HashSet<>(counterparts.keySet());
     if (stack.findCommonPosition(onto) < onto.getTop().position()) {
-      LandedDrafts landed = new LandedDrafts(onto, counterparts);
+      LandedDrafts landed = new LandedDrafts(stack, onto, counterparts);
       containedPositions.removeAll(landed.findRevertedPositions());
       for (Land land : landed.lands) {
         if (amendedPositions.contains(land.draftPosition)
@@ -110,12 +125,12 @@ final class LandedDrafts {
    */
   private List<Land> listOverlappingLands(int index) {
     List<Land> group = new ArrayList<>(List.of(lands.get(index)));
-    Set<RepositoryPath> paths = new HashSet<>(group.getFirst().delta.changes().keySet());
+    Set<RepositoryPath> paths = new HashSet<>(group.getFirst().paths);
     for (Land land : lands.subList(index + 1, lands.size())) {
       if (land.position > group.getLast().position
-          && land.delta.changes().keySet().stream().anyMatch(paths::contains)) {
+          && land.paths.stream().anyMatch(paths::contains)) {
         group.add(land);
-        paths.addAll(land.delta.changes().keySet());
+        paths.addAll(land.paths);
       }
     }
     return group;
@@ -157,27 +172,69 @@ final class LandedDrafts {
     }
     FileMerger merger = new FileMerger(content, _ -> MergeAttributes.Driver.TEXT, List.of());
     Map<RepositoryPath, Difference> changes = new HashMap<>();
-    for (Land land : group.reversed()) {
-      land.delta
-          .changes()
-          .forEach((path, change) -> {
-            Difference later = changes.get(path);
-            TreeValue value = change.oldValue();
-            if (later != null
-                && later.newValue() != null
-                && change.newValue() != null
-                && value != null) {
-              MergedFile merged =
-                  merger.mergeFile(FileMerge.of(path, change.newValue(), later.newValue(), value));
-              value = merged.conflict() == null ? merged.value() : value;
-            }
-            changes.put(
-                path,
-                new Difference(path, later == null ? change.newValue() : later.oldValue(), value));
-          });
+    for (Map<RepositoryPath, Difference> landChanges : listChangesByLastPath(group).reversed()) {
+      landChanges.forEach((path, change) -> {
+        Difference later = changes.get(path);
+        TreeValue value = change.oldValue();
+        if (later != null
+            && later.newValue() != null
+            && change.newValue() != null
+            && value != null) {
+          MergedFile merged =
+              merger.mergeFile(FileMerge.of(path, change.newValue(), later.newValue(), value));
+          value = merged.conflict() == null ? merged.value() : value;
+        }
+        changes.put(
+            path,
+            new Difference(path, later == null ? change.newValue() : later.oldValue(), value));
+      });
     }
     changes.values().removeIf(change -> FileMerge.isSame(change.oldValue(), change.newValue()));
     return Delta.of(List.copyOf(changes.values()), RecordedRenames.NONE);
+  }
+
+  /** Returns each land's changes, by the paths to which main has moved them up to the last land. */
+  private List<Map<RepositoryPath, Difference>> listChangesByLastPath(List<Land> group) {
+    List<Map<RepositoryPath, Difference>> result = new ArrayList<>();
+    long position = group.getFirst().position - 1;
+    for (Land land : group) {
+      if (position < land.position - 1) {
+        Set<RepositoryPath> paths = new HashSet<>();
+        result.forEach(changes -> paths.addAll(changes.keySet()));
+        Map<RepositoryPath, RepositoryPath> targets =
+            locateFiles(paths, position, land.position - 1);
+        result.replaceAll(changes -> {
+          Map<RepositoryPath, Difference> moved = new HashMap<>();
+          changes.forEach((path, change) -> moved.put(targets.getOrDefault(path, path), change));
+          return moved;
+        });
+      }
+      result.add(land.delta.changes());
+      position = land.position;
+    }
+    return result;
+  }
+
+  /**
+   * Returns the path at {@code position} of each of {@code paths} that is a file at {@code
+   * basePosition}.
+   */
+  private Map<RepositoryPath, RepositoryPath> locateFiles(
+      Set<RepositoryPath> paths, long basePosition, long position) {
+    Ancestry base = onto.truncateAt(basePosition);
+    Ancestry target = onto.truncateAt(position);
+    PathValues baseTree = new PathValues(onto.repository(), base.getTop().changeset().root());
+    baseTree.loadPaths(paths);
+    return new RenameFinder(base, target, Map.of(), Map.of())
+        .locateFiles(
+            paths.stream()
+                .filter(path -> baseTree.getFile(path) != null)
+                .collect(Collectors.toSet()),
+            baseTree,
+            new PathValues(onto.repository(), target.getTop().changeset().root()),
+            Map.of(),
+            content)
+        .paths();
   }
 
   /**

@@ -271,7 +271,8 @@ final class ResolvedStack {
       Output topOutput = getTopState(file).findOutput(output.getPath());
       MergedFile resolution = resolved.get(output.getPath());
       if (output.isShared() && topOutput != null && topOutput.isShared() && resolution != null) {
-        if (output.hasContent()) {
+        // If a later draft deletes this file, the resolution is a version of the other one alone.
+        if (output.hasContent() && (topOutput.hasContent() || !isVersion(output.getPath()))) {
           resolveSharedPaths(output.getPath(), draft, sharedPaths);
         }
         if (output.hasContent() || state.theirs() == null) {
@@ -280,6 +281,12 @@ final class ResolvedStack {
       }
     }
     return false;
+  }
+
+  /** Returns whether the resolution at {@code path} is a version of the file that has that path. */
+  private boolean isVersion(RepositoryPath path) {
+    return versions.getOrDefault(owners.get(path), List.of()).stream()
+        .anyMatch(version -> version.path().equals(path));
   }
 
   /** Resolves {@code first}, then the shared path of the file that it displaces, and so on. */

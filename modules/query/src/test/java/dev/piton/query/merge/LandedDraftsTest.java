@@ -3,6 +3,7 @@ package dev.piton.query.merge;
 import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.query.Fixtures.assertFailure;
+import static dev.piton.query.Fixtures.copyFile;
 import static dev.piton.testing.InMemoryRepository.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -125,6 +126,20 @@ class LandedDraftsTest extends MergeTestBase {
     assertThatCode(() ->
             SupersededDrafts.checkNotClosed(Ancestry.readAncestry(repository, upper), staleStatus))
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editThatTheStackUndidAfterARenameDoesNotReturn(boolean isReverted) {
+    String text = isReverted ? editText("15 lower") : TEXT;
+    ChangesetId second = createDraft(lower, writeText("f", text));
+    ChangesetId top = createDraft(second, writeText("upper", ""));
+    landDraft(lower);
+    landFiles(deleteFile("f"), copyFile("f", "g", editText("2 lower", "15 lower")));
+    landDraft(rebaseDraft(second));
+    landFiles(isReverted ? writeText("g", TEXT) : writeText("other", ""));
+
+    assertThat(readFiles(rebaseDraft(top))).containsEntry("g", text).doesNotContainKey("f");
   }
 
   @Test

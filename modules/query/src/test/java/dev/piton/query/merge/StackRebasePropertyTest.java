@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,6 +55,16 @@ class StackRebasePropertyTest {
   @ParameterizedTest
   @ValueSource(ints = {26882, 69194, 75177})
   void fileStaysAtItsPathUntilTheResolvedOneIsFree(int seed) {
+    assertThat(new Scenario(seed, false).checkRebase()).isTrue();
+  }
+
+  /**
+   * In these cases, a file that only lower drafts have conflicts at the path of another conflict.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      ints = {36006, 37152, 39848, 51808, 59317, 69300, 71381, 81099, 88838, 91014, 103277, 132569})
+  void twoConflictsShareAPath(int seed) {
     assertThat(new Scenario(seed, false).checkRebase()).isTrue();
   }
 
@@ -98,6 +109,7 @@ class StackRebasePropertyTest {
             theirs.addsToRemovedDirectory(base, tree) || tree.addsToRemovedDirectory(base, theirs);
         tree = tree.mergeChange(base, theirs, conflictIds);
         collidingIds.addAll(tree.findCollisions());
+        collidingIds.addAll(listBlockedIds(tree, theirs, conflictIds));
         expectedTrees.add(tree);
       }
 
@@ -139,7 +151,10 @@ class StackRebasePropertyTest {
                         || !conflict.reason().equals("content")))
             .forEach(file -> reportedIds.add(file.id()));
       }
-      assertThat(conflictIds).isSubsetOf(reportedIds);
+      List<String> conflictPaths = conflicts.stream().map(each -> each.path().toString()).toList();
+      assertThat(conflictIds)
+          .filteredOn(id -> !isDeletedOnBothSides(id) || !conflictPaths.contains(findLastPath(id)))
+          .isSubsetOf(reportedIds);
       assertThat(drafts).hasSameSizeAs(appliedIndexes);
       for (int index = 0; index < drafts.size(); index++) {
         checkMergedFiles(drafts.get(index), expectedTrees.get(index), reportedIds);
@@ -147,10 +162,46 @@ class StackRebasePropertyTest {
       boolean hasOnlyContentConflicts =
           conflicts.stream().allMatch(conflict -> conflict.reason().equals("content"));
       checkPrefixes(drafts, hasOnlyContentConflicts);
+      // The resolution of two files at one path can precede the move of either to that path.
+      if (conflicts.stream().noneMatch(conflict -> conflict.reason().equals("add_add"))) {
+        checkNoDuplicates(drafts);
+      }
       if (hasOnlyContentConflicts) {
         conflictIds.forEach(id -> checkMergedSlots(drafts, id));
       }
       return !conflicts.isEmpty();
+    }
+
+    /**
+     * Returns the files at main's path of a file that conflicts. {@code tree} omits that file,
+     * although it is still there unless the stack has moved or deleted it.
+     */
+    private List<Integer> listBlockedIds(
+        ModelTree tree, ModelTree theirs, Set<Integer> conflictIds) {
+      return mainTrees.getLast().files().values().stream()
+          .filter(file -> conflictIds.contains(file.id()) && theirs.files().containsKey(file.id()))
+          .filter(file ->
+              findPath(theirs, file.id()).equals(findPath(stackTrees.getFirst(), file.id())))
+          .flatMap(file -> tree.files().values().stream().filter(file::collidesWith))
+          .map(ModelTree.File::id)
+          .toList();
+    }
+
+    /** Such a file has no blob to report, if another file's conflict has the same path. */
+    private boolean isDeletedOnBothSides(int id) {
+      return Stream.of(mainTrees.getLast(), stackTrees.getLast())
+          .noneMatch(tree -> tree.files().containsKey(id));
+    }
+
+    private String findLastPath(int id) {
+      return stackTrees.reversed().stream()
+          .flatMap(tree -> findPath(tree, id).stream())
+          .findFirst()
+          .orElseThrow();
+    }
+
+    private static Optional<String> findPath(ModelTree tree, int id) {
+      return Optional.ofNullable(tree.files().get(id)).map(ModelTree.File::path);
     }
 
     private void createStack() {
@@ -321,6 +372,24 @@ class StackRebasePropertyTest {
           }
         }
       }
+    }
+
+    /** A lower draft has a file twice only if the resolutions do. */
+    private void checkNoDuplicates(List<ChangesetId> drafts) {
+      Map<Integer, Long> topCounts = countCopies(drafts.getLast());
+      for (ChangesetId draft : drafts) {
+        countCopies(draft)
+            .forEach((id, count) ->
+                assertThat(count)
+                    .as("copies of file %d", id)
+                    .isLessThanOrEqualTo(topCounts.getOrDefault(id, 1L)));
+      }
+    }
+
+    private Map<Integer, Long> countCopies(ChangesetId draft) {
+      return readFiles(draft).values().stream()
+          .flatMap(text -> parseIds(text).distinct())
+          .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
     }
 
     /** In a file that conflicts, each slot without a conflict merges draft by draft. */
