@@ -37,7 +37,7 @@ public interface DraftService {
 
   /**
    * Returns false if {@code publish} is a CONFLICT. A node before release 0.4.0 cannot forward its
-   * expectations, so the call is repeated without them.
+   * expectations, so the call is repeated without them, and the leader checks a stack itself.
    */
   default boolean tryPublishDrafts(Caller caller, DraftUpdate.Publish publish) {
     try {

@@ -96,7 +96,7 @@ final class ReplicatedStore implements Store {
             new DiskReserve(
                 options.dataDirectory(), options.diskReserveBytes(), log::isLogFull, counters),
             counters);
-    drafts = new StoreDrafts(storage, logClient, router, visibleMain, uploader, admission);
+    drafts = new StoreDrafts(this, storage, logClient, router, visibleMain, uploader, admission);
     lander =
         new ReplicaLander(storage, logClient, router, visibleMain, uploader, admission, counters);
     replica = new ReadOnlyReplica(storage, machine.getTips(), logClient, visibleMain, counters);

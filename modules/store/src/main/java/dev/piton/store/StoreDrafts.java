@@ -12,6 +12,7 @@ import dev.piton.api.DraftUpdate;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
+import dev.piton.query.merge.LegacyPublications;
 import dev.piton.store.land.Admission;
 import dev.piton.store.land.DraftUpdater;
 import dev.piton.store.land.DraftWriter;
@@ -30,6 +31,7 @@ import java.util.function.Function;
  * Thread-safe.
  */
 final class StoreDrafts implements DraftService {
+  private final Repository repository;
   private final Storage storage;
   private final LogClient logClient;
   private final LeaderRouter router;
@@ -38,12 +40,14 @@ final class StoreDrafts implements DraftService {
   private final DraftUpdater updater;
 
   StoreDrafts(
+      Repository repository,
       Storage storage,
       LogClient logClient,
       LeaderRouter router,
       VisibleMain visibleMain,
       Uploader uploader,
       Admission admission) {
+    this.repository = repository;
     this.storage = storage;
     this.logClient = logClient;
     this.router = router;
@@ -119,7 +123,11 @@ final class StoreDrafts implements DraftService {
     router.routeRepeatable(
         () ->
             visibleMain.holdRejection(() -> {
-              updater.updateDrafts(caller, update);
+              updater.updateDrafts(
+                  caller,
+                  update instanceof DraftUpdate.Publish publish
+                      ? LegacyPublications.addExpectations(repository, publish)
+                      : update);
               return update;
             }),
         leader -> {

@@ -28,6 +28,7 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.read.Snapshot;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules that concern all drafts of a change, through real rebases. */
@@ -201,6 +203,55 @@ class ChangeLifecycleTest extends ClusterTestBase {
     assertThatThrownBy(rebase::join).hasMessageContaining("has other content");
     assertThatThrownBy(publication::get).hasMessageContaining("another open draft");
     assertThat(listOpenIds()).containsExactly(resolution.replacements().getFirst().draft(), upper);
+  }
+
+  /** A node of release 0.3.0 sends no expectations. The lower draft changed after its check. */
+  @ParameterizedTest
+  @CsvSource({"resolved, false", "dropped, false", "rebased, true", "conflicting, true"})
+  void leaderChecksAPublicationWithoutExpectations(String lowerState, boolean isAccepted) {
+    ChangesetId lower = createDraft("f");
+    ChangesetId upper = store.createDraft(ADMIN, createChange(lower, writeText("g", "1")));
+    ChangesetId onto =
+        lowerState.equals("conflicting") ? landOnTip(store, writeText("f", "main")) : advanceMain();
+    DraftUpdate.Replacement staged = stageReplacement(lower, onto, "1").replacements().getFirst();
+    ChangesetId top =
+        store.getDrafts().stageDraft(ADMIN, createChange(staged.draft(), writeText("g", "1")));
+    store
+        .getDrafts()
+        .updateDrafts(
+            ADMIN,
+            lowerState.equals("dropped")
+                ? new DraftUpdate.Publish(
+                    List.of(), List.of(new DraftUpdate.DroppedDraft(lower, 1)))
+                : stageReplacement(
+                    lower, advanceMain(), lowerState.equals("rebased") ? "1" : "resolved"));
+    List<ChangesetId> openIds = listOpenIds();
+
+    assertThat(
+            store
+                .getDrafts()
+                .tryPublishDrafts(
+                    QUEUE,
+                    new DraftUpdate.Publish(
+                        List.of(staged, new DraftUpdate.Replacement(upper, top)))))
+        .isEqualTo(isAccepted);
+    assertThat(listOpenIds()).isEqualTo(isAccepted ? List.of(top, staged.draft()) : openIds);
+  }
+
+  @Test
+  void statusIsOneSnapshotDuringAnAbandon() {
+    for (int index = 0; index < 100; index++) {
+      ChangesetId draft = createDraft("f" + index);
+      CompletableFuture<Void> abandon =
+          CompletableFuture.runAsync(() -> abandonDraft(draft), Thread::startVirtualThread);
+      while (!abandon.isDone()) {
+        // Repeating the id makes the store read the row many times for one read index.
+        assertThat(store.getDrafts().readStatuses(Collections.nCopies(100, draft)))
+            .allMatch(
+                status -> (status.state() == DraftState.OPEN) == (status.openDraft() != null));
+      }
+      abandon.join();
+    }
   }
 
   @Test

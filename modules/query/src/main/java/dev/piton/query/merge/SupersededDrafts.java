@@ -180,13 +180,7 @@ final class SupersededDrafts {
    */
   static boolean isCleanRebase(
       Repository repository, Changeset source, Changeset rebase, Set<RepositoryPath> ignoredPaths) {
-    MergeMemory.getCurrent().beginMerge(MergeMemory.estimateListBytes(repository, source.files()));
-    MergeResult result =
-        TreeMerge.mergeDelta(
-            new ScratchContent(repository).discardWrites(),
-            Delta.readChange(repository, source),
-            Ancestry.readAncestry(repository, requireNonNull(source.parent())),
-            Ancestry.readAncestry(repository, requireNonNull(rebase.parent())));
+    MergeResult result = mergeDraft(repository, source, requireNonNull(rebase.parent()));
     Map<RepositoryPath, MergedFile> files = result.getFiles();
     for (TrackedFile file : result.getTrackedFiles()) {
       if (file.listPaths().stream().anyMatch(ignoredPaths::contains)) {
@@ -203,5 +197,15 @@ final class SupersededDrafts {
         || (rebase.files().getFileCount() <= files.size()
             && Delta.readFiles(repository, rebase).stream()
                 .allMatch(file -> files.containsKey(file.path())));
+  }
+
+  /** Applies {@code source} to {@code parent}, and stores nothing. */
+  static MergeResult mergeDraft(Repository repository, Changeset source, ChangesetId parent) {
+    MergeMemory.getCurrent().beginMerge(MergeMemory.estimateListBytes(repository, source.files()));
+    return TreeMerge.mergeDelta(
+        new ScratchContent(repository).discardWrites(),
+        Delta.readChange(repository, source),
+        Ancestry.readAncestry(repository, requireNonNull(source.parent())),
+        Ancestry.readAncestry(repository, parent));
   }
 }

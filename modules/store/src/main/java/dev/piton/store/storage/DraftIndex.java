@@ -165,7 +165,11 @@ public final class DraftIndex {
   private DraftStatus readStatus(Row draft, ObjectTable objects) {
     ChangesetId openDraft = null;
     List<DraftStatus.Landing> landings = new ArrayList<>();
+    DraftState state = draft.state();
     for (Row row : listStableChangeRows(draft.change())) {
+      if (row.number() == draft.number()) {
+        state = row.state(); // An entry may have been applied since the read of draft.
+      }
       if (row.state() == DraftState.OPEN) {
         openDraft = row.id();
       } else if (row.landedAs() != null) {
@@ -177,7 +181,7 @@ public final class DraftIndex {
       }
     }
     String owner = objects.readChangeset(draft.change()).description().subject();
-    return new DraftStatus(draft.id(), draft.change(), draft.state(), owner, openDraft, landings);
+    return new DraftStatus(draft.id(), draft.change(), state, owner, openDraft, landings);
   }
 
   /**
