@@ -64,7 +64,11 @@ final class ErrorResponses {
           case HttpStatus.INTERNAL_SERVER_ERROR_500, HttpStatus.SERVICE_UNAVAILABLE_503 ->
               // Nothing says how far the request got, so a land must be sent again.
               new LandException(new LandResult.Unknown("the request failed: " + message));
-          default -> PitonException.invalidRequest("the HTTP request is malformed: " + message);
+          // A 400 settles a land, so it must not depend on where a connection ended.
+          default ->
+              message.contains("Early EOF")
+                  ? PitonException.unavailable("the connection ended within the request")
+                  : PitonException.invalidRequest("the HTTP request is malformed: " + message);
         };
     sendError(request, response, error, callback);
     return true;
