@@ -31,7 +31,7 @@ None.
 when the workspace moved and committed the same edits again (D39).
 
 Now a commit has the parent and the files that it would have after the move. The state records the top draft and the stack's paths, each commit
-compares the selected files with that draft, and the move ends there. So no edit is in two drafts.
+compares the selected files with that draft, also for renames, and the move ends there. So no edit is in two drafts.
 
 Adding the selected paths to one shared draft was rejected: once a queue has landed that draft, or its author has abandoned it, nothing can replace it.
 

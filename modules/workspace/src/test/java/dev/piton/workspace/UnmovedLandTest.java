@@ -1,6 +1,7 @@
 package dev.piton.workspace;
 
 import static dev.piton.testing.InMemoryRepository.ADMIN;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,6 +136,40 @@ class UnmovedLandTest extends WorkspaceFixture {
 
     assertThatThrownBy(() -> commitPaths("m", "b")).hasMessageContaining("has changed");
     assertThat(repository.readFiles(commitPaths("m", "c"))).containsEntry("b", "file:main");
+  }
+
+  @Test
+  void renameOfACommittedFileRecordsItsSource() throws IOException {
+    writeFile("new", LINES);
+    landPaths(".");
+    String source = "new";
+    for (String target : List.of("second", "third")) {
+      moveFile(source, target);
+      assertThat(
+              repository
+                  .readChangeset(commitPaths("m", "."))
+                  .files()
+                  .iterateFiles(repository::readObject))
+          .toIterable()
+          .filteredOn(file -> !file.isDeletion())
+          .extracting(file -> requireNonNull(file.copySource()).path().toString())
+          .containsExactly(source);
+      source = target;
+    }
+  }
+
+  @Test
+  void resolvedCommitDoesNotConfirmAConflictOfItsOwnMove() throws IOException {
+    repository.landFiles(FileEdit.writeText("b", "main\0"));
+    writeFile("a", "landed");
+    landPaths("a");
+    writeFile("b", "local\0");
+
+    assertThatThrownBy(
+            () -> runCommand(workspace -> Drafts.commitChanges(workspace, createResolution())))
+        .hasMessageContainingAll("conflict with main", "\"b\"");
+    assertThat(listOpenDrafts()).isEmpty();
+    assertThat(listUnresolved()).containsExactly("b");
   }
 
   @Test

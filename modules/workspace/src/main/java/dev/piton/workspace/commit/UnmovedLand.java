@@ -15,10 +15,14 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.PathValues;
 import dev.piton.query.read.DraftStack;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.LocalFiles;
+import dev.piton.workspace.scan.LocalRenames;
 import dev.piton.workspace.scan.WorkspaceStatus;
+import dev.piton.workspace.state.FileVersion;
 import dev.piton.workspace.state.UnmovedDraft;
 import dev.piton.workspace.state.WorkspaceException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -119,17 +123,47 @@ record UnmovedLand(
         getTarget(),
         request.author(),
         requireNonNull(request.message()),
-        edits.values().stream().map(edit -> removeStaleSource(edit, target)).toList(),
+        recordRenames(workspace, edits, status, target),
         request.requireUnchanged());
   }
 
-  /** The rename that the scan found may have been committed, in whole or in part. */
-  private static FileEdit removeStaleSource(FileEdit edit, PathValues target) {
-    return edit instanceof FileEdit.Write write
-            && write.copyFrom() != null
-            && (target.getFile(write.copyFrom()) == null || target.getFile(write.path()) != null)
-        ? new FileEdit.Write(write.path(), write.content(), write.mode(), null)
-        : edit;
+  /** The renames of {@code status} start at the old base, so they are detected again. */
+  private static List<FileEdit> recordRenames(
+      Workspace workspace,
+      Map<RepositoryPath, FileEdit> edits,
+      WorkspaceStatus status,
+      PathValues target) {
+    List<LocalChange> changes = new ArrayList<>();
+    for (FileEdit edit : edits.values()) {
+      if (edit instanceof FileEdit.Delete) {
+        changes.add(
+            new LocalChange(
+                edit.path(), FileVersion.ofNullable(target.getFile(edit.path())), null, 0, 0));
+      }
+    }
+    for (LocalChange change : status.scan().changes()) {
+      if (change.mode() != null && target.getFile(change.path()) == null) {
+        changes.add(
+            new LocalChange(
+                change.path(), null, change.mode(), change.sizeBytes(), change.changedNanos()));
+      }
+    }
+    try (LocalFiles files = workspace.openLocalFiles()) {
+      Map<RepositoryPath, LocalChange> sources =
+          LocalRenames.detectRenames(changes, files, workspace::getRepository);
+      return edits.values().stream()
+          .map(edit -> {
+            LocalChange source = sources.get(edit.path());
+            return edit instanceof FileEdit.Write write
+                ? new FileEdit.Write(
+                    write.path(),
+                    write.content(),
+                    write.mode(),
+                    source == null ? null : source.path())
+                : edit;
+          })
+          .toList();
+    }
   }
 
   private void checkNoPaths(String predicate, Stream<RepositoryPath> paths) {

@@ -103,10 +103,18 @@ public final class WorkspaceLander {
             : null;
     if (record != null && landed != null) {
       WorkspaceLander lander = new WorkspaceLander(workspace, request);
-      var _ = lander.moveToLanded(record, landed);
+      String warning = lander.moveToLanded(record, landed);
       workspace.reloadState();
       if (lander.isComplete || lander.isAtChangeset(landed)) {
         lander.dropRecord();
+        if (warning != null) {
+          // The request's --resolved cannot cover a conflict that this move has created.
+          throw new WorkspaceException(
+              "nothing was committed, because the update to the earlier land "
+                  + landed.changeset()
+                  + " needs review: "
+                  + warning);
+        }
       } else if (lander.unmovedRecord != null) {
         return UnmovedLand.readLand(workspace, landed, collectPaths(record.request()));
       }
