@@ -52,6 +52,15 @@ record ProbeRound(
     return List.copyOf(nodeIds);
   }
 
+  /** Returns the responders whose configuration has one of {@code nodeIds}. */
+  List<String> listStoresConfiguredWith(Set<String> nodeIds) {
+    return states.entrySet().stream()
+        .filter(entry -> entry.getValue().configuredIds().stream().anyMatch(nodeIds::contains))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
   long getHighestTerm() {
     return states.values().stream().mapToLong(PeerState::term).max().orElse(0);
   }

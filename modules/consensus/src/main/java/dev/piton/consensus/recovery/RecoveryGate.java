@@ -314,15 +314,19 @@ public final class RecoveryGate {
       nonVoterIds.removeAll(round.getMembership().getAllVoterIds());
       if (round.isSufficient()) {
         LOG.warn(
-            "nodeId={} is configured alone, but has learned of stores={}. Install its current node directory; or, if they were removed, stop them and list them in raft.lost_stores",
+            "nodeId={} is configured alone, but has learned of stores={}. If the cluster has them, install this store's current node directory. If they were removed, stop them, {} and restart",
             options.nodeId(),
-            missingPeerIds);
+            missingPeerIds,
+            round.getHighestPosition().index() == 0
+                ? "restore a backup, since this store's log is empty,"
+                : "list them in raft.lost_stores");
       } else if (!nonVoterIds.isEmpty()) {
         LOG.warn(
-            "stores={} are configured, and a lost log may have made them voters. Start them; or, if"
-                + " they are removed or were never added, delete them from every store's"
-                + " configuration",
-            nonVoterIds);
+            "stores={} are configured on stores={}, and a lost log may have made them voters. Start them; or, if"
+                + " they are removed or were never added, delete them from those configurations,"
+                + " and stop every removed store",
+            nonVoterIds,
+            round.listStoresConfiguredWith(nonVoterIds));
       }
     }
     awaitedPeerIds = missingPeerIds;

@@ -51,6 +51,15 @@ class PossibleVotersTest {
   }
 
   @Test
+  void namesTheStoreWhoseConfigurationListsAnAwaitedOne() {
+    ProbeRound round =
+        createRound(Map.of("a", createState(9, 9, "a", "a"), "b", createState(7, 7, "ab", "abc")));
+
+    assertThat(round.getMissingPeerIds()).containsExactly("c");
+    assertThat(round.listStoresConfiguredWith(Set.of("c"))).containsExactly("b");
+  }
+
+  @Test
   void ignoresMembershipOfLeaderWhoseDiskLags() {
     var leader =
         new PeerState(
