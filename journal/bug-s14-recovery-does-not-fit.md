@@ -39,5 +39,18 @@ deletion leaves some log segments. The comparison makes one request for each 1,0
 The script of the lagging case first missed its 70 s, at load averages of 22 to 100: the verification of 1.3 GiB took about 50 s, as it still hashed each chunk of a large
 blob twice, and originally four times. It now hashes a chunk once, for the blob's digest, and against its own id only after a mismatch. The script then passed.
 
-**Still open.** `lagging_follower_fills_its_disk` allows 70 s. With the last fix it passed once, and failed once beside other scripts. A copy that allows 200 s saw the
-store recover after 112 s.
+## Where the time goes
+
+`lagging_follower_fills_its_disk` allows 70 s, and still missed that with 0.4.0. It starts its stores with `-XX:TieredStopAtLevel=1`, and only C2 has the
+intrinsics for SHA-256 and AES-GCM. Of 25 stack samples of a verification, 17 were in SHA-256. A verification also hashed each blob again for its upload record and for each
+changeset that names it, and had one thread on the script's 4 cores. It now hashes a blob once, and has two threads from 4 cores.
+
+| 1.3 GiB, one run each, load average 60 to 100 on 32 cores | Verification of the peers | Download | Result |
+|---|---|---|---|
+| 0.4.0 | 38 s | Unfinished | Fails |
+| One hash | 37 s, at a higher load | Unfinished | Fails |
+| One hash, two threads | 15 s | About 21 MiB/s, unfinished | Fails |
+| The same without that JVM option | 9 s | 6 s | Ready after 25 s |
+
+**Still open** with that option: the rest is the decryption of one TLS connection. Several connections were not tried, since they would take bandwidth from the log's connection in every download,
+for a gain only on such a JVM. The script is unchanged.

@@ -76,9 +76,12 @@ public final class StorageVerifier {
 
   private static final byte[] NO_BYTES = {};
 
-  /** Leaves most cores to a store that keeps serving. */
-  private static final int THREAD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /**
+   * Leaves at least half of the cores to a store that keeps serving. A recovery may wait for it.
+   */
+  private static final int THREAD_COUNT = Math.clamp(CORE_COUNT / 4, CORE_COUNT < 4 ? 1 : 2, 8);
 
   /** The number of tasks into which a long scan is split. */
   private static final int RANGE_COUNT = 16;
