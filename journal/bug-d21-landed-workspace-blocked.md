@@ -35,7 +35,11 @@ compares the selected files with that draft, also for renames, and the move ends
 
 Adding the selected paths to one shared draft was rejected: once a queue has landed that draft, or its author has abandoned it, nothing can replace it.
 
-**Cost.** One synced write for each such commit. A draft that 0.4.0 committed in this state is not part of the stack.
+**Cost.** One synced write for each such commit.
+
+A tester of this change (a model) found three defects, which are fixed. A draft that 0.4.0 had committed in this state was not part of the stack; it
+is now found by its key, if the subject and the author are the same. A second rename of a file lost its source. And the `land` that completed the move did not
+warn that the stack has not landed.
 
 **Tests.** `UnmovedLandTest`, whose seeded `commitsEqualThoseOfAWorkspaceThatMoved` mixes selections, undone edits, lost responses and
 three ways to move. `PendingLandTest.commitWorksWhileTheUpdateAfterALandFails` now expects a stack where it expected a superseded draft.

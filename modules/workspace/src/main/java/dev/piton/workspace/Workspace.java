@@ -450,6 +450,10 @@ public final class Workspace implements AutoCloseable {
     return CommitAttempts.recordAttempt(locked, state.generation(), command, change);
   }
 
+  public List<String> listCommitKeys(String command) {
+    return CommitAttempts.readAttempts(locked, command).listKeys();
+  }
+
   public void deleteCommitAttempts(String command) {
     CommitAttempts.deleteAttempts(locked, command);
   }

@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Change;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
+import dev.piton.api.StoredDraftKeys;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
+import dev.piton.testing.InMemoryRepository;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Drafts;
 import dev.piton.workspace.commit.WorkspaceLander;
@@ -172,6 +176,44 @@ class UnmovedLandTest extends WorkspaceFixture {
     assertThat(listUnresolved()).containsExactly("b");
   }
 
+  /** Release 0.4.0 left only the keys of its commits, whose drafts superseded each other. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitFollowsTheDraftOfAnEarlierRelease(boolean canMove) throws IOException {
+    writeFile("a", "landed");
+    landPaths(".");
+    ChangesetId landed = repository.readMain().changeset();
+    writeFile(".piton/commit-attempts", landed + ":first\n" + landed + ":second");
+    ChangesetId first =
+        repository.createDraft(
+            ADMIN.withDraftKey(StoredDraftKeys.BASE_INDEPENDENT_PREFIX + landed + ":first"),
+            Change.of(
+                landed, InMemoryRepository.AUTHOR, "m", List.of(FileEdit.writeText("b", "first"))));
+    ChangesetId second =
+        repository
+            .getDrafts()
+            .stageDraft(
+                ADMIN,
+                Change.of(
+                    landed,
+                    InMemoryRepository.AUTHOR,
+                    "m",
+                    List.of(FileEdit.writeText("b", "second"))));
+    repository
+        .getDrafts()
+        .updateDrafts(
+            ADMIN, new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(first, second))));
+    writeFile("b", "second");
+    writeFile("c", "edit");
+    ChangesetId draft =
+        runCommand(
+            canMove ? SystemCalls.getNative() : FAILING_CALLS,
+            workspace -> Drafts.commitChanges(workspace, createCommit("n")));
+
+    assertThat(repository.readChangeset(draft).parent()).isEqualTo(second);
+    assertThat(repository.readChangeset(draft).files().getFileCount()).isEqualTo(1);
+  }
+
   @Test
   void committedFileThatARebootLostNeedsReview() throws IOException {
     writeFile("a", "landed");
@@ -213,8 +255,8 @@ class UnmovedLandTest extends WorkspaceFixture {
                       throw new IllegalStateException("killed");
                     })))
         .hasMessage("killed");
-    land(createCommit("first"));
 
+    assertThat(land(createCommit("first")).warning()).contains("are not landed");
     assertThat(runCommand(Workspace::getState).base().changeset()).isEqualTo(draft);
     assertThat(readFiles()).isEqualTo(repository.readFiles(draft));
     assertThat(listOpenDrafts()).containsExactly(draft);

@@ -190,6 +190,9 @@ public final class WorkspaceLander {
     if (warning != null) {
       return warning + "; any " + notice;
     }
+    if (UnmovedDraft.findDraft(workspace.getState()) != null) {
+      return "drafts and " + notice;
+    }
     try {
       return workspace.getStatusOf(request.paths()).scan().changes().isEmpty() ? null : notice;
     } catch (PitonException | SystemCallException | WorkspaceException e) {
@@ -426,6 +429,7 @@ public final class WorkspaceLander {
       return null;
     }
     try {
+      LegacyUnmovedDrafts.adoptDraft(workspace, request, landed.changeset());
       UnmovedLand land = UnmovedLand.readLand(workspace, landed, collectPaths(record.request()));
       if (landed.isReplayed()
           && land.draft() == null

@@ -42,6 +42,10 @@ public final class CommitAttempts {
     return attempts;
   }
 
+  public static CommitAttempts readAttempts(LockedWorkspace workspace, String command) {
+    return new CommitAttempts(workspace, command);
+  }
+
   /** Returns the distinct keys of all runs, oldest first. */
   public List<String> listKeys() {
     return lines.stream()
