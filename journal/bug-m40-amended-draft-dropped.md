@@ -8,12 +8,14 @@ then exited 0 and deleted the further edits from the workspace, and no open draf
 **Cause:** A draft counted as contained in `onto` if any draft of its change was there. That holds for its rebases, but not for an older
 version that the draft had replaced.
 
-**Fix:** If the counterpart is older and has other edits, the draft is merged like any other. The two share edits, so this would restore
-those that main has undone since. Unless the counterpart is intact or wholly reverted, the rebase is therefore a 409, which asks for a rebase onto it first.
+**Fix:** If the counterpart is older and has other edits, the draft is merged from a temporary base: its parent with the counterpart's edits. A file in
+which those conflict is absent from that base, so it conflicts in the rebase too.
 
-**Rejected:** Comparing only content would apply a draft again after its own resolution has landed.
+**Failed and rejected attempts:** A first version merged the draft from its parent, and refused if main had undone a shared edit. A tester of the fix (a model)
+showed that it silently kept the edits that the draft withdrew. Comparing only content would apply a draft again after its own resolution has landed.
 
-**Cost:** One more read for each draft that landed as another, and up to two merges if that is older. The order comes from the drafts' times,
+**Cost:** One more read for each draft that landed as another, and up to three merges if that is older. The order comes from the drafts' times,
 so a change of leader within the skew of the clocks can reverse it.
 
-**Tests:** `ResolvedDraftTest.amendedDraftKeepsItsEditsAfterItsOlderVersionLanded` and `amendedDraftDoesNotRestoreAnUndoneEditOfItsOlderVersion`.
+**Tests:** `ResolvedDraftTest.amendedDraftKeepsItsEditsAfterItsOlderVersionLanded`, `rebaseOfAnAmendmentOntoItsLandedVersionHasTheAmendedTree` and
+`amendedDraftDoesNotRestoreAnUndoneEditOfItsOlderVersion`.

@@ -19,5 +19,5 @@
 **Third fix.** The script still got seven 503s in some runs and passed in others, by how much the caches had derived during its import. With the caches
 stopped, 0.4.0 took 52 s and 0.3.0 41 s, at load averages of 70 to 100, so it was no regression. Thread dumps showed the cause: on a request's virtual thread, each
 version costs two scans and a write, and each of those is a hand-off to another thread. The store's own thread needs none, but a client that retries at once
-keeps the derivation from it. A long derivation now runs each 512 versions as one call on a platform thread. The same run took 14 s, at a load average of 55.
+keeps the derivation from it. A long derivation now runs each 512 versions as one call on a platform thread. The same run took 14 s, and 46 s without the fix, both at a load average of about 55.
 A request whose disk hangs inside such a call waits for the disk, as it did in a scan. The test is `BlameFollowerTest.longDerivationLeavesTheVirtualThread`.

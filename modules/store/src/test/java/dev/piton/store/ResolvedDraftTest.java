@@ -6,6 +6,7 @@ import static dev.piton.store.Lands.ADMIN;
 import static dev.piton.store.Lands.createChange;
 import static dev.piton.store.Lands.landDraft;
 import static dev.piton.store.Lands.landOnTip;
+import static dev.piton.store.Lands.writeFile;
 import static dev.piton.testing.Conditions.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,8 +22,11 @@ import dev.piton.api.Scope;
 import dev.piton.model.ChangesetId;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.read.Snapshot;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -171,19 +175,85 @@ class ResolvedDraftTest extends ClusterTestBase {
     ChangesetId first = store.createDraft(ADMIN, createChange(GENESIS, edits));
     ChangesetId amended = amendDraft(first, edits[0], edits[1], writeText("h", "1"));
     landDraft(store, first);
-    ChangesetId landed = store.readMain().changeset();
-    ChangesetId onto = landOnTip(store, deleteFile("f"));
 
-    assertThatThrownBy(() -> rebaseDraft(ADMIN, amended, onto))
-        .hasMessageContaining("amends changeset=" + landed);
-    assertThat(listPaths(rebaseDraft(ADMIN, rebaseDraft(ADMIN, amended, landed), onto)))
+    assertThat(listPaths(rebaseDraft(ADMIN, amended, landOnTip(store, deleteFile("f")))))
         .containsExactly("h");
+  }
+
+  /** Each version keeps, edits, deletes or moves each of four files, and may add others. */
+  @Test
+  void rebaseOfAnAmendmentOntoItsLandedVersionHasTheAmendedTree() {
+    Random random = new Random(1);
+    for (int round = 0; round < 40; round++) {
+      String prefix = "round" + round + "/";
+      ChangesetId base =
+          landOnTip(
+              store,
+              IntStream.range(0, 4)
+                  .mapToObj(index -> writeText(prefix + index, "base " + index))
+                  .toArray(FileEdit[]::new));
+      ChangesetId first =
+          store.createDraft(ADMIN, createChange(base, createEdits(random, prefix, "first")));
+      ChangesetId amended = amendDraft(first, createEdits(random, prefix, "second"));
+      ChangesetId top = createDraft(amended, prefix + "upper");
+      landDraft(store, first);
+
+      ChangesetId rebased = rebaseDraft(ADMIN, top, store.readMain().changeset());
+      assertThat(store.readChangeset(readParent(rebased)).root())
+          .as(prefix)
+          .isEqualTo(store.readChangeset(amended).root());
+      assertThat(store.readChangeset(rebased).root()).isEqualTo(store.readChangeset(top).root());
+    }
+  }
+
+  private static FileEdit[] createEdits(Random random, String prefix, String version) {
+    List<FileEdit> edits = new ArrayList<>(List.of(writeText(prefix + version, version)));
+    for (int index = 0; index < 4; index++) {
+      String path = prefix + index;
+      String content = List.of("base ", "common ", version).get(random.nextInt(3)) + index;
+      int operation = random.nextInt(4);
+      edits.add(operation < 2 ? writeText(path, content) : deleteFile(path));
+      if (operation == 3) {
+        edits.add(writeFile(path + "-moved" + random.nextInt(2), content, null, path));
+      }
+    }
+    return edits.toArray(FileEdit[]::new);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolutionOfAnOlderVersionDoesNotReplaceAnAmendment(boolean addsFile) {
+    ChangesetId first = createDraft(GENESIS, "f");
+    ChangesetId upper = createDraft(first, "h");
+    ChangesetId amended =
+        addsFile
+            ? amendDraft(first, writeText("f", "draft"), writeText("g", "1"))
+            : amendDraft(first, writeText("f", "amended"));
+    ChangesetId queued = rebaseDraft(QUEUE, amended, landOnTip(store, writeText("other", "1")));
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+
+    for (ChangesetId top : List.of(first, upper)) {
+      assertThatThrownBy(() -> rebaseDraft(QUEUE, top, onto, RESOLVED_FILE))
+          .hasMessageContaining("has other content");
+    }
+    assertThat(listIds(DraftState.OPEN)).containsExactly(queued, upper);
+  }
+
+  @Test
+  void subjectMayReplaceItsOwnResolution() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+    rebaseDraft(QUEUE, draft, onto, RESOLVED_FILE);
+
+    ChangesetId second = rebaseDraft(QUEUE, draft, onto, writeText("f", "second"));
+    assertThat(listIds(DraftState.OPEN)).containsExactly(second);
   }
 
   /** Replaces {@code draft} as the rerun of a failed commit does. */
   private ChangesetId amendDraft(ChangesetId draft, FileEdit... edits) {
     waitForNextMillisecond();
-    ChangesetId amended = store.getDrafts().stageDraft(ADMIN, createChange(GENESIS, edits));
+    ChangesetId amended =
+        store.getDrafts().stageDraft(ADMIN, createChange(readParent(draft), edits));
     store
         .getDrafts()
         .updateDrafts(

@@ -19,7 +19,6 @@ import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.Snapshot;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -45,8 +44,7 @@ public final class DraftRewriter {
   public boolean isReverted(Caller caller, ChangesetId draft) {
     Ancestry stack = Ancestry.readAncestry(repository, draft);
     Ancestry main = Ancestry.readAncestry(repository, repository.readMain().changeset());
-    return !LandedDrafts.listMissingDrafts(
-            stack, main, Counterparts.readPositions(stack, main), Set.of())
+    return !LandedDrafts.listMissingDrafts(stack, main, Counterparts.readPositions(stack, main))
         .isEmpty();
   }
 

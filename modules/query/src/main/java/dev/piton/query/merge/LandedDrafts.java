@@ -1,9 +1,7 @@
 package dev.piton.query.merge;
 
 import dev.piton.model.ChangesetId;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
@@ -78,35 +76,18 @@ final class LandedDrafts {
    * Returns the drafts that a rebase must apply, lowest first.
    *
    * @param counterparts the result of {@link Counterparts#findPositions}
-   * @param amendedPositions the result of {@link Counterparts#findAmendedPositions}
    */
   static List<Header> listMissingDrafts(
-      Ancestry stack, Ancestry onto, Map<Long, Long> counterparts, Set<Long> amendedPositions) {
+      Ancestry stack, Ancestry onto, Map<Long, Long> counterparts) {
     Set<Long> containedPositions = new HashSet<>(counterparts.keySet());
     if (stack.findCommonPosition(onto) < onto.getTop().position()) {
-      LandedDrafts landed = new LandedDrafts(stack, onto, counterparts);
-      containedPositions.removeAll(landed.findRevertedPositions());
-      for (Land land : landed.lands) {
-        if (amendedPositions.contains(land.draftPosition)
-            && containedPositions.remove(land.draftPosition)) {
-          landed.checkIntact(land, stack.readStep(land.draftPosition).id());
-        }
-      }
+      containedPositions.removeAll(
+          new LandedDrafts(stack, onto, counterparts).findRevertedPositions());
     }
     return stack.listDrafts().stream()
         .filter(draft -> !containedPositions.contains(draft.position()))
         .map(draft -> new Header(draft.id(), draft.changeset()))
         .toList();
-  }
-
-  /** {@code draft} shares edits with {@code land}, and would restore those that were undone. */
-  private void checkIntact(Land land, ChangesetId draft) {
-    if (!listEffects(land.delta, land.position - 1, onto.getTop().position()).isEmpty()) {
-      throw new PitonException(
-          ErrorCode.CONFLICT,
-          "draft=%s amends changeset=%s, whose edits have changed since; first rebase that draft onto that changeset"
-              .formatted(draft, onto.readStep(land.position).id()));
-    }
   }
 
   private Set<Long> findRevertedPositions() {

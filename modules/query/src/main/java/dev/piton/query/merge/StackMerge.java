@@ -1,5 +1,7 @@
 package dev.piton.query.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
@@ -55,6 +57,10 @@ final class StackMerge {
   private final Ancestry stack;
   private final Ancestry onto;
   private final Map<Long, Long> counterparts;
+
+  /** The positions of the drafts that are an {@link Amendment} of their counterpart. */
+  private final Set<Long> amendedPositions;
+
   private final DraftSink sink;
   private final DeferredFiles deferred = new DeferredFiles();
   private final List<PendingDraft> pendingDrafts = new ArrayList<>();
@@ -69,12 +75,14 @@ final class StackMerge {
       Ancestry stack,
       Ancestry onto,
       Map<Long, Long> counterparts,
+      Set<Long> amendedPositions,
       DraftSink sink) {
     repository = stack.repository();
     this.content = content;
     this.stack = stack;
     this.onto = onto;
     this.counterparts = counterparts;
+    this.amendedPositions = amendedPositions;
     this.sink = sink;
     top = onto.getTop().id();
   }
@@ -109,7 +117,18 @@ final class StackMerge {
   }
 
   private MergeResult mergeDraft(Header draft, long position, boolean isTop) {
-    Delta delta = Delta.readChange(repository, draft.changeset());
+    Ancestry parent = stack.truncateAt(position - 1);
+    Amendment amendment =
+        amendedPositions.contains(position)
+            ? Amendment.stageAmendment(
+                content,
+                sink,
+                parent,
+                draft.changeset(),
+                onto.readStep(requireNonNull(counterparts.get(position))).changeset())
+            : null;
+    Delta delta =
+        amendment != null ? amendment.delta() : Delta.readChange(repository, draft.changeset());
     Map<RepositoryPath, TrackedFile> deferredSources = new HashMap<>();
     delta
         .records()
@@ -123,7 +142,8 @@ final class StackMerge {
     deferred.applyCommonChanges(content, delta.changes().keySet());
     content.flushBatch();
     RenameFinder finder =
-        new RenameFinder(stack.truncateAt(position - 1), onto, counterparts, knownPaths);
+        new RenameFinder(
+            amendment != null ? amendment.base() : parent, onto, counterparts, knownPaths);
     MergeResult result =
         new TreeMerge(content, delta, finder, repository.readChangeset(top).root(), deferred)
             .mergeTrees();

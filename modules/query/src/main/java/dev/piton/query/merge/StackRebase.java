@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -188,10 +189,18 @@ final class StackRebase implements StackMerge.DraftSink {
   private ChangesetId stageStack(List<RepositoryPath> requiredPaths) {
     checkNotAbandoned();
     Map<Long, Long> counterparts = Counterparts.findPositions(stack, ontoStack, statuses);
+    Set<ChangesetId> missingIds =
+        LandedDrafts.listMissingDrafts(stack, ontoStack, counterparts).stream()
+            .map(Header::id)
+            .collect(Collectors.toSet());
     Set<Long> amendedPositions = Counterparts.findAmendedPositions(stack, ontoStack, counterparts);
+    amendedPositions.removeIf(position -> missingIds.contains(stack.readStep(position).id()));
     List<Header> drafts =
-        LandedDrafts.listMissingDrafts(stack, ontoStack, counterparts, amendedPositions);
-    counterparts.keySet().removeAll(amendedPositions);
+        stack.listDrafts().stream()
+            .filter(draft ->
+                missingIds.contains(draft.id()) || amendedPositions.contains(draft.position()))
+            .map(draft -> new Header(draft.id(), draft.changeset()))
+            .toList();
     if (resolutions.isEmpty()
         && !drafts.isEmpty()
         && onto.equals(drafts.getFirst().changeset().parent())) {
@@ -204,7 +213,7 @@ final class StackRebase implements StackMerge.DraftSink {
       RequiredPaths.checkUnchanged(caller, drafts, stack, ontoStack, statuses);
     }
     try {
-      new StackMerge(content, stack, ontoStack, counterparts, this)
+      new StackMerge(content, stack, ontoStack, counterparts, amendedPositions, this)
           .mergeDrafts(drafts, resolutions, isPreview);
     } catch (ConflictException e) {
       checkSupersededDrafts();
@@ -243,7 +252,11 @@ final class StackRebase implements StackMerge.DraftSink {
       if (draftsWithCleanEdits.contains(status.draft())) {
         SupersededDrafts.checkNotClosed(stack, status);
       }
-      SupersededDrafts.checkNotResolved(stack, ontoStack.stack().getBaseSequence(), status, paths);
+      SupersededDrafts.checkNotResolved(
+          stack,
+          ontoStack.stack().getBaseSequence(),
+          status,
+          paths.isEmpty() || mayReplaceResolution(status) ? paths : Set.of());
     });
   }
 
@@ -255,6 +268,17 @@ final class StackRebase implements StackMerge.DraftSink {
     DraftStatus topStatus = statuses.get(stack.getTop().id());
     return topStatus != null
         && (topStatus.state() == DraftState.OPEN || (isSubjectKnown && !isOwner(status)));
+  }
+
+  /**
+   * A conflict shows only the old draft's files, so its resolution would erase what another subject
+   * has changed since.
+   */
+  private boolean mayReplaceResolution(DraftStatus status) {
+    return !isSubjectKnown
+        || isOwner(status)
+        || status.state() == DraftState.OPEN
+        || !SupersededDrafts.hasNewerDraftOfAnother(repository, status, caller.subject());
   }
 
   private boolean isOwner(DraftStatus status) {

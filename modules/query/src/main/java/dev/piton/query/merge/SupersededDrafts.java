@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a rebase from restoring content that a resolution replaced or discarded. */
@@ -51,6 +52,20 @@ final class SupersededDrafts {
                 + status.draft()
                 + " is closed, because a rebase dropped it or was abandoned, and this rebase would apply it again;"
                 + " to keep it, rebase it first; to omit it, first rebase onto the changeset at which it was dropped");
+  }
+
+  /**
+   * Returns whether a subject other than {@code subject} has created a later draft of the change.
+   */
+  static boolean hasNewerDraftOfAnother(Repository repository, DraftStatus status, String subject) {
+    OffsetDateTime time = repository.readChangeset(status.draft()).description().time();
+    Predicate<DraftEntry> isSelected =
+        entry ->
+            !entry.changeset().equals(status.draft())
+                && !entry.time().isBefore(time)
+                && !entry.subject().equals(subject);
+    return Stream.of(DraftState.OPEN, DraftState.SUPERSEDED, DraftState.LANDED)
+        .anyMatch(state -> hasDraft(repository, status, state, isSelected));
   }
 
   private static boolean hasAbandonedRebase(Repository repository, DraftStatus status) {
