@@ -14,6 +14,7 @@ import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.server.store.SpaceRecovery;
 import dev.piton.server.store.StoreRecovery;
+import dev.piton.server.store.StoreRestorer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -80,6 +81,7 @@ public final class Node {
       if (config.role() == Role.STORE) {
         node.discardUnmarkedState();
         try (DataDirectory directory = DataDirectory.open(config)) {
+          StoreRestorer.checkNoIncompleteRestore(directory.getStateDirectory());
           node.runStore(directory.getStateDirectory());
         }
       } else {

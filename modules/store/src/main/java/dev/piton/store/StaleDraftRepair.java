@@ -1,13 +1,17 @@
 package dev.piton.store;
 
 import dev.piton.api.Deadline;
+import dev.piton.api.HistoryId;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.DraftIndexWriter;
+import dev.piton.store.storage.MainTable;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,12 +26,14 @@ final class StaleDraftRepair implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private final ChangeRules rules;
+  private final MainTable main;
   private final LogClient logClient;
   private final Thread thread =
       Thread.ofPlatform().name("piton-draft-repair").daemon().unstarted(this::runLoop);
 
   StaleDraftRepair(Storage storage, LogClient logClient) {
     this.rules = new ChangeRules(storage);
+    this.main = storage.getMain();
     this.logClient = logClient;
     thread.start();
   }
@@ -36,7 +42,9 @@ final class StaleDraftRepair implements AutoCloseable {
     while (!thread.isInterrupted()) {
       try {
         Deadline.after(POLL_INTERVAL).sleepUntilExpired();
-        if (logClient.isLeader() && logClient.canUseChangeRules()) {
+        if (logClient.isLeader()
+            && !logClient.getHistoryId().isNone()
+            && logClient.canUseChangeRules()) {
           repairDrafts();
           return;
         }
@@ -51,10 +59,17 @@ final class StaleDraftRepair implements AutoCloseable {
     rules
         .streamStaleOpenDrafts()
         .gather(Gatherers.windowFixed(DraftIndexWriter.MAX_SUPERSEDED_COUNT))
-        .forEach(drafts ->
-            LogClient.awaitApplied(
-                logClient.proposeEntry(new StoreCommand.SupersedeDrafts(drafts), null),
-                LogClient.COMMIT_TIMEOUT));
+        .forEach(this::supersedeDrafts);
+    // Records the upgrade for a later leader that cannot reach every voter.
+    if (logClient.getHistoryId().equals(HistoryId.LEGACY) && !main.hasChangeRules()) {
+      supersedeDrafts(List.of());
+    }
+  }
+
+  private void supersedeDrafts(List<ChangesetId> drafts) {
+    LogClient.awaitApplied(
+        logClient.proposeEntry(new StoreCommand.SupersedeDrafts(drafts), null),
+        LogClient.COMMIT_TIMEOUT);
   }
 
   @Override

@@ -21,6 +21,7 @@ import dev.piton.api.LandRequest;
 import dev.piton.api.Revision;
 import dev.piton.api.Scope;
 import dev.piton.api.SettledLandException;
+import dev.piton.consensus.ReplicatedLog;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
@@ -154,6 +155,46 @@ class ChangeLifecycleTest extends ClusterTestBase {
     assertFailsWith(ErrorCode.INVALID_REQUEST, () -> rebaseDraft(ADMIN, single, onto));
     ChangesetId rebased = rebaseDraft(ADMIN, upper, onto);
     assertThat(listOpenIds()).containsExactly(rebased);
+  }
+
+  private void upgradeFromRelease2() {
+    cluster.setLastVoterRelease(2);
+    advanceMain();
+    cluster.setLastVoterRelease(ReplicatedLog.CURRENT_RELEASE);
+    waitUntil(() -> cluster.getCommittedEntries().getLast()[1] == 13);
+    store.commitEmptyEntry();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voterThatIsDownBeforeTheFirstDraftKeepsTheRulesInForce(boolean isUpgraded) {
+    if (isUpgraded) {
+      upgradeFromRelease2();
+    } else {
+      advanceMain();
+    }
+    cluster.setLastVoterRelease(0);
+
+    ChangesetId first = createDraft("f");
+    rebaseDraft(ADMIN, first, advanceMain());
+    landDraft(store, first);
+
+    assertThat(listOpenIds()).isEmpty();
+  }
+
+  /** Release 0.2.0 can restore a backup whose database has applied the later types. */
+  @Test
+  void voterOfAnEarlierReleaseGetsOnlyEntryTypesThatItKnows() {
+    upgradeFromRelease2();
+    cluster.setLastVoterRelease(2);
+    int entryCount = cluster.getCommittedEntries().size();
+
+    landDraft(store, createDraft("g"));
+
+    assertThat(cluster.getCommittedEntries().stream().skip(entryCount))
+        .map(entry -> (int) entry[1])
+        .containsSubsequence(2, 6)
+        .allMatch(type -> type <= 8);
   }
 
   @Test

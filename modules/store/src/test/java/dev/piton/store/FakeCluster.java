@@ -38,7 +38,7 @@ final class FakeCluster implements AutoCloseable {
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private volatile int leaderIndex;
   private volatile List<String> outdatedVoterIds = List.of();
-  private volatile boolean supportsChangeRules = true;
+  private volatile int lastVoterRelease = ReplicatedLog.CURRENT_RELEASE;
   volatile boolean isLogFull;
   private long term = 1;
   private boolean isHoldingProposals;
@@ -104,7 +104,12 @@ final class FakeCluster implements AutoCloseable {
   }
 
   void setChangeRulesSupported(boolean isSupported) {
-    supportsChangeRules = isSupported;
+    setLastVoterRelease(isSupported ? ReplicatedLog.CURRENT_RELEASE : 0);
+  }
+
+  /** The release 0 means that the voter has not responded. */
+  void setLastVoterRelease(int release) {
+    lastVoterRelease = release;
   }
 
   synchronized void holdProposals() {
@@ -305,7 +310,7 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public List<String> listVotersBeforeRelease(int release) {
-      return supportsChangeRules ? List.of() : List.of("2");
+      return lastVoterRelease < release ? List.of("2") : List.of();
     }
 
     @Override

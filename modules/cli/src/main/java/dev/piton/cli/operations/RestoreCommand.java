@@ -58,7 +58,8 @@ public final class RestoreCommand implements Subcommand {
     try (BackupDirectory backup = BackupDirectory.openForReading(directory);
         ProgressReporter progress = invocation.startProgress()) {
       progress.updateStatus(() -> "Checking files");
-      manifest = backup.verifyDatabase();
+      // With --config, the store is first marked as incomplete, and the backup is verified then.
+      manifest = clusterDirectory != null ? backup.verifyDatabase() : backup.readManifest();
       LocalCluster.StoreInitializer initializer =
           config -> {
             progress.updateStatus(() -> "Restoring " + config.name());

@@ -16,12 +16,26 @@ import java.nio.file.StandardCopyOption;
 
 /** Creates a store's data from a backup. */
 public final class StoreRestorer {
+  /** Exists from the start of a restore until it succeeds. */
+  private static final String STAGING_NAME = "restoring";
+
   private StoreRestorer() {}
+
+  /** Throws if a restore has begun and not filled {@code stateDirectory}, whose main is empty. */
+  public static void checkNoIncompleteRestore(Path stateDirectory) throws IOException {
+    Path stagingDirectory = stateDirectory.resolveSibling(STAGING_NAME);
+    if (Files.exists(stagingDirectory) && FileOperations.listDirectory(stateDirectory).isEmpty()) {
+      throw new ConfigException(
+          stagingDirectory,
+          "a restore did not finish; run piton restore again, or delete this directory to start without data");
+    }
+  }
 
   /**
    * Assembles the state beside its destination and renames it, so a crash leaves all or nothing.
    *
-   * @param isNewEpoch whether the caller has just created the epoch, so that no peer can run
+   * @param isNewEpoch whether the caller has verified the backup and then created the epoch, so
+   *     that no peer can run
    */
   public static void restoreStore(
       BackupDirectory backup, BackupManifest manifest, NodeConfig config, boolean isNewEpoch)
@@ -47,16 +61,28 @@ public final class StoreRestorer {
       if (!isNewEpoch) {
         UsedEpochs.checkPeers(config);
       }
-      Path stagingDirectory = stateDirectory.resolveSibling("restoring");
-      FileOperations.deleteRecursively(stagingDirectory);
+      Path stagingDirectory = stateDirectory.resolveSibling(STAGING_NAME);
+      FileOperations.createDirectory(stagingDirectory);
+      deleteEntries(stagingDirectory);
       try {
+        if (!isNewEpoch) {
+          backup.verifyDatabase();
+        }
         assembleState(backup, manifest, config, stagingDirectory);
         UsedEpochs.recordEpoch(config);
         Files.move(stagingDirectory, stateDirectory, StandardCopyOption.ATOMIC_MOVE);
         FileOperations.syncPath(config.dataDirectory());
       } finally {
-        FileOperations.deleteRecursively(stagingDirectory);
+        if (Files.exists(stagingDirectory)) {
+          deleteEntries(stagingDirectory);
+        }
       }
+    }
+  }
+
+  private static void deleteEntries(Path directory) throws IOException {
+    for (Path entry : FileOperations.listDirectory(directory)) {
+      FileOperations.deleteRecursively(entry);
     }
   }
 

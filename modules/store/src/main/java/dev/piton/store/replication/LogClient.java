@@ -112,10 +112,23 @@ public final class LogClient {
 
   /**
    * Returns whether every voter knows the entry types that have {@link
-   * StoreCommand#usesChangeRules}, or the log has one anyway.
+   * StoreCommand#usesChangeRules}. The state vouches for a voter that has not responded, but not
+   * for one that reports an earlier release, which can have restored that state from a backup.
    */
   public boolean canUseChangeRules() {
-    return machine.hasChangeRules() || log.listVotersBeforeRelease(CHANGE_RULES_RELEASE).isEmpty();
+    if (!machine.getHistoryId().isNone() && !machine.getHistoryId().equals(HistoryId.LEGACY)) {
+      return true; // Earlier releases cannot open a database that has an id.
+    }
+    List<String> ignoredIds = machine.hasChangeRules() ? listSilentVoters() : List.of();
+    return ignoredIds.containsAll(log.listVotersBeforeRelease(CHANGE_RULES_RELEASE));
+  }
+
+  private List<String> listSilentVoters() {
+    return log.listVotersBeforeRelease(1);
+  }
+
+  public HistoryId getHistoryId() {
+    return machine.getHistoryId();
   }
 
   /** Throws UNAVAILABLE while there are {@link #listOutdatedVoters outdated voters}. */
@@ -151,7 +164,7 @@ public final class LogClient {
     }
     // After a restore, the gate has awaited every voter that is not declared lost.
     List<String> ignoredIds =
-        machine.getRestoredIndex().isPresent() ? log.listVotersBeforeRelease(1) : List.of();
+        machine.getRestoredIndex().isPresent() ? listSilentVoters() : List.of();
     return ignoredIds.containsAll(log.listVotersBeforeRelease(HISTORY_ID_RELEASE));
   }
 

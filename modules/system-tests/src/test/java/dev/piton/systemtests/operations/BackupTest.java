@@ -3,7 +3,9 @@ package dev.piton.systemtests.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.cluster.ClusterShape;
 import dev.piton.cluster.LocalCluster;
+import dev.piton.cluster.LocalNode;
 import dev.piton.cluster.NodeLauncher;
 import dev.piton.io.FileOperations;
 import dev.piton.server.backup.BackupDirectory;
@@ -18,6 +20,7 @@ import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -144,6 +147,28 @@ class BackupTest {
     } finally {
       restored.kill();
     }
+  }
+
+  /** The restore fails in its check of the backup, which precedes the copy that a kill leaves. */
+  @Test
+  void storeDoesNotStartUntilAnIncompleteRestoreIsRepeated() throws IOException {
+    Path backup = CLUSTER.allocatePath();
+    runBackup(backup, CLUSTER.getFirstHost());
+    Path hiddenFiles = CLUSTER.allocatePath();
+    LocalCluster restored =
+        LocalCluster.create(CLUSTER.allocatePath(), ClusterShape.of(1, 0, 0, 1, 0), _ -> {});
+    LocalNode store = restored.getNode("store-0");
+    TestCommand restore = CLUSTER.createCommand("restore", backup, "--config", store.configFile());
+    Files.move(backup.resolve("files"), hiddenFiles);
+    Files.createDirectory(backup.resolve("files"));
+    assertRejected(restore, "is missing");
+
+    assertRejected(
+        CLUSTER.createCommand("serve", "--config", store.configFile()), "a restore did not finish");
+
+    Files.move(hiddenFiles, backup.resolve("files"), StandardCopyOption.ATOMIC_MOVE);
+    restore.runSuccessfully();
+    assertThat(store.dataDirectory().resolve("restoring")).doesNotExist();
   }
 
   @Test
