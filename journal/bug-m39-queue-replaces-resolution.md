@@ -8,14 +8,15 @@ got a 200, superseded the resolution, and opened the old content for landing.
 **Cause:** The checks of D20 and M36 ran only under an open top draft: naming a superseded one counted as a request for the old content, whoever
 named it. The publication also had no expectation for the top draft, so a concurrent resolution of it was replaced.
 
-**Fix:** Under a top draft that is not open, only the changes that the caller started are exempt. Another subject's publication expects the top
-draft's open draft too. A repeated request with a published result is not checked again.
+**Fix:** Under a top draft that is not open, only the changes that the caller started are exempt. A publication expects the top draft's open draft too.
+A repeated request with a published result is not checked again. A tester of the fix (a model) gave the queue the author's subject, so the exemption
+now also ends if the caller created the change's open draft.
 
 **Rejected:** A request field that requires an open draft would protect only the queues that send it. Exempting nobody would leave no way to
 restore a dropped draft.
 
-**Cost:** One read index for each rebase by another subject. Only the author can restore a dropped draft, also if main merely had the same edit for
-a time. A queue that shares the author's subject counts as the author.
+**Cost:** One read index for each rebase. Only the author can restore a dropped draft, also if main merely had the same edit for
+a time. A queue that shares the author's subject can do so too: its request is the author's.
 
 **Tests:** `ResolvedDraftTest.queueDoesNotRestoreASupersededStack`, `queueDoesNotReopenADiscardedDraft` and
 `resolutionThatIsInFlightFailsTheRebaseOfItsSource`.

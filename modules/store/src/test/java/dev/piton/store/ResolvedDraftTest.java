@@ -86,11 +86,21 @@ class ResolvedDraftTest extends ClusterTestBase {
     List<ChangesetId> resolvedDrafts = listIds(DraftState.OPEN);
     ChangesetId restored = landOnTip(store, deleteFile("f"));
 
-    assertThatThrownBy(() -> rebaseDraft(QUEUE, top, restored))
-        .hasMessageContaining("has other content");
+    // A queue may have the author's subject.
+    for (Caller queue : List.of(QUEUE, ADMIN)) {
+      assertThatThrownBy(() -> rebaseDraft(queue, top, restored))
+          .hasMessageContaining("has other content");
+    }
     assertThat(listIds(DraftState.OPEN)).isEqualTo(resolvedDrafts);
-    ChangesetId requested = rebaseDraft(ADMIN, top, restored);
-    assertThat(listIds(DraftState.OPEN)).contains(requested);
+  }
+
+  @Test
+  void authorMayReplaceTheResolutionOfAnotherSubject() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    rebaseDraft(QUEUE, draft, landOnTip(store, MAIN_FILE), RESOLVED_FILE);
+
+    ChangesetId requested = rebaseDraft(ADMIN, draft, landOnTip(store, deleteFile("f")));
+    assertThat(listIds(DraftState.OPEN)).containsExactly(requested);
   }
 
   @Test
@@ -124,8 +134,9 @@ class ResolvedDraftTest extends ClusterTestBase {
     assertThat(listIds(DraftState.OPEN)).containsExactly(resolved);
   }
 
-  @Test
-  void resolutionThatIsInFlightFailsTheRebaseOfItsSource() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolutionThatIsInFlightFailsTheRebaseOfItsSource(boolean isAuthor) {
     ChangesetId draft = createDraft(GENESIS, "f");
     ChangesetId onto = landOnTip(store, writeText("other", "1"));
     ChangesetId resolved =
@@ -141,7 +152,7 @@ class ResolvedDraftTest extends ClusterTestBase {
     waitUntil(() -> cluster.getPendingCount() == 1);
     CompletableFuture<ChangesetId> rebase =
         CompletableFuture.supplyAsync(
-            () -> rebaseDraft(QUEUE, draft, onto), Thread::startVirtualThread);
+            () -> rebaseDraft(isAuthor ? ADMIN : QUEUE, draft, onto), Thread::startVirtualThread);
     waitUntil(() -> cluster.getPendingCount() == 2);
     cluster.releaseProposals();
 

@@ -153,14 +153,12 @@ final class StackRebase implements StackMerge.DraftSink {
 
   /**
    * {@link #checkSupersededDrafts} holds only while the changes keep their open drafts, and a
-   * marker would supersede a new one. The top draft's owner may replace any draft of its change.
+   * marker would supersede a new one.
    */
   private List<DraftUpdate.Expectation> listExpectations(
       List<DraftUpdate.DroppedDraft> markedDrafts) {
     Stream<DraftStatus> checkedStatuses =
-        reviewedPathsByDraft.keySet().stream()
-            .filter(this::isChecked)
-            .filter(status -> !status.draft().equals(stack.getTop().id()) || !isOwner(status));
+        reviewedPathsByDraft.keySet().stream().filter(this::isChecked);
     return Stream.concat(
             checkedStatuses,
             markedDrafts.stream().map(dropped -> requireNonNull(statuses.get(dropped.source()))))
@@ -261,13 +259,20 @@ final class StackRebase implements StackMerge.DraftSink {
   }
 
   /**
-   * A change's owner asks for its old content by naming a draft that is not open. Another subject,
-   * such as a queue, may have read that draft just before the owner replaced it.
+   * By naming a draft that is not open, a change's owner asks for content that was dropped, or that
+   * another subject replaced. Otherwise the caller, such as a queue, may have read that draft just
+   * before the owner replaced it.
    */
   private boolean isChecked(DraftStatus status) {
     DraftStatus topStatus = statuses.get(stack.getTop().id());
+    ChangesetId open = status.openDraft();
     return topStatus != null
-        && (topStatus.state() == DraftState.OPEN || (isSubjectKnown && !isOwner(status)));
+        && (topStatus.state() == DraftState.OPEN
+            || (isSubjectKnown && (!isOwner(status) || (open != null && isCreatedByCaller(open)))));
+  }
+
+  private boolean isCreatedByCaller(ChangesetId draft) {
+    return repository.readChangeset(draft).description().subject().equals(caller.subject());
   }
 
   /**
