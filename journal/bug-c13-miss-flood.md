@@ -16,4 +16,14 @@
 
 **Second fix.** With 8,000 jobs, those 4,096 and the class were full, and 13 of 20 reads still failed. Now, for 8 s after an idle miss has failed as unavailable, a miss that finds no room to idle gets a 503 after its 250 ms, if requests of its own subject are queued. Admission interrupts its thread, and only during the wait for the upstream. All 20 reads then succeeded, with one unknown id and with distinct ones. Failing such misses without a sign of an outage was rejected, since that would fail a burst behind a slow upstream. The cost: in that state, a servable miss of that subject also fails if its first byte takes over 250 ms.
 
-**Open.** Only the upstream knows whether a miss is servable, so each needs a slot for 250 ms, and a default host tries about 3,000 a second. With 12,000 jobs its queue overflowed its wait of 2 s, and 4 of 20 reads failed. Some such rate exists for any heap.
+**Third fix.** The documented 5,000 concurrent misses held only for single files. With 5,000 jobs that request archives, 19 of 20 servable ones failed: that class has 224 slots
+for a subject on two cores, and tried 900 misses a second. With distinct ids, 5 of 20 file reads failed in the outage's first 8 s.
+
+- Once a miss has waited 1 s, the others give up their slots at once, and one that the upstream serves goes to the front of its queue.
+- A host of 256 MiB holds 5,120 idle misses. Past that, the subject's oldest fails in place of its newest.
+- A wait of 5 s also counts as an outage.
+
+All 20 archives then succeeded with 5,000 jobs that retry at once, with one unknown id and with distinct ones. The tests are in `OfferedSlotsTest`.
+
+**Open.** Only the upstream knows whether a miss is servable, and [the heap bounds](bug-n18-miss-flood-ends-host.md) how many can wait. The jobs above that bound fail and retry, until the
+host's processors or its queue are full. With 13,000 jobs about half of the servable reads failed, against 5 of 20 on 0.4.0, whose longer queue did not fit in the heap.

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionController implements AutoCloseable {
   private static final long SWEEP_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long DISPLACING_BYTES = 8 << 10;
   private static final long PAUSE_POLL_NANOS = 500_000;
 
   private static final ThreadFactory VIRTUAL_THREADS = Thread.ofVirtual().name("request").factory();
@@ -120,9 +121,11 @@ public final class AdmissionController implements AutoCloseable {
             eventMemory,
             compressorMemory);
     idleRequests = new IdleRequests(limits.maxQueued());
-    // A miss also holds its upstream request.
     offeredSlots =
-        new OfferedSlots(limits.maxQueued() / 2, this::releaseSlot, this::isBlockingOwnSubject);
+        new OfferedSlots(
+            () -> limits.getMaxIdleMissCount() - countDisplacedMisses(),
+            this::releaseSlot,
+            this::isBlockingOwnSubject);
     for (RequestClass requestClass : RequestClass.values()) {
       queues.put(requestClass, new ClassQueue(requestClass, limits));
     }
@@ -159,6 +162,7 @@ public final class AdmissionController implements AutoCloseable {
   private boolean admitOrQueue(Ticket ticket, boolean needsThread) {
     ClassQueue queue = getQueue(ticket.getRequestClass());
     Ticket dropped;
+    int maxQueued;
     synchronized (this) {
       boolean isNext =
           needsThread
@@ -169,16 +173,40 @@ public final class AdmissionController implements AutoCloseable {
         startingCount += needsThread ? 1 : 0;
         return true;
       }
-      dropped = queue.addRequest(ticket, System.nanoTime());
+      maxQueued = getMaxQueued(ticket.getRequestClass());
+      dropped = queue.addRequest(ticket, System.nanoTime(), maxQueued);
       queuedCount += dropped == null ? 1 : 0;
       if (queuedCount == 1) {
         LockSupport.unpark(dispatcher);
       }
     }
     if (dropped != null) {
-      rejectRequest(dropped, "is full, with max_queued=" + limits.maxQueued());
+      rejectRequest(dropped, "is full, with max_queued=" + maxQueued);
     }
     return false;
+  }
+
+  /**
+   * A queued miss has a thread, so all misses share the memory of one queue. One that waits for the
+   * upstream holds half as much again.
+   */
+  private int getMaxQueued(RequestClass requestClass) {
+    if (!requestClass.isMiss()) {
+      return limits.maxQueued();
+    }
+    RequestClass other =
+        requestClass == RequestClass.READ_MISS ? RequestClass.BULK_MISS : RequestClass.READ_MISS;
+    return Math.max(
+        Math.ceilDiv(limits.maxQueued(), 16),
+        limits.maxQueued()
+            - getQueue(other).getQueuedCount()
+            - 3 * (offeredSlots.getTakenCount() + countDisplacedMisses()) / 2);
+  }
+
+  /** Beside a full cache, the heap has room for all misses only while connections hold little. */
+  private int countDisplacedMisses() {
+    long excessBytes = connectionMemory.getHeldBytes() - limits.getConnectionMemoryBytes() / 2;
+    return Math.clamp(excessBytes / DISPLACING_BYTES, 0, 3 * limits.getMaxIdleMissCount() / 4);
   }
 
   void leaveStartWindow() {
@@ -411,10 +439,11 @@ public final class AdmissionController implements AutoCloseable {
     List<Ticket> preempted;
     synchronized (this) {
       preempted = getQueue(RequestClass.QUERY).preemptQueries(System.nanoTime());
-      for (ClassQueue queue : queues.values()) {
+      queues.forEach((requestClass, queue) -> {
         queue.removeExpired(System.nanoTime(), expired);
+        queue.removeExcess(getMaxQueued(requestClass), expired);
         contended.addAll(queue.getContendedRequests());
-      }
+      });
       queuedCount -= expired.size();
     }
     expired.forEach(request -> rejectRequest(request, "did not advance in time"));

@@ -106,6 +106,11 @@ public record AdmissionLimits(
     return burstTimeout.minus(burstTimeout.dividedBy(7));
   }
 
+  /** Returns 5,120 for 256 MiB: fewer than may queue, since each holds its upstream request. */
+  int getMaxIdleMissCount() {
+    return 5 * maxQueued / 8;
+  }
+
   int getMaxRunning(RequestClass requestClass) {
     return requireNonNull(maxRunning.get(requestClass));
   }

@@ -99,15 +99,30 @@ final class ClassQueue {
   }
 
   /** Queues {@code request}. If the queue is full, returns the newest of the longest backlog. */
-  @Nullable Ticket addRequest(Ticket request, long nowNanos) {
-    backlogs
-        .computeIfAbsent(request.getSubject(), _ -> new Backlog(new ArrayDeque<>(), nowNanos))
-        .waiters()
-        .addLast(new Waiter(request, nowNanos));
-    if (queuedCount < limits.maxQueued()) {
-      queuedCount++;
-      return null;
+  @Nullable Ticket addRequest(Ticket request, long nowNanos, int maxQueued) {
+    Deque<Waiter> waiters =
+        backlogs
+            .computeIfAbsent(request.getSubject(), _ -> new Backlog(new ArrayDeque<>(), nowNanos))
+            .waiters();
+    if (request.hasBeenServed()) {
+      // It has had its turn, and the misses in this queue may be unservable.
+      waiters.addFirst(new Waiter(request, nowNanos));
+    } else {
+      waiters.addLast(new Waiter(request, nowNanos));
     }
+    queuedCount++;
+    return queuedCount > maxQueued ? dropRequest() : null;
+  }
+
+  /** Moves the requests above {@code maxQueued} to {@code dropped}. */
+  void removeExcess(int maxQueued, List<Ticket> dropped) {
+    while (queuedCount > maxQueued) {
+      dropped.add(dropRequest());
+    }
+  }
+
+  private Ticket dropRequest() {
+    queuedCount--;
     Backlog longest =
         Collections.max(
             backlogs.values(), Comparator.comparingInt(backlog -> backlog.waiters().size()));

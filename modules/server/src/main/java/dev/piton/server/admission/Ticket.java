@@ -65,6 +65,7 @@ public final class Ticket implements RequestContext {
   private long peakMergeBytes;
 
   private boolean hasOfferedSlot;
+  private boolean hasBeenServed;
   private boolean hasCompressor;
   private boolean hasUpload;
   private @Nullable TimeSlices timeSlices;
@@ -174,8 +175,14 @@ public final class Ticket implements RequestContext {
   @Override
   public void reclaimSlot() {
     if (withdrawOffer()) {
+      hasBeenServed = true;
       acquireSlot();
     }
+  }
+
+  /** Returns whether the upstream has responded to this miss while it had no slot. */
+  boolean hasBeenServed() {
+    return hasBeenServed;
   }
 
   /** Returns whether the slot was offered and has been taken. */

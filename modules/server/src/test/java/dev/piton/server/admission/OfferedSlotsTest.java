@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.RequestContext;
 import dev.piton.cache.upstream.SharedLoads;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ class OfferedSlotsTest {
   void missesPastTheIdleLimitFailOnlyInAnOutage() {
     AdmissionLimits limits = AdmissionLimits.of(2, 16 << 20);
     long capacity =
-        limits.maxQueued() / 2
+        limits.getMaxIdleMissCount()
             + AdmissionLimits.getSubjectShare(limits.getMaxRunning(RequestClass.READ_MISS));
     CompletableFuture<Boolean> firstResponse = new CompletableFuture<>();
     CompletableFuture<Boolean> response = new CompletableFuture<>();
@@ -83,12 +84,74 @@ class OfferedSlotsTest {
     }
   }
 
+  @Test
+  void missesInAnOutageDisplaceTheOldestOfTheirSubject() {
+    AdmissionLimits limits = AdmissionLimits.of(2, 16 << 20);
+    CompletableFuture<Boolean> response = new CompletableFuture<>();
+    CompletableFuture<Boolean> lateResponse = new CompletableFuture<>();
+    try (AdmissionController controller = AdmissionController.start(limits)) {
+      List<FakeRequest> flood = fillIdleMisses(controller, response);
+
+      // No miss has failed yet, so only the length of their waits shows the outage.
+      FakeRequest servable = submitMiss(controller, "ci", lateResponse);
+      waitUntil(() -> startedWaitCount.get() == flood.size() + 1);
+      assertThat(flood.get(1).workResult.join()).contains(ErrorCode.UNAVAILABLE);
+      lateResponse.complete(true);
+
+      assertThat(servable.workResult.join()).isEmpty();
+      response.complete(true);
+      assertThat(flood.getFirst().workResult.join()).isEmpty();
+      assertThat(leakedInterruptCount).hasValue(0);
+    }
+  }
+
+  @Test
+  void idleMissesAndConnectionsShortenTheQueueOfMisses() {
+    AdmissionLimits limits = AdmissionLimits.of(2, 16 << 20);
+    CompletableFuture<Boolean> response = new CompletableFuture<>();
+    try (AdmissionController controller = AdmissionController.start(limits)) {
+      controller.getConnectionMemory().addBytes(limits.getConnectionMemoryBytes());
+      List<FakeRequest> flood =
+          Stream.generate(() -> submitMiss(controller, "ci", response))
+              .limit(limits.maxQueued())
+              .toList();
+
+      waitUntil(() ->
+          flood.stream().filter(request -> !request.workResult.isDone()).count()
+              < limits.maxQueued() / 2);
+      assertThat(flood)
+          .filteredOn(request -> request.workResult.isDone())
+          .allMatch(request -> request.workResult.join().isPresent());
+      assertThat(controller.getOfferedSlots().getTakenCount()).isLessThan(limits.maxQueued() / 4);
+      response.complete(true);
+    }
+  }
+
+  /** Returns the misses that fill the idle limit and the slots; the first two are the oldest. */
+  private List<FakeRequest> fillIdleMisses(
+      AdmissionController controller, CompletableFuture<Boolean> response) {
+    AdmissionLimits limits = controller.getLimits();
+    long capacity =
+        limits.getMaxIdleMissCount()
+            + AdmissionLimits.getSubjectShare(limits.getMaxRunning(RequestClass.READ_MISS));
+    List<FakeRequest> flood = new ArrayList<>();
+    while (flood.size() < capacity) {
+      flood.add(submitMiss(controller, "ci", response));
+      if (flood.size() <= 2) {
+        waitUntil(() -> startedWaitCount.get() == flood.size());
+      }
+    }
+    waitUntil(() -> startedWaitCount.get() == capacity);
+    return flood;
+  }
+
   private FakeRequest submitMiss(
       AdmissionController controller, String subject, CompletableFuture<Boolean> response) {
     FakeRequest request = new FakeRequest(RequestClass.READ, subject);
     request.work =
         ticket -> {
           ticket.beginUpstreamWork();
+          ticket.offerSlot();
           startedWaitCount.incrementAndGet();
           try {
             ScopedValue.where(RequestContext.CURRENT, ticket)
