@@ -26,4 +26,4 @@ for a subject on two cores, and tried 900 misses a second. With distinct ids, 5 
 All 20 archives then succeeded with 5,000 jobs that retry at once, with one unknown id and with distinct ones. The tests are in `OfferedSlotsTest`.
 
 **Open.** Only the upstream knows whether a miss is servable, and [the heap bounds](bug-n18-miss-flood-ends-host.md) how many can wait. The jobs above that bound fail and retry, until the
-host's processors or its queue are full. With 13,000 jobs about half of the servable reads failed, against 5 of 20 on 0.4.0, whose longer queue did not fit in the heap.
+host's processors or its queue are full. On a loaded machine, 5 of 20 servable reads failed with 8,000 jobs, against 2 on 0.4.0, whose longer queue did not fit in the heap.

@@ -18,10 +18,13 @@
 
 - Every response to a node now has `Piton-Time`. A response of unknown delay is a lower bound, which only advances the estimate.
 - A read that was admitted before the cache knew the time has its token checked again before its response. A store checks that of a write.
-- The file `clock` keeps the estimate with the boot id, for a restart during an outage. Without it, a cache waits for its first probes before it listens.
+- The file `clock` keeps the estimate with the boot id, for a restart during an outage. A cache waits for its first probes before it listens.
+
+A tester of the fix (a model) found three gaps. Hosted commands begin their response first, so the check now also follows each wait for the upstream. A pause that stops the boot clock
+leaves a late estimate, so any correction by over 3 s causes the check, and the record is only a lower bound.
 
 A cache that has booted with a wrong clock and reaches no node with the time has no evidence against that clock. Rejecting every token then would fail the reads of known ids in an outage.
 
-**Cost of the second fix.** A header in each response between nodes. The first start after a boot takes one probe longer, or 3 s if the upstream does not respond.
+**Cost of the second fix.** A header in each response between nodes. A cache's start takes one probe longer, or 3 s if the upstream does not respond.
 
 **Tests of the second fix.** `ClusterClockTest`, `ClockSkewTest.hostThatStartsWithASlowClockRejectsAnExpiredToken`.

@@ -12,6 +12,9 @@
 **Second fix.** If `nodes/` is as old, no file of the deployment records the revocation, but the nodes have seen it. The key set now lists its revoked ids. A node keeps
 their union in `revoked-keys`, and ignores those keys in any later file. `cluster status` reports an `authority/` that still has one.
 
+A tester of the fix (a model) showed that the record's write blocked a node's main thread on a hung disk, so it has its own thread. That tester also put an old `nodes/` beside a current
+`authority/`, after which `token rotate` revoked the current key. A node directory with a key that the authority has revoked is now ignored.
+
 Rejected: `deploy` could ask the running nodes, but it works offline, and an old file can also be copied by hand. Inferring a revocation from a key that disappears
 would make one copy of another cluster's file revoke every key for good.
 

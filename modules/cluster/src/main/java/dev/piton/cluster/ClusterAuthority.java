@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -121,19 +122,24 @@ public final class ClusterAuthority {
 
   /** A key reaches every node directory before this one, and leaves them oldest first. */
   private List<String> listRevokedKeyIds() throws IOException {
+    TokenIssuer issuer = readTokenIssuer();
     Set<String> deployedIds = new HashSet<>();
     Path nodesDirectory = NodeDirectory.getParentDirectory(clusterDirectory);
     if (Files.isDirectory(nodesDirectory)) {
       for (Path path : FileOperations.listDirectory(nodesDirectory)) {
         try {
-          deployedIds.addAll(
-              new TokenVerifier(new NodeDirectory(path).getKeyFiles().tokenKeys()).readKeyIds());
+          List<String> keyIds =
+              new TokenVerifier(new NodeDirectory(path).getKeyFiles().tokenKeys()).readKeyIds();
+          // A directory with a key that this authority has revoked is the older of the two.
+          if (Collections.disjoint(keyIds, issuer.getRevokedKeyIds())) {
+            deployedIds.addAll(keyIds);
+          }
         } catch (ConfigException _) {
           // An absent or damaged file is written again.
         }
       }
     }
-    return readTokenIssuer().getKeyIds().stream()
+    return issuer.getKeyIds().stream()
         .takeWhile(id -> !deployedIds.isEmpty() && !deployedIds.contains(id))
         .toList();
   }

@@ -252,6 +252,23 @@ class DeploymentTest {
     }
   }
 
+  @Test
+  void nodeDirectoriesFromBeforeARevocationDoNotRevokeTheCurrentKey() throws IOException {
+    List<Deployment.NodeUpdate> nodes = deployNodes(NODES, false).nodes();
+    ClusterAuthority authority = ClusterAuthority.open(directory.resolve("output"));
+    TokenIssuer original = authority.readTokenIssuer();
+    authority.updateTokenKeys(TokenIssuer::addKey);
+    TokenIssuer current = authority.updateTokenKeys(TokenIssuer::removeOldKeys);
+    for (Deployment.NodeUpdate node : nodes) {
+      Files.writeString(
+          getNodePath(node.name()).resolve("token-keys.json"), original.formatPublicKeys());
+    }
+
+    assertThat(authority.updateTokenKeys(TokenIssuer::addKey).getKeyIds())
+        .containsAll(current.getKeyIds());
+    assertThat(authority.readTokenIssuer().getRevokedKeyIds()).isEqualTo(original.getKeyIds());
+  }
+
   private Deployment deployRegions(String regions) throws IOException {
     return deployNodes(NODES + "]\nregions = [" + regions, false);
   }

@@ -84,6 +84,10 @@ public final class TokenIssuer {
     return keys.listKeyIds();
   }
 
+  public List<String> getRevokedKeyIds() {
+    return keys.revokedIds();
+  }
+
   /** Returns the content of the file that a {@link TokenVerifier} reads. */
   public String formatPublicKeys() {
     return formatKeys(getPublicKeys());

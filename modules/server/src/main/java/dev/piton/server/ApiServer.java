@@ -149,8 +149,8 @@ final class ApiServer implements AutoCloseable {
     return routes;
   }
 
-  /** For one thread only. It may wait for the disk. */
-  void saveRevocations() {
+  /** For one thread only. */
+  void saveRevocations() throws InterruptedException {
     revocations.saveKeyIds(tokenVerifier.readRevokedKeyIds());
   }
 

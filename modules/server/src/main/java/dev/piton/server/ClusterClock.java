@@ -27,6 +27,9 @@ final class ClusterClock {
   /** The stores' time at which this machine booted; null until the upstream reports a time. */
   private volatile @Nullable Instant bootTime;
 
+  /** From an earlier process. Only a lower bound, since a pause can stop the boot clock. */
+  private final @Nullable Instant recordedBootTime;
+
   private Instant savedBootTime = Instant.EPOCH;
   private @Nullable Thread writer;
 
@@ -35,7 +38,7 @@ final class ClusterClock {
    */
   ClusterClock(@Nullable Path file) {
     this.file = file;
-    this.bootTime = file == null ? null : readRecord(file);
+    this.recordedBootTime = file == null ? null : readRecord(file);
   }
 
   private static @Nullable Instant readRecord(Path file) {
@@ -75,12 +78,20 @@ final class ClusterClock {
   }
 
   Optional<Instant> findClusterTime() {
-    return Optional.ofNullable(bootTime).map(time -> time.plusNanos(RawClock.readBootNanos()));
+    return Optional.ofNullable(bootTime).map(ClusterClock::addUptime);
+  }
+
+  private static Instant addUptime(Instant bootTime) {
+    return bootTime.plusNanos(RawClock.readBootNanos());
   }
 
   /** Returns {@code localTime} unless the stores' time contradicts it. */
   Instant correctTime(Instant localTime) {
     return findClusterTime()
+        .or(() ->
+            Optional.ofNullable(recordedBootTime)
+                .map(ClusterClock::addUptime)
+                .filter(localTime::isBefore))
         .filter(time -> Duration.between(time, localTime).abs().compareTo(MAX_SKEW) > 0)
         .orElse(localTime);
   }

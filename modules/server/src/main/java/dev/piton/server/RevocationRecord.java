@@ -2,16 +2,20 @@ package dev.piton.server;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps the ids of revoked token keys across a node's restarts. Not thread-safe. */
 final class RevocationRecord {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationRecord.class);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(1);
 
   private final Path file;
-  private List<String> keyIds = List.of();
+  private volatile List<String> keyIds = List.of();
+  private @Nullable Thread writer;
   private boolean hasFailed;
 
   RevocationRecord(Path dataDirectory) {
@@ -27,11 +31,22 @@ final class RevocationRecord {
     return keyIds;
   }
 
-  /** Writes only a change. After a failure, the next call tries again. */
-  void saveKeyIds(List<String> currentIds) {
-    if (currentIds.equals(keyIds)) {
-      return;
+  /**
+   * Writes a change on another thread, since the disk may hang, and waits for that only briefly.
+   * After a failure, the next call tries again.
+   */
+  void saveKeyIds(List<String> currentIds) throws InterruptedException {
+    if (!currentIds.equals(keyIds) && (writer == null || !writer.isAlive())) {
+      writer =
+          Thread.ofPlatform()
+              .name("revocation-writer")
+              .daemon()
+              .start(() -> writeKeyIds(currentIds));
+      writer.join(WRITE_TIMEOUT);
     }
+  }
+
+  private void writeKeyIds(List<String> currentIds) {
     try {
       RecordFile.writeText(file, String.join("\n", currentIds));
       keyIds = currentIds;

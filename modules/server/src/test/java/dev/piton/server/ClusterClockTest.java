@@ -1,7 +1,9 @@
 package dev.piton.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.RequestContext;
 import dev.piton.api.Scope;
 import dev.piton.api.Tip;
 import dev.piton.client.ClientOptions;
@@ -9,16 +11,23 @@ import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
 import dev.piton.model.ErrorCode;
 import dev.piton.security.TlsContexts;
+import dev.piton.server.admission.AdmissionLimits;
+import dev.piton.server.admission.RequestClass;
+import dev.piton.server.http.Route;
 import dev.piton.testing.InMemoryRepository;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
@@ -51,11 +60,17 @@ class ClusterClockTest {
   }
 
   @Test
-  void ignoresARecordOfAnotherBoot(@TempDir Path directory) throws IOException {
+  void recordOfThisBootOnlyAdvancesTheLocalTime(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("clock");
+    Instant lateTime = STORES_TIME.plus(Duration.ofDays(3650));
     RecordFile.writeText(file, UUID.randomUUID() + "\n" + STORES_TIME);
+    assertThat(new ClusterClock(file).correctTime(Instant.EPOCH)).isEqualTo(Instant.EPOCH);
 
-    assertThat(new ClusterClock(file).findClusterTime()).isEmpty();
+    RecordFile.writeText(
+        file, Files.readString(Path.of("/proc/sys/kernel/random/boot_id")) + STORES_TIME);
+
+    assertThat(new ClusterClock(file).correctTime(Instant.EPOCH)).isAfter(STORES_TIME);
+    assertThat(new ClusterClock(file).correctTime(lateTime)).isEqualTo(lateTime);
   }
 
   @Test
@@ -78,9 +93,14 @@ class ClusterClockTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/v1/main", "/v1/archive", "/v1/file?path=absent"})
-  void readThatLearnsTheStoresTimeRejectsItsExpiredToken(String target, @TempDir Path directory)
-      throws Exception {
+  @CsvSource({
+    "/v1/main, false",
+    "/v1/main, true",
+    "/v1/archive, false",
+    "/v1/file?path=absent, false"
+  })
+  void readThatLearnsTheStoresTimeRejectsItsExpiredToken(
+      String target, boolean hasLateEstimate, @TempDir Path directory) throws Exception {
     AtomicReference<ClusterClock> clock = new AtomicReference<>();
     InMemoryRepository repository =
         new InMemoryRepository() {
@@ -92,10 +112,41 @@ class ClusterClockTest {
         };
     try (TestServer server = new TestServer(directory, repository)) {
       clock.set(server.clock);
+      if (hasLateEstimate) {
+        server.clock.recordTime(Instant.now(), true);
+      }
       String token = server.issueToken("ci", Scope.READ);
 
       TestServer.expectError(
           server.sendGet(target, "Authorization", "Bearer " + token), ErrorCode.UNAUTHENTICATED);
+    }
+  }
+
+  @Test
+  void commandWhoseResponseHasBegunStopsAfterItsWaitForTheUpstream(@TempDir Path directory)
+      throws Exception {
+    AtomicReference<ClusterClock> clock = new AtomicReference<>();
+    AtomicBoolean hasContinued = new AtomicBoolean();
+    Route route =
+        Route.ofPost(
+            "/v1/command",
+            RequestClass.QUERY,
+            exchange -> {
+              exchange.openResponse("text/plain").flush();
+              clock.get().recordTime(Instant.now().plus(Duration.ofDays(365)), false);
+              RequestContext.getCurrent().reclaimSlot();
+              hasContinued.set(true);
+            });
+    try (TestServer server =
+        new TestServer(
+            directory,
+            new InMemoryRepository(),
+            AdmissionLimits.of(2, 256 << 20),
+            List.of(route))) {
+      clock.set(server.clock);
+
+      assertThatThrownBy(() -> server.sendPost("/v1/command", "")).isInstanceOf(IOException.class);
+      assertThat(hasContinued).isFalse();
     }
   }
 }

@@ -32,6 +32,12 @@ public interface AdmissionRequest {
     return false;
   }
 
+  /**
+   * Throws if the token has turned out to have expired. The request's own thread calls it after
+   * each wait for the upstream.
+   */
+  default void checkExpiry() {}
+
   /** Ends a request that is waiting for its client, without blocking. */
   void abort();
 }

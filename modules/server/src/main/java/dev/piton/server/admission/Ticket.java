@@ -145,12 +145,18 @@ public final class Ticket implements RequestContext {
     long graceNanos = Math.min(IDLE_GRACE_PERIOD.toNanos(), deadline.getRemainingNanos());
     Deadline graceDeadline = Deadline.after(Duration.ofNanos(graceNanos));
     if (idle.hasOverdueRequest() ? future.isDone() : graceDeadline.awaitCompletion(future)) {
-      return deadline.awaitResult(future, subject);
+      return awaitResult(future, subject);
     }
     releaseSlot();
     idle.awaitCompletion(getSubject(), future, graceDeadline, deadline);
-    T result = deadline.awaitResult(future, subject);
+    T result = awaitResult(future, subject);
     acquireSlot();
+    return result;
+  }
+
+  private <T> T awaitResult(Future<T> future, String subject) {
+    T result = deadline.awaitResult(future, subject);
+    request.checkExpiry();
     return result;
   }
 
@@ -178,6 +184,7 @@ public final class Ticket implements RequestContext {
       hasBeenServed = true;
       acquireSlot();
     }
+    request.checkExpiry();
   }
 
   /** Returns whether the upstream has responded to this miss while it had no slot. */

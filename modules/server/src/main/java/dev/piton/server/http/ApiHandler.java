@@ -20,9 +20,11 @@ import dev.piton.server.http.ConnectionAccount.Peer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -55,6 +57,8 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
   /** Lets a request that is not blocked send its own error. */
   private static final Duration DEADLINE_GRACE = Duration.ofMillis(500);
+
+  private static final Duration MAX_TIME_CORRECTION = Duration.ofSeconds(3);
 
   private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(UTF_8);
 
@@ -209,8 +213,8 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private Duration timeout = RequestContext.TIMEOUT;
     private boolean delaysDrain;
 
-    /** Whether only the local clock has checked the token of this read. */
-    private boolean needsExpiryCheck;
+    /** The estimate of the stores' time at {@link #startNanos} by which the token was checked. */
+    private Optional<Instant> checkedTime = Optional.empty();
 
     Call(Request request, Response response, Callback callback, ConnectionAccount account) {
       Service current = service;
@@ -228,11 +232,10 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
     void admitRequest() {
       try {
-        boolean hasClusterTime = authenticator.hasClusterTime();
+        checkedTime = authenticator.findClusterTime();
         caller = authenticator.authenticate(request);
         account.setPeer(Peer.CLIENT);
         route = router.findRoute(request.getMethod(), request.getHttpURI().getPath());
-        needsExpiryCheck = !hasClusterTime && !route.canWriteChange();
         Limits.checkLimit("Content-Length", request.getLength(), route.maxBodyBytes());
         timeout = parseTimeout(request);
         delaysDrain = route.requestClass() != RequestClass.STREAM;
@@ -395,10 +398,20 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
       setTimeHeader();
     }
 
-    /** The upstream responses that this request has used also reported the stores' time. */
-    private void checkExpiry() {
-      if (needsExpiryCheck) {
+    /** An upstream response can give a cache its first time, or correct it after a pause. */
+    @Override
+    public void checkExpiry() {
+      Optional<Instant> time =
+          authenticator
+              .findClusterTime()
+              .map(now -> now.minusNanos(System.nanoTime() - startNanos));
+      if (time.isPresent()
+          && !requireNonNull(route).canWriteChange()
+          && checkedTime
+              .filter(checked -> checked.plus(MAX_TIME_CORRECTION).isAfter(time.get()))
+              .isEmpty()) {
         authenticator.identifyCaller(request);
+        checkedTime = time;
       }
     }
 

@@ -51,8 +51,8 @@ public final class Authenticator {
     return historyGuard;
   }
 
-  boolean hasClusterTime() {
-    return clusterTime.get().isPresent();
+  Optional<Instant> findClusterTime() {
+    return clusterTime.get();
   }
 
   /** Tells a node the stores' time, rounded down to {@code unit}. */

@@ -30,7 +30,8 @@ public record Route(
   /** A store checks the token of such an operation, and a 401 states that nothing was written. */
   boolean canWriteChange() {
     return requestClass == RequestClass.LAND
-        || (requestClass == RequestClass.QUERY && method.equals("POST"));
+        || path.equals("/v1/rebase")
+        || path.equals("/v1/revert");
   }
 
   public static Route ofGet(
