@@ -14,6 +14,9 @@ which those conflict is absent from that base, so it conflicts in the rebase too
 **Failed and rejected attempts:** A first version merged the draft from its parent, and refused if main had undone a shared edit. A tester of the fix (a model)
 showed that it silently kept the edits that the draft withdrew. Comparing only content would apply a draft again after its own resolution has landed.
 
+That tester also landed both versions and reverted the second. The amendment was then applied whole, over the first. That is now a 409, which names the
+draft that holds only the difference (`revertedAmendmentIsNotAppliedOverItsOlderVersion`).
+
 **Cost:** One more read for each draft that landed as another, and up to three merges if that is older. The order comes from the drafts' times,
 so a change of leader within the skew of the clocks can reverse it.
 

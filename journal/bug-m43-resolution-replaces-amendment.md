@@ -8,8 +8,9 @@ the author's next rebase deleted that file.
 **Cause:** Once any file conflicted, the comparison with the open draft accepted all of that draft's further files, which a resolution may add. It also
 skipped each conflicting file, although the conflict shows only the old draft's version.
 
-**Fix:** Both exemptions hold only for the change's author, and for a subject that created all of the change's later drafts.
+**Fix:** Both exemptions hold only for the change's author, and for a subject that made all of the change's later edits. A first version
+counted a queue's clean rebase as an edit, which failed the rerun of a reviewer's resolution.
 
-**Cost:** Three more reads of the index if another subject's rebase conflicts in a draft that is not open. The 409 names the draft to rebase.
+**Cost:** Three more reads of the index, and merges of the later drafts, if another subject's rebase conflicts in a draft that is not open. The 409 names the draft to rebase.
 
 **Tests:** `ResolvedDraftTest.resolutionOfAnOlderVersionDoesNotReplaceAnAmendment` and `subjectMayReplaceItsOwnResolution`.

@@ -191,6 +191,20 @@ class ResolvedDraftTest extends ClusterTestBase {
         .containsExactly("h");
   }
 
+  @Test
+  void revertedAmendmentIsNotAppliedOverItsOlderVersion() {
+    ChangesetId first = createDraft(GENESIS, "f");
+    ChangesetId amended = amendDraft(first, writeText("g", "draft"));
+    landDraft(store, first);
+    ChangesetId rebased = rebaseDraft(ADMIN, amended, store.readMain().changeset());
+    landDraft(store, rebased);
+    ChangesetId onto = landOnTip(store, writeText("f", "draft"), deleteFile("g"));
+
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, amended, onto))
+        .hasMessageContaining("rebase draft=" + rebased);
+    assertThat(listPaths(rebaseDraft(ADMIN, rebased, onto))).containsExactly("f", "g");
+  }
+
   /** Each version keeps, edits, deletes or moves each of four files, and may add others. */
   @Test
   void rebaseOfAnAmendmentOntoItsLandedVersionHasTheAmendedTree() {
@@ -254,7 +268,9 @@ class ResolvedDraftTest extends ClusterTestBase {
   void subjectMayReplaceItsOwnResolution() {
     ChangesetId draft = createDraft(GENESIS, "f");
     ChangesetId onto = landOnTip(store, MAIN_FILE);
-    rebaseDraft(QUEUE, draft, onto, RESOLVED_FILE);
+    ChangesetId first = rebaseDraft(QUEUE, draft, onto, RESOLVED_FILE);
+    waitForNextMillisecond();
+    rebaseDraft(ADMIN, first, landOnTip(store, writeText("other", "1")));
 
     ChangesetId second = rebaseDraft(QUEUE, draft, onto, writeText("f", "second"));
     assertThat(listIds(DraftState.OPEN)).containsExactly(second);

@@ -70,7 +70,7 @@ final class Counterparts {
   }
 
   /** Either may be the rebase of the other, and a merge cannot always be reversed. */
-  private static boolean hasSameEdits(Repository repository, Changeset draft, Changeset other) {
+  static boolean hasSameEdits(Repository repository, Changeset draft, Changeset other) {
     return SupersededDrafts.isCleanRebase(repository, other, draft, Set.of())
         || SupersededDrafts.isCleanRebase(repository, draft, other, Set.of());
   }

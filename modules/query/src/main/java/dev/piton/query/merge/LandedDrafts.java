@@ -1,7 +1,12 @@
 package dev.piton.query.merge;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.piton.api.DraftStatus;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
@@ -88,6 +93,34 @@ final class LandedDrafts {
         .filter(draft -> !containedPositions.contains(draft.position()))
         .map(draft -> new Header(draft.id(), draft.changeset()))
         .toList();
+  }
+
+  /**
+   * Throws CONFLICT if {@code onto} still has an earlier land of the change, with other edits than
+   * its reverted land at {@code revertedPosition}. {@code draft} would repeat some of them.
+   */
+  static void checkNoEarlierLand(
+      Ancestry stack, Ancestry onto, Step draft, DraftStatus status, long revertedPosition) {
+    for (DraftStatus.Landing landing : status.landings()) {
+      if (landing.sequence() <= stack.stack().getBaseSequence()
+          || landing.sequence() >= Math.min(revertedPosition, onto.stack().getBaseSequence() + 1)) {
+        continue;
+      }
+      Step reverted = onto.readStep(revertedPosition);
+      Map<Long, Long> counterpart = Map.of(draft.position(), landing.sequence());
+      if (new LandedDrafts(stack, onto, counterpart).findRevertedPositions().isEmpty()
+          && !Counterparts.hasSameEdits(
+              onto.repository(),
+              reverted.changeset(),
+              onto.readStep(landing.sequence()).changeset())) {
+        throw new PitonException(
+            ErrorCode.CONFLICT,
+            "the change of draft=%s landed twice, and only the second land was reverted; rebase draft=%s instead, and any upper draft onto the result"
+                .formatted(
+                    draft.id(),
+                    requireNonNullElse(reverted.changeset().description().draft(), reverted.id())));
+      }
+    }
   }
 
   private Set<Long> findRevertedPositions() {

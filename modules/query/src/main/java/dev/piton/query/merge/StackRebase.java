@@ -21,6 +21,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
+import dev.piton.query.merge.Ancestry.Step;
 import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.LogEntries.Header;
 import java.util.ArrayList;
@@ -191,6 +192,13 @@ final class StackRebase implements StackMerge.DraftSink {
         LandedDrafts.listMissingDrafts(stack, ontoStack, counterparts).stream()
             .map(Header::id)
             .collect(Collectors.toSet());
+    counterparts.forEach((position, ontoPosition) -> {
+      Step draft = stack.readStep(position);
+      DraftStatus status = statuses.get(draft.id());
+      if (status != null && missingIds.contains(draft.id())) {
+        LandedDrafts.checkNoEarlierLand(stack, ontoStack, draft, status, ontoPosition);
+      }
+    });
     Set<Long> amendedPositions = Counterparts.findAmendedPositions(stack, ontoStack, counterparts);
     amendedPositions.removeIf(position -> missingIds.contains(stack.readStep(position).id()));
     List<Header> drafts =
@@ -283,7 +291,7 @@ final class StackRebase implements StackMerge.DraftSink {
     return !isSubjectKnown
         || isOwner(status)
         || status.state() == DraftState.OPEN
-        || !SupersededDrafts.hasNewerDraftOfAnother(repository, status, caller.subject());
+        || !SupersededDrafts.hasEditsOfAnother(repository, status, caller.subject());
   }
 
   private boolean isOwner(DraftStatus status) {

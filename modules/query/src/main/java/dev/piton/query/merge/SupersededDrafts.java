@@ -18,6 +18,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.DraftStack;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,23 +56,35 @@ final class SupersededDrafts {
   }
 
   /**
-   * Returns whether a subject other than {@code subject} has created a later draft of the change.
+   * Returns whether a later draft of the change has edits that {@code subject} did not make: it is
+   * another's, and no clean rebase of the draft of {@code status} or of one of {@code subject}.
    */
-  static boolean hasNewerDraftOfAnother(Repository repository, DraftStatus status, String subject) {
-    OffsetDateTime time = repository.readChangeset(status.draft()).description().time();
-    Predicate<DraftEntry> isSelected =
-        entry ->
-            !entry.changeset().equals(status.draft())
-                && !entry.time().isBefore(time)
-                && !entry.subject().equals(subject);
-    return Stream.of(DraftState.OPEN, DraftState.SUPERSEDED, DraftState.LANDED)
-        .anyMatch(state -> hasDraft(repository, status, state, isSelected));
+  static boolean hasEditsOfAnother(Repository repository, DraftStatus status, String subject) {
+    Changeset source = repository.readChangeset(status.draft());
+    List<Changeset> laterDrafts =
+        Stream.of(DraftState.OPEN, DraftState.SUPERSEDED, DraftState.LANDED)
+            .flatMap(state -> streamDrafts(repository, status, state))
+            .filter(entry -> !entry.changeset().equals(status.draft()))
+            .filter(entry -> !entry.time().isBefore(source.description().time()))
+            .map(entry -> repository.readChangeset(entry.changeset()))
+            .toList();
+    Predicate<Changeset> isOwn = draft -> draft.description().subject().equals(subject);
+    for (Changeset draft : laterDrafts) {
+      Stream<Changeset> ownDrafts =
+          laterDrafts.stream().filter(isOwn).filter(own -> Counterparts.isOlder(own, draft));
+      if (!isOwn.test(draft)
+          && Stream.concat(ownDrafts, Stream.of(source))
+              .noneMatch(known -> isCleanRebase(repository, known, draft, Set.of()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean hasAbandonedRebase(Repository repository, DraftStatus status) {
     OffsetDateTime time = repository.readChangeset(status.draft()).description().time();
-    return hasDraft(
-        repository, status, DraftState.ABANDONED, entry -> !entry.time().isBefore(time));
+    return streamDrafts(repository, status, DraftState.ABANDONED)
+        .anyMatch(entry -> !entry.time().isBefore(time));
   }
 
   /**
@@ -128,26 +141,22 @@ final class SupersededDrafts {
             entry.message().equals(formatMarkerMessage(status))
                 || DraftStack.readStack(repository, entry.parent()).getBaseSequence()
                     >= status.landings().getLast().sequence();
-    return !hasDraft(repository, status, DraftState.SUPERSEDED, followsLand)
-        && !hasDraft(repository, status, DraftState.ABANDONED, followsLand);
+    return streamDrafts(repository, status, DraftState.SUPERSEDED).noneMatch(followsLand)
+        && streamDrafts(repository, status, DraftState.ABANDONED).noneMatch(followsLand);
   }
 
-  /** Returns whether the change of {@code status} has a selected draft in {@code state}. */
-  private static boolean hasDraft(
-      Repository repository,
-      DraftStatus status,
-      DraftState state,
-      Predicate<DraftEntry> isSelected) {
+  /** Returns the drafts of the change of {@code status} that are in {@code state}. */
+  private static Stream<DraftEntry> streamDrafts(
+      Repository repository, DraftStatus status, DraftState state) {
     DraftQuery query =
         new DraftQuery(state, null, status.change(), List.of(), DraftQuery.DEFAULT_LIMIT, null);
+    List<DraftEntry> entries = new ArrayList<>();
     do {
       DraftPage page = repository.getDrafts().listDrafts(query);
-      if (page.drafts().stream().anyMatch(isSelected)) {
-        return true;
-      }
+      entries.addAll(page.drafts());
       query = query.withCursor(page.next());
     } while (query.cursor() != null);
-    return false;
+    return entries.stream();
   }
 
   /**
