@@ -111,50 +111,49 @@ def parse_time(entry: dict[str, str]) -> datetime:
     return datetime.fromisoformat(entry["time"].replace("Z", "+00:00"))
 
 
-def list_stack_changes(draft: str, projects: list[str]) -> list[str]:
-    """A rebase leaves its stack open, but another worker may have superseded a draft of it since."""
+def list_stack_changes(draft: str, projects: list[str]) -> dict[str, str]:
+    """Returns each draft's change. A rebase leaves its stack open, but another worker may have superseded a draft of it since."""
     base = run_piton("drafts", "--paths", draft)["base"]
     entries: dict[str, dict[str, str]] = {}
-    changes = []
+    changes = {}
     for state in ("open", "superseded"):
         if draft != base:
             entries |= {entry["changeset"]: entry for entry in run_piton("drafts", "--state", state, *projects)["drafts"]}
         while draft in entries:
-            changes.append(entries[draft]["change"])
+            changes[draft] = entries[draft]["change"]
             draft = entries[draft]["parent"]
     return changes
 
 
-def list_proposals(changes: set[str], own_subject: str) -> set[str]:
-    """Returns other subjects' drafts of `changes`. The states are read in the order in which a draft passes them."""
-    return {
-        draft["changeset"]
-        for change in changes
-        for state in ("open", "superseded", "landed")
-        for draft in run_piton("drafts", "--change", change, "--state", state)["drafts"]
-        if draft["subject"] != own_subject
-    }
+def is_proposed(draft: str, change: str) -> bool:
+    """Returns whether the open draft of `change` has the files of `draft`, as a rebase over other projects does."""
+    return any(
+        entry["changeset"] == draft or read_files(entry["changeset"]) == read_files(draft)
+        for entry in run_piton("drafts", "--change", change)["drafts"]
+    )
+
+
+def read_files(draft: str) -> list[tuple[str, str, str]]:
+    return [(file["path"], file["mode"], file["blob"]) for file in run_piton("show", "--rev", draft)["files"]]
 
 
 def land_change(change, options):
-    while True:
-        proposals = list_proposals({change}, options.subject)
-        if not (drafts := run_piton("drafts", "--change", change)["drafts"]):
-            return "closed"
+    replaced_draft = None
+    while drafts := run_piton("drafts", "--change", change)["drafts"]:
         draft = run_piton("rebase", "--draft", drafts[0]["changeset"])["changeset"]
+        if draft == replaced_draft:
+            return "replaced"
         projects = list_projects(draft)
-        lower_changes = set(list_stack_changes(draft, projects)) - {change}
-        proposals |= list_proposals(lower_changes, options.subject)
+        changes = {draft: change} | list_stack_changes(draft, projects)
         # The rebase of a stack applies a reverted lower draft again, and opens its change.
-        if not all(is_requested(each, options.subject) for each in {change, *lower_changes}):
+        if not all(is_requested(each, options.subject) for each in set(changes.values())):
             return "reverted"
         if not check_draft(draft, projects, options):
             return "failed"
         # A superseded draft can land, although its author has replaced or dropped it during the check.
-        if list_proposals({change, *lower_changes}, options.subject) - proposals:
+        if not all(is_proposed(*item) for item in changes.items()):
+            replaced_draft = draft
             continue
-        if not run_piton("drafts", "--change", change)["drafts"]:
-            return "closed"
         try:
             # The check read all of each project, so it holds only while main leaves them unchanged.
             guards = [f"--require-unchanged={project}" for project in projects]
@@ -162,6 +161,7 @@ def land_change(change, options):
         except subprocess.CalledProcessError as error:
             if error.returncode != EXIT_CONFLICT:
                 raise
+    return "closed"
 
 
 def report_change(change, options, lock):

@@ -6,9 +6,11 @@
 
 **Cause.** A superseded draft can land, and the queue did not read the change again after its check.
 
-**Fix.** It starts again if another subject has listed a draft in any change of the stack, and stops if the change is closed. Its own rebases do not
-count, so that the workers of a stack do not restart each other. A replacement that races the land itself can still come second; an abandon cannot.
+**Fix.** It starts again unless the open draft of each change of the stack has the files that it checked. A replacement that races the land itself can
+still come second; an abandon cannot.
 
-**Cost.** Six reads of the list for each change of a stack, and one more.
+**Failed attempt.** The first version started again after any new draft of another subject. A tester showed that two queues then restarted each other for ever.
 
-**Test.** `ReviewTest.queueDoesNotLandADraftThatWasReplacedDuringItsCheck`.
+**Cost.** One read of the list for each change of a stack, and two of files for each superseded draft.
+
+**Test.** `ReviewTest.queueLandsADraftThatWasSupersededDuringItsCheckOnlyWithTheSameFiles`.

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -225,9 +227,15 @@ class ReviewTest {
     assertThat(runQueue(1, "false")).isEqualTo(lower + " failed\n");
   }
 
-  @Test
-  void queueDoesNotLandADraftThatWasReplacedDuringItsCheck() throws Exception {
-    String first = createDraft("app/replaced/first");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queueLandsADraftThatWasSupersededDuringItsCheckOnlyWithTheSameFiles(boolean isResolved)
+      throws Exception {
+    String path = "app/replaced/" + isResolved;
+    api.landFiles("Add the file", Map.of(path, "conflicting"));
+    String conflicting = api.readTip();
+    api.landFiles("Edit the file", Map.of(path, "base"));
+    String first = createDraft(path);
     Path barrier = Files.createDirectory(CLUSTER.allocatePath());
     String check = "touch \"$0/started\"; until test -e \"$0/released\"; do sleep 0.05; done";
     CompletableFuture<String> outcome =
@@ -235,13 +243,24 @@ class ReviewTest {
             () -> runQueue(2, "--share", barrier, "--", "sh", "-c", check, barrier),
             Thread::startVirtualThread);
     Polling.waitUntil("the check", () -> Files.exists(barrier.resolve("started")));
-    api.landFiles("Change another project", Map.of("unchecked/file", "1"));
-    JsonNode replacement = agent.postJson("/v1/rebase", Map.of("draft", first)).get("changeset");
+    api.landFiles("Change another project", Map.of("unchecked/file", path));
+    agent.postJson(
+        "/v1/rebase",
+        isResolved
+            ? Map.of(
+                "draft",
+                first,
+                "onto",
+                conflicting,
+                "resolutions",
+                List.of(Map.of("path", path, "content", "resolved")))
+            : Map.of("draft", first));
     Files.createFile(barrier.resolve("released"));
 
-    assertThat(outcome.get()).contains(" landed ");
-    assertThat(api.getJson("/v1/drafts?state=landed&change=" + first).findValues("changeset"))
-        .containsExactly(replacement);
+    assertThat(outcome.get()).contains(isResolved ? " refused " : " landed ");
+    assertThat(
+            api.getJson("/v1/drafts?state=landed&change=" + first).findValuesAsString("changeset"))
+        .isEqualTo(isResolved ? List.of() : List.of(first));
   }
 
   private static String runQueue(int outcomeCount, Object... arguments) {
