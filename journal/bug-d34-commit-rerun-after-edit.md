@@ -20,7 +20,8 @@ that has changed; the replacement of a revert had the same gap. A rerun never re
 `ReviewTest.commitThatIsRunAgainFindsItsDraft`, whose rerun starts from a copy of the workspace. Sending the first request again would publish
 content that the user has since removed.
 
-**Cost.** One synced write for each commit, and a read of its draft. Copies of a workspace that commit the same files with the same message share
+**Cost.** One synced write for each commit, and a read of its draft: two requests from the host instead of one. Only a copy of the workspace needs that read,
+but a workspace cannot know that it has one. Copies of a workspace that commit the same files with the same message share
 one change. A commit that failed with a release before 0.4.0 and is rerun with this one lists a second draft.
 
 **Tests.** `RepeatedDraftTest`: `rerunsOfCommitWithFurtherEditsKeepOneOpenDraft` and `rerunOfCommitWithFurtherEditsNamesItsClosedDraft`, the three

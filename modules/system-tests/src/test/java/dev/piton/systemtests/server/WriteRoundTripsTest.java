@@ -37,8 +37,9 @@ class WriteRoundTripsTest {
     assertThat(Collections.min(requestCounts)).isEqualTo(1);
   }
 
+  /** The second request of a commit reads its draft, whose key may have named another one. */
   @Test
-  void commitWaitsForOneRequestAndSoDoesTheLandOfItsDraft() throws IOException {
+  void commitWaitsForTwoRequestsAndTheLandOfItsDraftForOne() throws IOException {
     Path workspace = checkOutDirectory("commit");
     List<Long> commitCounts = new ArrayList<>();
     List<Long> landCounts = new ArrayList<>();
@@ -51,7 +52,7 @@ class WriteRoundTripsTest {
           () -> readRequestCount("region") >= startCount + 2);
       landCounts.add(countRequests("region", workspace, "land"));
     }
-    assertThat(Collections.min(commitCounts)).isEqualTo(1);
+    assertThat(Collections.min(commitCounts)).isEqualTo(2);
     assertThat(Collections.min(landCounts)).isEqualTo(1);
     assertThat(CLUSTER.createCommand("cat", "commit/" + FILE).runSuccessfully().getStdout())
         .isEqualTo("version " + (RUN_COUNT - 1));
