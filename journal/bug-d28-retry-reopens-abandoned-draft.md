@@ -15,6 +15,7 @@ deletes the file.
 
 A rerun on another machine has no such file. So after printing its result or that refusal, the command uploads a receipt: a small blob whose
 content derives from the change's id. A closed change is skipped only if it has a receipt or a successor. A lost receipt causes a refusal, never a draft.
+In the daemon, the command first waits for the launcher to acknowledge its output; a tester showed that it confirmed an id that was never written.
 
 One case has no fix. A revert succeeds, a second run fails before its first request, the user abandons the printed draft, and a third run starts
 on another machine. That run has the inputs and the server state of D24's new request, so it lists a draft.
@@ -27,3 +28,4 @@ request exits 1 once if the previous revert's receipt is missing: it was lost, i
 Copies of one workspace share their commit key.
 
 **Tests.** `RepeatedDraftTest`: the five tests whose names end in `AbandonedDraft`, and `revertNeedsNoReceiptOfAChangeWithASuccessor`.
+`CallerFidelityTest.revertWhoseOutputFailsIsNotReported`.

@@ -53,13 +53,20 @@ final class CommandSession {
     return request.arguments().getFirst().equals("land");
   }
 
+  /** These commands record that their result was delivered. */
+  private static boolean confirmsOutput(LauncherRequest request) {
+    return isLand(request) || request.arguments().getFirst().equals("revert");
+  }
+
   private Invocation createInvocation(LauncherRequest request) {
     return new Invocation(
         request.workingDirectory(),
         request.environment(),
         new Output(
             new BufferedOutputStream(
-                isLand(request) ? connection.openAcknowledgedStdout() : connection.openStdout(),
+                confirmsOutput(request)
+                    ? connection.openAcknowledgedStdout()
+                    : connection.openStdout(),
                 LauncherConnection.MAX_FRAME_BYTES),
             request.isStdoutTerminal()),
         new Output(connection.openStderr(), request.isStderrTerminal()),

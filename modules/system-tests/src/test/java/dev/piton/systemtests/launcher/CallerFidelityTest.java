@@ -157,4 +157,21 @@ class CallerFidelityTest {
         .run()
         .assertExitCode(5);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void revertWhoseOutputFailsIsNotReported(String daemonSetting) {
+    String script =
+        """
+        "$0" checkout out && cd out && echo 1 >reverted-$PITON_DAEMON && id=$("$0" land -m m) && cd .. || exit 2
+        export XDG_STATE_HOME=$PWD
+        "$0" revert "$id" >/dev/full && exit 2
+        "$0" abandon "$("$0" drafts --json reverted-$PITON_DAEMON | grep -oE '[0-9a-f]{64}' | head -n 1)" || exit 2
+        ls piton/revert-* || exit 2
+        "$0" revert "$id"
+        """;
+
+    assertThat(createScript(script, daemonSetting).run().assertExitCode(1).stderr())
+        .contains("was abandoned");
+  }
 }
