@@ -21,7 +21,8 @@
 - The file `clock` keeps the estimate with the boot id, for a restart during an outage. A cache waits for its first probes before it listens.
 
 A tester of the fix (a model) found three gaps. Hosted commands begin their response first, so the check now also follows each wait for the upstream. A pause that stops the boot clock
-leaves a late estimate, so any correction by over 3 s causes the check, and the record is only a lower bound.
+leaves a late estimate, so any correction by over 3 s causes the check, and the record is only a lower bound if the wall clock has jumped since. Treating it always as one rejected
+valid tokens on a fast host, as another tester showed.
 
 A cache that has booted with a wrong clock and reaches no node with the time has no evidence against that clock. Rejecting every token then would fail the reads of known ids in an outage.
 

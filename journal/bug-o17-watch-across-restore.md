@@ -20,6 +20,8 @@ gives both the same response. It must be events for the second, and an error for
 **Failed and rejected attempts.** Requiring the epoch above the restored sequence would reject every documented client of a restored cluster
 for good. Skipping sequences as for drafts is impossible, since they are consecutive and a backup does not know how many were lost.
 
+A second reading confirmed this. A token or `Last-Event-ID` carries nothing more, and a client may take N from any response, so remembering the events sent to a subject would reject correct clients.
+
 **Cost.** A point read for each entry with drafts and each read of events. Event ids grow by up to 1.9e14 with each restore, and stay below
 2^53 through 48 restores in a row.
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,10 +28,18 @@ final class ClusterClock {
   /** The stores' time at which this machine booted; null until the upstream reports a time. */
   private volatile @Nullable Instant bootTime;
 
-  /** From an earlier process. Only a lower bound, since a pause can stop the boot clock. */
-  private final @Nullable Instant recordedBootTime;
+  /** The time at which this machine booted, by the stores' clocks and by the local wall clock. */
+  private record BootTimes(Instant cluster, Instant local) {
+    boolean isCloseTo(BootTimes other) {
+      return isWithin(cluster, other.cluster, MAX_RECORD_ERROR)
+          && isWithin(local, other.local, MAX_RECORD_ERROR);
+    }
+  }
 
-  private Instant savedBootTime = Instant.EPOCH;
+  /** From an earlier process. */
+  private final @Nullable BootTimes recorded;
+
+  private BootTimes saved = new BootTimes(Instant.EPOCH, Instant.EPOCH);
   private @Nullable Thread writer;
 
   /**
@@ -38,14 +47,15 @@ final class ClusterClock {
    */
   ClusterClock(@Nullable Path file) {
     this.file = file;
-    this.recordedBootTime = file == null ? null : readRecord(file);
+    this.recorded = file == null ? null : readRecord(file);
   }
 
-  private static @Nullable Instant readRecord(Path file) {
+  private static @Nullable BootTimes readRecord(Path file) {
     try {
-      String bootId = Files.readString(BOOT_ID_FILE);
-      String text = RecordFile.readText(file);
-      return text.startsWith(bootId) ? Instant.parse(text.substring(bootId.length())) : null;
+      List<String> lines = RecordFile.readText(file).lines().toList();
+      return lines.size() == 3 && lines.getFirst().equals(Files.readString(BOOT_ID_FILE).strip())
+          ? new BootTimes(Instant.parse(lines.get(1)), Instant.parse(lines.get(2)))
+          : null;
     } catch (IOException | DateTimeParseException _) {
       return null;
     }
@@ -53,25 +63,26 @@ final class ClusterClock {
 
   /** A {@code time} that is not current is a lower bound, and can only advance the estimate. */
   synchronized void recordTime(Instant time, boolean isCurrent) {
-    Instant sample = time.minusNanos(RawClock.readBootNanos());
+    long uptimeNanos = RawClock.readBootNanos();
+    Instant sample = time.minusNanos(uptimeNanos);
     Instant previous = bootTime;
     if (!isCurrent && previous != null && sample.isBefore(previous)) {
       return;
     }
     bootTime = sample;
-    if (file != null
-        && Duration.between(savedBootTime, sample).abs().compareTo(MAX_RECORD_ERROR) > 0
-        && (writer == null || !writer.isAlive())) {
-      savedBootTime = sample;
+    BootTimes times = new BootTimes(sample, Instant.now().minusNanos(uptimeNanos));
+    if (file != null && !times.isCloseTo(saved) && (writer == null || !writer.isAlive())) {
+      saved = times;
       // The caller is a thread of the transport, and the disk may hang.
       writer =
-          Thread.ofPlatform().name("clock-writer").daemon().start(() -> writeRecord(file, sample));
+          Thread.ofPlatform().name("clock-writer").daemon().start(() -> writeRecord(file, times));
     }
   }
 
-  private static void writeRecord(Path file, Instant bootTime) {
+  private static void writeRecord(Path file, BootTimes times) {
     try {
-      RecordFile.writeText(file, Files.readString(BOOT_ID_FILE) + bootTime);
+      RecordFile.writeText(
+          file, Files.readString(BOOT_ID_FILE) + times.cluster() + "\n" + times.local());
     } catch (IOException e) {
       LOG.warn("cannot record the stores' time in file={}: {}", file, e.toString());
     }
@@ -88,11 +99,25 @@ final class ClusterClock {
   /** Returns {@code localTime} unless the stores' time contradicts it. */
   Instant correctTime(Instant localTime) {
     return findClusterTime()
-        .or(() ->
-            Optional.ofNullable(recordedBootTime)
-                .map(ClusterClock::addUptime)
-                .filter(localTime::isBefore))
-        .filter(time -> Duration.between(time, localTime).abs().compareTo(MAX_SKEW) > 0)
+        .or(() -> findRecordedTime(localTime))
+        .filter(time -> !isWithin(time, localTime, MAX_SKEW))
         .orElse(localTime);
+  }
+
+  /**
+   * If the wall clock has moved against the boot clock since the record, a pause may have stopped
+   * the latter. The record is then only a lower bound.
+   */
+  private Optional<Instant> findRecordedTime(Instant localTime) {
+    if (recorded == null) {
+      return Optional.empty();
+    }
+    boolean isExact = isWithin(addUptime(recorded.local()), localTime, MAX_SKEW);
+    return Optional.of(addUptime(recorded.cluster()))
+        .filter(time -> isExact || time.isAfter(localTime));
+  }
+
+  private static boolean isWithin(Instant first, Instant second, Duration limit) {
+    return Duration.between(first, second).abs().compareTo(limit) <= 0;
   }
 }

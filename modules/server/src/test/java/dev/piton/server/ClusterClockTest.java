@@ -9,6 +9,7 @@ import dev.piton.api.Tip;
 import dev.piton.client.ClientOptions;
 import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
+import dev.piton.io.RawClock;
 import dev.piton.model.ErrorCode;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
@@ -60,17 +61,23 @@ class ClusterClockTest {
   }
 
   @Test
-  void recordOfThisBootOnlyAdvancesTheLocalTime(@TempDir Path directory) throws IOException {
+  void recordOfThisBootCorrectsAFastClockOnlyIfItWasAlreadyFast(@TempDir Path directory)
+      throws IOException {
     Path file = directory.resolve("clock");
-    Instant lateTime = STORES_TIME.plus(Duration.ofDays(3650));
-    RecordFile.writeText(file, UUID.randomUUID() + "\n" + STORES_TIME);
+    Instant fastBootTime = STORES_TIME.plus(Duration.ofDays(3650));
+    String times = STORES_TIME + "\n" + fastBootTime;
+    RecordFile.writeText(file, UUID.randomUUID() + "\n" + times);
     assertThat(new ClusterClock(file).correctTime(Instant.EPOCH)).isEqualTo(Instant.EPOCH);
 
     RecordFile.writeText(
-        file, Files.readString(Path.of("/proc/sys/kernel/random/boot_id")) + STORES_TIME);
+        file, Files.readString(Path.of("/proc/sys/kernel/random/boot_id")) + times);
+    ClusterClock clock = new ClusterClock(file);
 
-    assertThat(new ClusterClock(file).correctTime(Instant.EPOCH)).isAfter(STORES_TIME);
-    assertThat(new ClusterClock(file).correctTime(lateTime)).isEqualTo(lateTime);
+    assertThat(clock.correctTime(Instant.EPOCH)).isAfter(STORES_TIME);
+    assertThat(clock.correctTime(fastBootTime.plusNanos(RawClock.readBootNanos())))
+        .isBefore(fastBootTime);
+    Instant timeAfterPause = fastBootTime.plus(Duration.ofDays(3650));
+    assertThat(clock.correctTime(timeAfterPause)).isEqualTo(timeAfterPause);
   }
 
   @Test
