@@ -1,6 +1,7 @@
 package dev.piton.systemtests.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Scope;
 import dev.piton.cluster.ClusterAuthority;
@@ -45,12 +46,20 @@ final class DeploymentFixture {
                     ::formatted)
             .collect(Collectors.joining()));
     runDeploy(directory);
+    Files.writeString(directory.resolve("revoked-token"), issueToken(directory));
+    revokeKey(directory.resolve("output"));
     Files.writeString(directory.resolve("token"), issueToken(directory));
     Files.writeString(
         directory.resolve("cluster.json"),
         Files.readString(cluster.getDirectory().resolve("cluster.json"))
             .replace(cluster.getDirectory().toString(), DIRECTORY_PLACEHOLDER)
             .replace(cluster.getToken(), "token"));
+  }
+
+  static void revokeKey(Path deployment) {
+    for (String command : List.of("rotate", "revoke")) {
+      TestCommand.of(Distribution.getExecutable(), "token", command, deployment).runSuccessfully();
+    }
   }
 
   /** Starts no node, so that the result does not depend on the certificates' expiry. */
@@ -63,6 +72,11 @@ final class DeploymentFixture {
       assertThat(TlsContexts.createNodeContext(config.keys())).isNotNull();
       TokenVerifier verifier = new TokenVerifier(config.keys().tokenKeys());
       assertThat(tokens).allMatch(token -> verifier.verify(token).subject().equals("ci"));
+      if (Files.exists(directory.resolve("revoked-token"))) {
+        String revokedToken = Files.readString(directory.resolve("revoked-token"));
+        assertThatThrownBy(() -> verifier.verify(revokedToken)).hasMessageContaining("revoked");
+        assertThat(verifier.readRevokedKeyIds()).hasSize(1);
+      }
     }
 
     List<Principal> issuers = readIssuers(configs);

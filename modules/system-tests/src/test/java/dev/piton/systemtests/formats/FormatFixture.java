@@ -16,6 +16,7 @@ import dev.piton.server.backup.BackupDirectory;
 import dev.piton.server.store.StoreRestorer;
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
+import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
 import dev.piton.systemtests.harness.TestCommand;
@@ -44,6 +45,7 @@ import tools.jackson.databind.JsonNode;
  *   <li>{@code responses.json}: the responses that each of those must give
  *   <li>{@code workspaces}: see {@link StoredWorkspaceFixture}
  *   <li>{@code review}, since 0.2.0: see {@link ReviewFixture}
+ *   <li>{@code unmoved}, since 0.5.0: see {@link UnmovedLandFixture}
  *   <li>{@code deployment}: see {@link DeploymentFixture}
  * </ul>
  */
@@ -84,10 +86,16 @@ final class FormatFixture {
     Path directory = Files.createDirectory(cluster.allocatePath());
 
     ReviewFixture.writeDrafts(cluster, cluster.getApi(store), directory.resolve("review"));
+    UnmovedLandFixture.writeWorkspaces(
+        cluster, cluster.getApi(store), directory.resolve("unmoved"));
     writeChanges(cluster.getApi(store)).writeTo(directory.resolve("responses.json"));
     cluster.createCommand("backup", directory.resolve("backup")).runSuccessfully();
     StoredWorkspaceFixture.writeWorkspaces(cluster, directory.resolve("workspaces"));
     DeploymentFixture.writeDeployment(cluster, directory.resolve("deployment"));
+    DeploymentFixture.revokeKey(cluster.getDirectory());
+    Polling.waitUntil(
+        "the record of the revocation",
+        () -> Files.exists(store.dataDirectory().resolve("revoked-keys")));
     cluster.stopNode(store, Signal.KILL);
     Files.move(store.dataDirectory(), directory.resolve("data"));
     openAddressBook(directory).putAddress(LEARNED_ADDRESS);

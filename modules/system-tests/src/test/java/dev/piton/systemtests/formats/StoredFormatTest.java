@@ -55,11 +55,22 @@ class StoredFormatTest {
               directory.resolve("workspaces"),
               workspace -> createClientCommand(api, "land").inDirectory(workspace),
               api);
+          if (hasUnmovedLands()) {
+            UnmovedLandFixture.assertResumed(
+                directory.resolve("unmoved"),
+                arguments -> createClientCommand(api, arguments),
+                api);
+            assertThat(api.getJson("/v1/status").get("revoked_token_key_ids")).hasSize(1);
+          }
           if (hasReview()) {
             ReviewFixture.assertResumed(
                 directory.resolve("review"), arguments -> createClientCommand(api, arguments), api);
           }
         });
+  }
+
+  private boolean hasUnmovedLands() {
+    return Files.exists(directory.resolve("unmoved"));
   }
 
   private boolean hasReview() {
@@ -191,7 +202,9 @@ class StoredFormatTest {
       assertThat(stores.valueStream().map(store -> store.at("/summary/draft_count").asInt()))
           .hasSameSizeAs(cluster.getNodes(Role.STORE))
           .containsOnly(
-              hasReview() ? 2 + ReviewFixture.countDrafts(directory.resolve("review")) : 2);
+              2
+                  + (hasReview() ? ReviewFixture.countDrafts(directory.resolve("review")) : 0)
+                  + (hasUnmovedLands() ? 1 : 0));
 
       assertThat(api.getJson("/v1/drafts?path=drafted").findValuesAsString("changeset"))
           .hasSize(2)

@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class StoredWorkspaceFixture {
   /** Differs from every machine's, so that a fixture always opens as after a reboot. */
-  private static final BootId BOOT_ID = new BootId("fixture");
+  static final BootId BOOT_ID = new BootId("fixture");
 
   private static final String LANDED_TEXT = "landed from a workspace\n";
 
