@@ -85,7 +85,8 @@ static bool can_start_in_root(char **arguments) {
   for (char **argument = arguments; *argument != NULL; argument++) {
     if (names_working_directory_link(*argument)) return false;
   }
-  return !names_working_directory_link(getenv("PITON_CA_FILE"));
+  const char *url = getenv("PITON_URL");
+  return !names_working_directory_link(getenv("PITON_CA_FILE")) && (url == NULL || strstr(url, "/cwd/") == NULL);
 }
 
 /* Java reaches the working directory by its path, which a later mount can lead elsewhere. A substitute is on the same mount. */

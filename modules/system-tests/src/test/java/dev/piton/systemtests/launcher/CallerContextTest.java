@@ -102,6 +102,17 @@ class CallerContextTest {
   }
 
   @Test
+  void jvmFindsASocketThroughItsWorkingDirectory() {
+    createScript(
+            """
+            ln -s "${HOST#unix://}" socket
+            PITON_DAEMON=off PITON_URL=unix:///proc/self/cwd/socket "$0" cat src/a
+            """)
+        .withVariable("HOST", CLUSTER.getFirstHost().socketUrl())
+        .runSuccessfully();
+  }
+
+  @Test
   void jvmCreatesEachComponentOfAnAbsentParent() {
     createScript("PITON_DAEMON=off \"$0\" checkout absent/../out src").runSuccessfully();
 
