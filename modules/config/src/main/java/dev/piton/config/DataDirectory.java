@@ -85,6 +85,11 @@ public final class DataDirectory implements AutoCloseable {
         : Optional.empty();
   }
 
+  public static boolean hasStoreData(Path directory) throws IOException {
+    Path stateDirectory = directory.resolve(STORE_NAME);
+    return Files.exists(stateDirectory) && !FileOperations.listDirectory(stateDirectory).isEmpty();
+  }
+
   /** Returns the existing directory in which the store or cache keeps everything. */
   public Path getStateDirectory() {
     return stateDirectory;

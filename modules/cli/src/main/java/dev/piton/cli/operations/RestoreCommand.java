@@ -54,12 +54,14 @@ public final class RestoreCommand implements Subcommand {
           ExitCode.USAGE,
           "give exactly one of --cluster and --config to restore a backup; piton discard PATH restores a workspace's files");
     }
+    if (configFile != null) {
+      StoreRestorer.markIncomplete(NodeConfigFile.read(configFile));
+    }
     BackupManifest manifest;
     try (BackupDirectory backup = BackupDirectory.openForReading(directory);
         ProgressReporter progress = invocation.startProgress()) {
       progress.updateStatus(() -> "Checking files");
-      // With --config, the store is first marked as incomplete, and the backup is verified then.
-      manifest = clusterDirectory != null ? backup.verifyDatabase() : backup.readManifest();
+      manifest = backup.verifyDatabase();
       LocalCluster.StoreInitializer initializer =
           config -> {
             progress.updateStatus(() -> "Restoring " + config.name());

@@ -217,11 +217,6 @@ public final class BackupDirectory implements AutoCloseable {
         manifest, directory.resolve(FILES_NAME), createWorkDirectory());
   }
 
-  /** Checks none of the files that the manifest lists. */
-  public BackupManifest readManifest() throws IOException {
-    return BackupManifest.read(directory.resolve(MANIFEST_NAME));
-  }
-
   /** As {@link #verifyBackup}, and also checks every record of the database. */
   public BackupManifest verifyDatabase() throws IOException {
     BackupManifest manifest = verifyBackup();
@@ -262,7 +257,7 @@ public final class BackupDirectory implements AutoCloseable {
 
   /** Returns the manifest, after checking every file against it. */
   private BackupManifest verifyBackup() throws IOException {
-    BackupManifest manifest = readManifest();
+    BackupManifest manifest = BackupManifest.read(directory.resolve(MANIFEST_NAME));
     for (BackupFile file : manifest.files()) {
       Path path = getPath(file.sha256());
       if (!Files.exists(path)) {

@@ -21,6 +21,14 @@ public final class StoreRestorer {
 
   private StoreRestorer() {}
 
+  /** Precedes every step of a restore that can fail. Changes nothing in a store that has data. */
+  public static void markIncomplete(NodeConfig config) throws IOException {
+    if (config.role() == Role.STORE && !DataDirectory.hasStoreData(config.dataDirectory())) {
+      FileOperations.createDirectory(config.dataDirectory());
+      FileOperations.createDirectory(config.dataDirectory().resolve(STAGING_NAME));
+    }
+  }
+
   /** Throws if a restore has begun and not filled {@code stateDirectory}, whose main is empty. */
   public static void checkNoIncompleteRestore(Path stateDirectory) throws IOException {
     Path stagingDirectory = stateDirectory.resolveSibling(STAGING_NAME);
@@ -34,8 +42,7 @@ public final class StoreRestorer {
   /**
    * Assembles the state beside its destination and renames it, so a crash leaves all or nothing.
    *
-   * @param isNewEpoch whether the caller has verified the backup and then created the epoch, so
-   *     that no peer can run
+   * @param isNewEpoch whether the caller has just created the epoch, so that no peer can run
    */
   public static void restoreStore(
       BackupDirectory backup, BackupManifest manifest, NodeConfig config, boolean isNewEpoch)
@@ -65,9 +72,6 @@ public final class StoreRestorer {
       FileOperations.createDirectory(stagingDirectory);
       deleteEntries(stagingDirectory);
       try {
-        if (!isNewEpoch) {
-          backup.verifyDatabase();
-        }
         assembleState(backup, manifest, config, stagingDirectory);
         UsedEpochs.recordEpoch(config);
         Files.move(stagingDirectory, stateDirectory, StandardCopyOption.ATOMIC_MOVE);

@@ -20,7 +20,6 @@ import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -149,24 +148,23 @@ class BackupTest {
     }
   }
 
-  /** The restore fails in its check of the backup, which precedes the copy that a kill leaves. */
+  /** The restore fails in its first step, which precedes any at which it can be killed. */
   @Test
   void storeDoesNotStartUntilAnIncompleteRestoreIsRepeated() throws IOException {
     Path backup = CLUSTER.allocatePath();
     runBackup(backup, CLUSTER.getFirstHost());
-    Path hiddenFiles = CLUSTER.allocatePath();
+    Path movedBackup = CLUSTER.allocatePath();
     LocalCluster restored =
         LocalCluster.create(CLUSTER.allocatePath(), ClusterShape.of(1, 0, 0, 1, 0), _ -> {});
     LocalNode store = restored.getNode("store-0");
     TestCommand restore = CLUSTER.createCommand("restore", backup, "--config", store.configFile());
-    Files.move(backup.resolve("files"), hiddenFiles);
-    Files.createDirectory(backup.resolve("files"));
-    assertRejected(restore, "is missing");
+    Files.move(backup, movedBackup);
+    assertRejected(restore, "is not a complete backup");
 
     assertRejected(
         CLUSTER.createCommand("serve", "--config", store.configFile()), "a restore did not finish");
 
-    Files.move(hiddenFiles, backup.resolve("files"), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(movedBackup, backup);
     restore.runSuccessfully();
     assertThat(store.dataDirectory().resolve("restoring")).doesNotExist();
   }
