@@ -89,7 +89,9 @@ final class ClusterClock {
   }
 
   Optional<Instant> findClusterTime() {
-    return Optional.ofNullable(bootTime).map(ClusterClock::addUptime);
+    return Optional.ofNullable(bootTime)
+        .map(ClusterClock::addUptime)
+        .or(() -> findRecordedTime(Instant.now()));
   }
 
   private static Instant addUptime(Instant bootTime) {
@@ -98,7 +100,8 @@ final class ClusterClock {
 
   /** Returns {@code localTime} unless the stores' time contradicts it. */
   Instant correctTime(Instant localTime) {
-    return findClusterTime()
+    return Optional.ofNullable(bootTime)
+        .map(ClusterClock::addUptime)
         .or(() -> findRecordedTime(localTime))
         .filter(time -> !isWithin(time, localTime, MAX_SKEW))
         .orElse(localTime);

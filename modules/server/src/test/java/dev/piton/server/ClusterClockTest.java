@@ -64,8 +64,9 @@ class ClusterClockTest {
   void recordOfThisBootCorrectsAFastClockOnlyIfItWasAlreadyFast(@TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("clock");
-    Instant fastBootTime = STORES_TIME.plus(Duration.ofDays(3650));
-    String times = STORES_TIME + "\n" + fastBootTime;
+    Instant fastBootTime = Instant.now().minusNanos(RawClock.readBootNanos());
+    Instant clusterBootTime = fastBootTime.minus(Duration.ofDays(3650));
+    String times = clusterBootTime + "\n" + fastBootTime;
     RecordFile.writeText(file, UUID.randomUUID() + "\n" + times);
     assertThat(new ClusterClock(file).correctTime(Instant.EPOCH)).isEqualTo(Instant.EPOCH);
 
@@ -73,9 +74,10 @@ class ClusterClockTest {
         file, Files.readString(Path.of("/proc/sys/kernel/random/boot_id")) + times);
     ClusterClock clock = new ClusterClock(file);
 
-    assertThat(clock.correctTime(Instant.EPOCH)).isAfter(STORES_TIME);
+    assertThat(clock.correctTime(Instant.EPOCH)).isAfter(clusterBootTime);
     assertThat(clock.correctTime(fastBootTime.plusNanos(RawClock.readBootNanos())))
         .isBefore(fastBootTime);
+    assertThat(clock.findClusterTime()).as("the time for the downstream tier").isPresent();
     Instant timeAfterPause = fastBootTime.plus(Duration.ofDays(3650));
     assertThat(clock.correctTime(timeAfterPause)).isEqualTo(timeAfterPause);
   }
