@@ -24,7 +24,9 @@ A tester of the fix (a model) found three gaps. Hosted commands begin their resp
 leaves a late estimate, so any correction by over 3 s causes the check, and the record is only a lower bound if the wall clock has jumped since. Treating it always as one rejected
 valid tokens on a fast host, as another tester showed.
 
-A cache that has booted with a wrong clock and reaches no node with the time has no evidence against that clock. Rejecting every token then would fail the reads of known ids in an outage.
+**Still open.** A cache that has booted with a wrong clock and reaches no node with the time has no evidence against that clock. Rejecting every token then would fail the reads of known ids in an outage.
+Likewise, a pause that stops the boot clock looks like a forward step of the wall clock until the upstream responds. A running cache keeps its estimate, so that a step rejects no valid token.
+`known-bugs/operations/paused_host_accepts_expired_token_in_outage.py` shows the pause.
 
 **Cost of the second fix.** A header in each response between nodes. A cache's start takes one probe longer, or 3 s if the upstream does not respond.
 
