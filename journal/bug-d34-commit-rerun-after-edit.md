@@ -16,6 +16,12 @@ A delayed request must list nothing after the rerun. So a rerun that finds no dr
 commit compares the draft that it gets with its files. A replacement names the open draft that it supersedes, and the leader rejects it once
 that has changed; the replacement of a revert had the same gap. A rerun never returns a draft for which a replacement was sent.
 
+A tester (a model) then delayed the request of `commit --resolved`, which superseded the corrected rerun. That rebase now runs in the client, whose
+publication names the open drafts that it saw. It takes more requests, and the merge's memory is the client's.
+
+**Still open.** A node of 0.3.0 cannot forward that name, so a delayed replacement through it can supersede a later rerun. So can a delayed
+resolution if the token's subject needs a JSON escape, since the node then runs the rebase.
+
 **Failed and rejected attempts.** A lookup alone missed a request that arrived after it. One random key for all runs failed
 `ReviewTest.commitThatIsRunAgainFindsItsDraft`, whose rerun starts from a copy of the workspace. Sending the first request again would publish
 content that the user has since removed.
@@ -24,5 +30,5 @@ content that the user has since removed.
 but a workspace cannot know that it has one. Copies of a workspace that commit the same files with the same message share
 one change. A commit that failed with a release before 0.4.0 and is rerun with this one lists a second draft.
 
-**Tests.** `RepeatedDraftTest`: `rerunsOfCommitWithFurtherEditsKeepOneOpenDraft` and `rerunOfCommitWithFurtherEditsNamesItsClosedDraft`, the three
+**Tests.** `RepeatedDraftTest`: `rerunsOfCommitWithFurtherEditsKeepOneOpenDraft` and `rerunOfCommitWithFurtherEditsNamesItsClosedDraft`, the four
 tests whose names start with `delayed`, and the seeded `anyOrderOfRequestsLeavesOnlyTheLastCommitOpen`.

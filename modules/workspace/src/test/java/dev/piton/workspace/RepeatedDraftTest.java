@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.piton.api.Caller;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandResult;
 import dev.piton.api.Revision;
+import dev.piton.api.Scope;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ObjectKind;
 import dev.piton.model.PitonException;
@@ -213,6 +215,36 @@ class RepeatedDraftTest extends WorkspaceFixture {
     } catch (PitonException e) {
       assertThat(e).hasMessageContaining("another open draft");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedResolutionKeepsTheDraftOfItsRerun(boolean isSuperseded) throws IOException {
+    writeFile("a", "draft");
+    ChangesetId draft = commitChanges("m");
+    if (isSuperseded) {
+      repository.landFiles(FileEdit.writeText("b", "main"));
+      queries.rebaseDraft(new Caller("queue", Scope.ADMIN, ""), draft, Revision.main());
+    }
+    repository.landFiles(FileEdit.writeText("a", "main"));
+    runCommand(
+        workspace -> new Rebases(workspace, queries, ADMIN).rebaseStack(Revision.main(), true));
+    // A node reads the states when the request arrives, so it cannot tell that one is late.
+    RepositoryQueries absentNode = new RepositoryQueries(new TestRepository(), "epoch");
+    Runnable commit =
+        () ->
+            runCommand(workspace ->
+                new Rebases(workspace, absentNode, ADMIN).finishRebase(createResolution()));
+    writeFile("a", "wrong");
+    Runnable publication = repository.delayNextPublication();
+    assertThatThrownBy(commit::run).hasMessage("delayed");
+    writeFile("a", "corrected");
+    commit.run();
+
+    assertThatThrownBy(publication::run).hasMessageContaining("another open draft");
+    assertThat(listOpenDrafts())
+        .map(id -> repository.readFiles(id).get("a"))
+        .containsExactly("file:corrected");
   }
 
   @Test

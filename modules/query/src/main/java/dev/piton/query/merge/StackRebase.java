@@ -158,8 +158,10 @@ final class StackRebase implements StackMerge.DraftSink {
    */
   private List<DraftUpdate.Expectation> listExpectations(
       List<DraftUpdate.DroppedDraft> markedDrafts) {
+    // A resolution that is delayed must not supersede its correction, whoever made that.
     Stream<DraftStatus> checkedStatuses =
-        reviewedPathsByDraft.keySet().stream().filter(this::isChecked);
+        reviewedPathsByDraft.keySet().stream()
+            .filter(status -> !resolutions.isEmpty() || isChecked(status));
     return Stream.concat(
             checkedStatuses,
             markedDrafts.stream().map(dropped -> requireNonNull(statuses.get(dropped.source()))))
