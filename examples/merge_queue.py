@@ -104,6 +104,7 @@ def is_requested(change: str, own_subject: str) -> bool:
         draft["subject"] != own_subject and parse_time(draft) > land_time
         for state in ("open", "superseded")
         for draft in run_piton("drafts", "--change", change, "--state", state)["drafts"]
+        if not draft["message"].startswith("Dropped by a rebase after it landed as ")
     )
 
 

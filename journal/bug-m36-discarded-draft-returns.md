@@ -33,6 +33,9 @@ base before a land lists it as superseded, so no entry type is new, and 0.4.0 ap
 Rejected: a new entry type, which would end the return to 0.4.0; and refusing if main conflicted at any time since the revert, which
 misses a resolution onto a draft and refuses drafts that nobody discarded.
 
+A tester of upgrades (a model) showed that the example queue took the marker for its author's request, and landed the change through a node of 0.4.0,
+which ignores markers. The queue now skips them (`ReviewTest.queueDoesNotTakeADropMarkerForARequest`).
+
 It costs one more listed draft. If the same rebase applies another reverted draft again, or would exceed 500 entries, the marker takes an entry
 of its own, and stays if the rest then fails. Drops before 0.5.0, or through an earlier node, have no marker.
 `ResolvedDraftTest.discardedRevertedDraftReturnsOnlyByItsOwnRebase` and `revertedDraftThatAStackDiscardsDoesNotReturnWithASibling` show it.

@@ -12,6 +12,9 @@ named it. The publication also had no expectation for the top draft, so a concur
 A repeated request with a published result is not checked again. A tester of the fix (a model) gave the queue the author's subject, so the exemption
 now also ends if the caller created the change's open draft.
 
+A tester of upgrades (a model) ran the queue through an earlier node. The leader now checks another subject's publication that has no expectations
+(`leaderProtectsAResolutionFromANodeThatSendsNoExpectations`). A node of 0.4.0 sends some for an open stack, and keeps the race for its top draft.
+
 **Rejected:** A request field that requires an open draft would protect only the queues that send it. Exempting nobody would leave no way to
 restore a dropped draft.
 

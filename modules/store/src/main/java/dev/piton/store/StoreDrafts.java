@@ -126,7 +126,7 @@ final class StoreDrafts implements DraftService {
               updater.updateDrafts(
                   caller,
                   update instanceof DraftUpdate.Publish publish
-                      ? LegacyPublications.addExpectations(repository, publish)
+                      ? LegacyPublications.addExpectations(repository, caller, publish)
                       : update);
               return update;
             }),

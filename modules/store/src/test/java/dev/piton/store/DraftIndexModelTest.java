@@ -11,6 +11,7 @@ import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftPage;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
@@ -110,11 +111,11 @@ class DraftIndexModelTest extends ClusterTestBase {
         switch (action) {
           case 5, 6 -> {
             ChangesetId staged = repository.getDrafts().stageDraft(caller, change);
+            // Without an expectation, the leader would compare the drafts' content.
+            DraftStatus status = repository.getDrafts().readStatuses(List.of(draft)).getFirst();
             repository
                 .getDrafts()
-                .updateDrafts(
-                    caller,
-                    new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(draft, staged))));
+                .updateDrafts(caller, DraftUpdate.Publish.ofReplacement(status, staged));
             created.put(repository, staged);
           }
           case 7 -> repository.getDrafts().updateDrafts(caller, new DraftUpdate.Abandon(draft));

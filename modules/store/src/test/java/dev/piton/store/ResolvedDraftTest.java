@@ -104,6 +104,21 @@ class ResolvedDraftTest extends ClusterTestBase {
   }
 
   @Test
+  void leaderProtectsAResolutionFromANodeThatSendsNoExpectations() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId resolved = rebaseDraft(ADMIN, draft, landOnTip(store, MAIN_FILE), RESOLVED_FILE);
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+    ChangesetId staged =
+        store.getDrafts().stageDraft(QUEUE, createChange(restored, writeText("f", "draft")));
+    DraftUpdate publish =
+        new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(draft, staged)));
+
+    assertThatThrownBy(() -> store.getDrafts().updateDrafts(QUEUE, publish))
+        .hasMessageContaining("has other content");
+    assertThat(listIds(DraftState.OPEN)).containsExactly(resolved);
+  }
+
+  @Test
   void queueDoesNotReopenADiscardedDraft() {
     ChangesetId draft = createDraft(GENESIS, "f");
     discardDraft(draft, landOnTip(store, MAIN_FILE));

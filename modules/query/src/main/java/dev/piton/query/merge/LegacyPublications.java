@@ -2,6 +2,7 @@ package dev.piton.query.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.piton.api.Caller;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.DraftUpdate;
@@ -18,27 +19,35 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Repeats {@link SupersededDrafts}' checks on the leader, for the rebase of a stack that a node
- * before release 0.4.0 ran or forwarded. Such a node sends no expectations.
+ * Repeats {@link SupersededDrafts}' checks on the leader, for a publication without expectations. A
+ * node before release 0.4.0 sends none, and one of 0.4.0 only for the drafts below an open one.
  */
 public final class LegacyPublications {
   private LegacyPublications() {}
 
   /** Returns {@code publish} with the states that the checks saw. Throws CONFLICT if one fails. */
   public static DraftUpdate.Publish addExpectations(
-      Repository repository, DraftUpdate.Publish publish) {
+      Repository repository, Caller caller, DraftUpdate.Publish publish) {
     List<ChangesetId> sources = publish.listSources().stream().distinct().toList();
-    if (!publish.expectations().isEmpty() || sources.size() < 2) {
+    if (!publish.expectations().isEmpty()
+        || sources.isEmpty()
+        || isPublished(repository, publish)) {
       return publish;
     }
     ChangesetId top = findTop(repository, sources);
     List<DraftStatus> statuses = repository.getDrafts().readStatuses(sources);
-    if (statuses.stream()
-        .noneMatch(status -> status.draft().equals(top) && status.state() == DraftState.OPEN)) {
+    boolean isTopOpen =
+        statuses.stream()
+            .anyMatch(status -> status.draft().equals(top) && status.state() == DraftState.OPEN);
+    List<DraftStatus> checkedStatuses =
+        statuses.stream()
+            .filter(status ->
+                !status.owner().equals(caller.subject())
+                    || (isTopOpen && !status.draft().equals(top)))
+            .toList();
+    if (checkedStatuses.isEmpty()) {
       return publish;
     }
-    List<DraftStatus> lowerStatuses =
-        statuses.stream().filter(status -> !status.draft().equals(top)).toList();
     Map<ChangesetId, ChangesetId> replacements = new HashMap<>();
     publish.replacements().forEach(each -> replacements.put(each.source(), each.draft()));
     long ontoSequence =
@@ -48,7 +57,7 @@ public final class LegacyPublications {
             : publish.droppedDrafts().getFirst().baseSequence();
     publish.droppedDrafts().forEach(each -> replacements.remove(each.source()));
     Ancestry stack = Ancestry.readAncestry(repository, top);
-    for (DraftStatus status : lowerStatuses) {
+    for (DraftStatus status : checkedStatuses) {
       if (status.state() != DraftState.OPEN) {
         ChangesetId replacement = replacements.get(status.draft());
         ChangesetId parent =
@@ -72,9 +81,17 @@ public final class LegacyPublications {
     return new DraftUpdate.Publish(
         publish.replacements(),
         publish.droppedDrafts(),
-        lowerStatuses.stream()
+        checkedStatuses.stream()
             .map(status -> new DraftUpdate.Expectation(status.draft(), status.openDraft()))
             .toList());
+  }
+
+  private static boolean isPublished(Repository repository, DraftUpdate.Publish publish) {
+    return !publish.replacements().isEmpty()
+        && !repository
+            .getDrafts()
+            .readStatuses(List.of(publish.replacements().getLast().draft()))
+            .isEmpty();
   }
 
   private static ChangesetId findTop(Repository repository, List<ChangesetId> sources) {

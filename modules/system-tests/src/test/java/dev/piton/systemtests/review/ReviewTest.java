@@ -1,6 +1,7 @@
 package dev.piton.systemtests.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.systemtests.harness.Distribution;
 import dev.piton.systemtests.harness.HttpApi;
@@ -225,6 +226,41 @@ class ReviewTest {
     agent.postJson("/v1/rebase", Map.of("draft", lower));
     agent.postJson("/v1/drafts/abandon", Map.of("draft", upper));
     assertThat(runQueue(1, "false")).isEqualTo(lower + " failed\n");
+  }
+
+  /** A node before release 0.5.0 ignores the marker, and leaves the decision to the queue. */
+  @Test
+  void queueDoesNotTakeADropMarkerForARequest() {
+    String path = "app/dropped/file";
+    String draft = createDraft(path);
+    JsonNode landed =
+        api.postJson("/v1/land", Map.of("draft", draft, "idempotency_key", draft)).get("changeset");
+    JsonNode revert = api.postJson("/v1/revert", Map.of("changeset", landed)).get("changeset");
+    api.postJson("/v1/land", Map.of("draft", revert, "idempotency_key", revert));
+    api.landFiles("Conflict", Map.of(path, "main"));
+    JsonNode onto = api.getJson("/v1/main").get("changeset");
+    Map<String, String> resolution = Map.of("path", path, "content", "main");
+    assertThatThrownBy(() ->
+            agent.postJson(
+                "/v1/rebase",
+                Map.of("draft", draft, "onto", onto, "resolutions", List.of(resolution))))
+        .hasMessageContaining("changes nothing");
+
+    String program =
+        "import runpy, sys; print(runpy.run_path(sys.argv[1])['is_requested'](sys.argv[2], 'queue'))";
+    assertThat(
+            TestCommand.of(
+                    Path.of("python3"),
+                    "-c",
+                    program,
+                    Distribution.getCheckout().resolve("examples/merge_queue.py"),
+                    draft)
+                .withVariables(CLUSTER.getClientVariables())
+                .withVariable(
+                    "PATH", Distribution.getExecutable().getParent() + ":" + System.getenv("PATH"))
+                .runSuccessfully()
+                .getStdout())
+        .isEqualTo("False\n");
   }
 
   @ParameterizedTest
