@@ -10,7 +10,8 @@ named it. The publication also had no expectation for the top draft, so a concur
 
 **Fix:** Under a top draft that is not open, only the changes that the caller started are exempt. A publication expects the top draft's open draft too.
 A repeated request with a published result is not checked again. A tester of the fix (a model) gave the queue the author's subject, so the exemption
-now also ends if the caller created the change's open draft.
+now also ends if the caller created the change's open draft. That refused the rerun of the rebase of an amendment (M40), which is exempt again
+(`authorMayRepeatTheRebaseOfAnAmendment`).
 
 A tester of upgrades (a model) ran the queue through an earlier node. The leader now checks another subject's publication that has no expectations
 (`leaderProtectsAResolutionFromANodeThatSendsNoExpectations`). A node of 0.4.0 sends some for an open stack, and keeps the race for its top draft.

@@ -207,6 +207,17 @@ class ResolvedDraftTest extends ClusterTestBase {
   }
 
   @Test
+  void authorMayRepeatTheRebaseOfAnAmendment() {
+    ChangesetId first = createDraft(GENESIS, "f");
+    ChangesetId amended = amendDraft(first, writeText("f", "amended"));
+    landDraft(store, first);
+    rebaseDraft(ADMIN, amended, store.readMain().changeset());
+
+    ChangesetId second = rebaseDraft(ADMIN, amended, store.readMain().changeset());
+    assertThat(listIds(DraftState.OPEN)).containsExactly(second);
+  }
+
+  @Test
   void revertedAmendmentIsNotAppliedOverItsOlderVersion() {
     ChangesetId first = createDraft(GENESIS, "f");
     ChangesetId amended = amendDraft(first, writeText("g", "draft"));

@@ -59,6 +59,9 @@ final class StackRebase implements StackMerge.DraftSink {
   private final Map<DraftStatus, Set<RepositoryPath>> reviewedPathsByDraft = new LinkedHashMap<>();
   private final Set<ChangesetId> draftsWithCleanEdits = new HashSet<>();
 
+  /** The rebase of one of these is no merge of the whole draft, so it looks like other content. */
+  private final Set<ChangesetId> amendments = new HashSet<>();
+
   private boolean isPreview;
   private boolean isSubjectKnown;
   private ChangesetId top;
@@ -203,6 +206,7 @@ final class StackRebase implements StackMerge.DraftSink {
     });
     Set<Long> amendedPositions = Counterparts.findAmendedPositions(stack, ontoStack, counterparts);
     amendedPositions.removeIf(position -> missingIds.contains(stack.readStep(position).id()));
+    amendedPositions.forEach(position -> amendments.add(stack.readStep(position).id()));
     List<Header> drafts =
         stack.listDrafts().stream()
             .filter(draft ->
@@ -278,7 +282,11 @@ final class StackRebase implements StackMerge.DraftSink {
     ChangesetId open = status.openDraft();
     return topStatus != null
         && (topStatus.state() == DraftState.OPEN
-            || (isSubjectKnown && (!isOwner(status) || (open != null && isCreatedByCaller(open)))));
+            || (isSubjectKnown
+                && (!isOwner(status)
+                    || (open != null
+                        && isCreatedByCaller(open)
+                        && !amendments.contains(status.draft())))));
   }
 
   private boolean isCreatedByCaller(ChangesetId draft) {
