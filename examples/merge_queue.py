@@ -134,8 +134,10 @@ def is_proposed(draft: str, change: str) -> bool:
     )
 
 
-def read_files(draft: str) -> list[tuple[str, str, str]]:
-    return [(file["path"], file["mode"], file["blob"]) for file in run_piton("show", "--rev", draft)["files"]]
+def read_files(draft: str) -> tuple[list[tuple[str, str, str]], list[str]]:
+    """Also returns the paths of the whole stack, which differ after a rebase onto another draft."""
+    files = [(file["path"], file["mode"], file["blob"]) for file in run_piton("show", "--rev", draft)["files"]]
+    return files, run_piton("drafts", "--paths", draft)["paths"]
 
 
 def land_change(change, options):

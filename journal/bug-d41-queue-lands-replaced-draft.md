@@ -10,7 +10,8 @@
 still come second; an abandon cannot.
 
 **Failed attempt.** The first version started again after any new draft of another subject. A tester showed that two queues then restarted each other for ever.
+The second compared only each draft's own files, and missed a rebase onto another draft; the stack's paths are now compared too.
 
-**Cost.** One read of the list for each change of a stack, and two of files for each superseded draft.
+**Cost.** One read of the list for each change of a stack, and four more for each superseded draft.
 
 **Test.** `ReviewTest.queueLandsADraftThatWasSupersededDuringItsCheckOnlyWithTheSameFiles`.
