@@ -15,7 +15,8 @@ A tester of the fix (a model) showed that a flipped bit in the epoch still parse
 Release 0.4.0 left two cases. A flip that raised `format_version` looked like a newer format. It now counts as damage if the copy is intact and both have the epoch, so a
 newer format must raise the version in both files before it changes any state. And after a restart of every store, no peer became ready, since their gates await
 the damaged store. It now follows the rule of S31 for a log that cannot run: peers with complete state suffice if one has its last entry. If none has, it
-waits for an operator, because its log is either the only copy of that entry or another cluster's.
+waits for an operator, because its log is either the only copy of that entry or another cluster's. At first that rule counted no witness, so a damaged database on a second
+store kept main down, as a tester of the fix (a model) showed.
 
 **Cost.** One small file, which earlier releases ignore.
 

@@ -27,6 +27,7 @@ that both have the same records. `DatabaseMerge` copies each column, and takes e
 passes the checks of `piton verify`. The witness's own database is never changed.
 
 **Failed attempt.** Without the header's repair, 5 of 14 runs of the sector case failed: one damaged header hid a whole file, which had the other witness's damaged object.
+A tester of this fix (a model) found that a witness served nothing if its database lacked a file or did not open. It now tolerates a missing file, and falls back to its snapshot.
 
 **Still open.** A range must be readable on one witness: an iterator does not name the key at which it fails, so the lagging store cannot be asked for it. A witness also needs its
 tip and applied index to be readable, and the entries that it applies must not read its damage. `known-bugs/stores/returning_store_stops_main_with_damaged_keys.py`

@@ -185,7 +185,8 @@ public final class StoreRecovery {
     if (DiscardRule.allowsLogDiscard(statuses, Set.of())) {
       return true;
     }
-    if (!DiscardRule.allowsDiscard(statuses, Set.of())) {
+    Map<String, PeerState> peerStates = PeerSurvey.probePeers(options);
+    if (!DiscardRule.allowsDiscard(statuses, findWitnesses(peerStates).keySet())) {
       return false;
     }
     LogPosition position;
@@ -195,8 +196,7 @@ public final class StoreRecovery {
       LOG.debug("the unmarked log is unreadable or of another store", e);
       return false;
     }
-    return PeerSurvey.probePeers(options).values().stream()
-        .anyMatch(peer -> peer.lastPosition().isAtLeast(position));
+    return peerStates.values().stream().anyMatch(peer -> peer.lastPosition().isAtLeast(position));
   }
 
   private static Map<String, PeerState> findWitnesses(Map<String, PeerState> peerStates) {

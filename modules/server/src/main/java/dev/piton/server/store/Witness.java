@@ -9,6 +9,8 @@ import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.jraft.Replica;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.storage.LogPosition;
+import dev.piton.consensus.storage.ReplicaFiles;
+import dev.piton.model.PitonException;
 import dev.piton.store.replication.LoggedWrites;
 import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.DatabaseMerge;
@@ -34,6 +36,7 @@ final class Witness implements AutoCloseable {
   private final Path databaseDirectory;
   private final Path retainedDirectory;
   private final Path repairDirectory;
+  private final ReplicaFiles replicaFiles;
   private StatelessMachine machine = new StatelessMachine();
   private boolean isLogDamaged;
   private long commitIndex;
@@ -43,6 +46,7 @@ final class Witness implements AutoCloseable {
   Witness(Path stateDirectory) {
     databaseDirectory =
         StorageVerifier.getCheckpointDirectory(StoreSettings.getDatabaseDirectory(stateDirectory));
+    replicaFiles = new ReplicaFiles(StoreSettings.getLogDirectory(stateDirectory));
     repairDirectory = StoreSettings.getCheckpointsDirectory(stateDirectory).resolve("repair");
     retainedDirectory =
         WriteRetention.getDirectory(StoreSettings.getDatabaseDirectory(stateDirectory));
@@ -123,9 +127,17 @@ final class Witness implements AutoCloseable {
 
     @Override
     public byte[] readRecord(byte[] key, LogReader entries) throws IOException {
+      try {
+        return readRecord(databaseDirectory, key);
+      } catch (IOException | PitonException e) {
+        return readRecord(replicaFiles.findSnapshot().orElseThrow(() -> new IOException(e)), key);
+      }
+    }
+
+    private static byte[] readRecord(Path files, byte[] key) throws IOException {
       return DatabaseMerge.isRequest(key)
-          ? DatabaseMerge.handleRequest(databaseDirectory, key)
-          : CheckpointFiles.readRecord(databaseDirectory, key);
+          ? DatabaseMerge.handleRequest(files, key)
+          : CheckpointFiles.readRecord(files, key);
     }
 
     @Override

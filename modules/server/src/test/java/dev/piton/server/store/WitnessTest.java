@@ -107,11 +107,18 @@ class WitnessTest {
   /** Inverts {@code length} bytes of a blob file, from {@code distance} before {@code content}. */
   private void damageBlobFile(int index, byte[] content, int distance, int length)
       throws IOException {
+    Path file = findBlobFile(index, content);
+    invertBytes(file, findOffset(file, content) - distance, length);
+  }
+
+  private static int findOffset(Path file, byte[] content) throws IOException {
+    return Files.readString(file, ISO_8859_1).indexOf(new String(content, ISO_8859_1));
+  }
+
+  private Path findBlobFile(int index, byte[] content) throws IOException {
     for (Path file : listDatabaseFiles(index, ".blob")) {
-      int offset = Files.readString(file, ISO_8859_1).indexOf(new String(content, ISO_8859_1));
-      if (offset >= 0) {
-        invertBytes(file, offset - distance, length);
-        return;
+      if (findOffset(file, content) >= 0) {
+        return file;
       }
     }
     throw new AssertionError("no blob file has the content");
@@ -119,14 +126,20 @@ class WitnessTest {
 
   /** Damages the first block of each table of {@code column}. */
   private void damageTables(int index, String column) throws IOException {
+    for (Path file : listTables(index, column)) {
+      invertBytes(file, 8, 1);
+    }
+  }
+
+  private List<Path> listTables(int index, String column) throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path file : listDatabaseFiles(index, ".sst")) {
-      if (Files.readString(file, ISO_8859_1).contains("name" + column)) {
+      if (findOffset(file, ("name" + column).getBytes(ISO_8859_1)) >= 0) {
         files.add(file);
-        invertBytes(file, 8, 1);
       }
     }
     assertThat(files).isNotEmpty();
+    return files;
   }
 
   private List<Path> listDatabaseFiles(int index, String suffix) throws IOException {
@@ -185,6 +198,8 @@ class WitnessTest {
         "key",
         "sector",
         "file header",
+        "value and database",
+        "missing file",
         "table",
         "manifest"
       })
@@ -219,6 +234,18 @@ class WitnessTest {
         case "file header" -> {
           for (Path file : listDatabaseFiles(index, ".blob")) {
             invertBytes(file, 0, 1);
+          }
+        }
+        case "value and database" -> {
+          damageBlobFile(index, contents.get(index), 0, 1);
+          Files.writeString(
+              getStateDirectory(index).resolve("database/current/CURRENT"), "damaged");
+        }
+        case "missing file" -> {
+          for (Path file :
+              index == 0 ? List.of(findBlobFile(0, contents.get(1))) : listTables(1, "lookups")) {
+            Files.deleteIfExists(findSnapshot(index).resolve(file.getFileName()));
+            Files.delete(file);
           }
         }
         case "table" -> damageTables(index, index == 0 ? "lookups" : "objects");

@@ -165,7 +165,7 @@ public final class CheckpointFiles {
    * directory}.
    */
   public static byte[] readRecord(Path directory, byte[] key) throws IOException {
-    try (Database database = Database.openReadOnly(directory, _ -> {})) {
+    try (Database database = Database.openDamaged(directory, true)) {
       return new ObjectTable(database).readObject(ObjectId.fromKey(key, 0)).encoded();
     }
   }

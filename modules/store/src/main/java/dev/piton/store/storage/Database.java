@@ -98,7 +98,9 @@ final class Database implements AutoCloseable {
     return new Database(path, true, true, readFailureHandler);
   }
 
-  /** Opens a database even if a table file cannot be opened. Reads of that file's keys fail. */
+  /**
+   * Opens a database even if a file is missing or cannot be opened. Reads of that file's keys fail.
+   */
   static Database openDamaged(Path path, boolean isReadOnly) throws IOException {
     return new Database(path, isReadOnly, false, _ -> {});
   }
@@ -365,7 +367,7 @@ final class Database implements AutoCloseable {
       openCount.incrementAndGet();
       openRocks = rocks;
       Optional<String> missingName = findMissingFile(rocks);
-      if (missingName.isPresent()) {
+      if (missingName.isPresent() && options.getDatabaseOptions().paranoidChecks()) {
         closeRocks();
         throw new CorruptLogException(
             "database file=" + path.resolve(missingName.get()) + " is missing");

@@ -22,6 +22,8 @@ import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands and jobs while one node is down. */
 class StoppedNodeTest {
@@ -110,9 +112,11 @@ class StoppedNodeTest {
     }
   }
 
-  @Test
-  void storeWithBothMarkersDamagedRecoversAfterARestartOfEveryStore() throws IOException {
-    String tip = CLUSTER.getApi().landFiles("Add", Map.of("markers", "content"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storeWithBothMarkersDamagedRecoversAfterARestartOfEveryStore(boolean hasWitness)
+      throws IOException {
+    String tip = CLUSTER.getApi().landFiles("Add", Map.of("markers", "hasWitness=" + hasWitness));
     TestNode leader = CLUSTER.findLeader();
     List<TestNode> followers =
         CLUSTER.getNodes("store").stream()
@@ -125,6 +129,10 @@ class StoppedNodeTest {
         .forEach(node -> CLUSTER.stopNode(node, Signal.KILL));
     for (String name : List.of("format.toml", "format-copy.toml")) {
       Files.write(store.dataDirectory().resolve(name), new byte[] {-1, 0, 7});
+    }
+    if (hasWitness) {
+      Files.writeString(
+          followers.getLast().dataDirectory().resolve("store/database/current/CURRENT"), "damaged");
     }
 
     CLUSTER.runClusterCommand("up");
