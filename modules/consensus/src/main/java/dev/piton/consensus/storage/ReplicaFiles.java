@@ -41,11 +41,10 @@ public record ReplicaFiles(Path directory) {
       files.add(SnapshotFile.describeFile(file));
     }
     if (!files.equals(manifest.files())) {
-      ChecksummedFile.write(
-          filesDirectory.resolveSibling(StoredSnapshot.MANIFEST_NAME),
+      StoredSnapshot.writeManifest(
+          filesDirectory.resolveSibling(""),
           new SnapshotManifest(
-                  manifest.position(), manifest.lastDataIndex(), manifest.membership(), files)
-              .encode());
+              manifest.position(), manifest.lastDataIndex(), manifest.membership(), files));
     }
   }
 

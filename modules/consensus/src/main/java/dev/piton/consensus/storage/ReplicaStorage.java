@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A replica's data directory: its identity, term, log and snapshots. Thread-safe. */
@@ -85,6 +86,13 @@ public final class ReplicaStorage implements AutoCloseable {
     }
   }
 
+  private static void restoreFromCopy(Path file, String copyName) throws IOException {
+    Path copy = file.resolveSibling(copyName);
+    if (!isIntact(file) && isIntact(copy)) {
+      ChecksummedFile.write(file, ChecksummedFile.read(copy));
+    }
+  }
+
   private static boolean isIntact(Path file) throws IOException {
     try {
       ChecksummedFile.read(file);
@@ -134,9 +142,12 @@ public final class ReplicaStorage implements AutoCloseable {
   public static LogPosition salvageLog(ReplicatedLogOptions options, StoredEntry.Decoder decoder)
       throws IOException {
     Path directory = options.dataDirectory();
-    if (!isIntact(directory.resolve("identity"))
-        && isIntact(directory.resolve(IDENTITY_COPY_NAME))) {
-      copyIdentity(directory.resolve(IDENTITY_COPY_NAME), directory.resolve("identity"));
+    restoreFromCopy(directory.resolve("identity"), IDENTITY_COPY_NAME);
+    Optional<Path> snapshot = new ReplicaFiles(directory).findSnapshot();
+    if (snapshot.isPresent()) {
+      restoreFromCopy(
+          snapshot.get().resolveSibling(StoredSnapshot.MANIFEST_NAME),
+          StoredSnapshot.MANIFEST_COPY_NAME);
     }
     LogPosition position;
     try (var log =

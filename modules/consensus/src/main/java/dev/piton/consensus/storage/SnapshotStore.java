@@ -191,8 +191,7 @@ public final class SnapshotStore implements AutoCloseable {
   /** Makes the staged files the latest snapshot, with one rename. */
   void publishStaging(SnapshotManifest manifest) throws IOException {
     FileOperations.syncPath(stagingDirectory.resolve(StoredSnapshot.FILES_NAME));
-    ChecksummedFile.write(
-        stagingDirectory.resolve(StoredSnapshot.MANIFEST_NAME), manifest.encode());
+    StoredSnapshot.writeManifest(stagingDirectory, manifest);
     Path target = directory.resolve(IndexedFiles.formatIndex(manifest.position().index()));
     Files.move(stagingDirectory, target, StandardCopyOption.ATOMIC_MOVE);
     FileOperations.syncPath(directory);

@@ -7,6 +7,10 @@ import java.nio.file.Path;
 /** An immutable snapshot directory, which holds {@code manifest} and {@code files/}. */
 public final class StoredSnapshot {
   static final String MANIFEST_NAME = "manifest";
+
+  /** The log cannot run without the position and the membership in the manifest. */
+  static final String MANIFEST_COPY_NAME = "manifest-copy";
+
   static final String FILES_NAME = "files";
 
   final Path directory;
@@ -21,6 +25,11 @@ public final class StoredSnapshot {
     this.directory = directory;
     this.manifest = manifest;
     this.verified = verified;
+  }
+
+  static void writeManifest(Path directory, SnapshotManifest manifest) throws IOException {
+    ChecksummedFile.write(directory.resolve(MANIFEST_COPY_NAME), manifest.encode());
+    ChecksummedFile.write(directory.resolve(MANIFEST_NAME), manifest.encode());
   }
 
   public LogPosition getPosition() {

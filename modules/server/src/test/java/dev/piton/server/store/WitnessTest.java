@@ -291,7 +291,7 @@ class WitnessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"identity", "term", "incarnations", "manifest"})
+  @ValueSource(strings = {"identity", "term", "incarnations", "manifest", "manifest(-copy)?"})
   void logBesideADamagedFileRunsOrIsKnownToBeAhead(String fileName) throws Exception {
     cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
     try (Store first = openStore(0);
@@ -303,7 +303,8 @@ class WitnessTest {
       } while (!Replica.hasCompleteLog(createOptions(0)));
     }
     try (Stream<Path> paths = Files.walk(createOptions(0).dataDirectory())) {
-      for (Path file : paths.filter(path -> path.endsWith(fileName)).toList()) {
+      for (Path file :
+          paths.filter(path -> path.getFileName().toString().matches(fileName)).toList()) {
         Files.writeString(file, "damaged");
       }
     }
@@ -313,7 +314,7 @@ class WitnessTest {
         Store _ = openStore(1)) {
       witness.keepRunning(createOptions(0));
 
-      assertThat(witness.hasIntactLog(createOptions(0))).isEqualTo(!fileName.equals("manifest"));
+      assertThat(witness.hasIntactLog(createOptions(0))).isEqualTo(!fileName.contains("-copy"));
       assertThat(witness.isAheadOf(PeerSurvey.probePeers(createOptions(0)).values())).isTrue();
     }
   }
