@@ -6,6 +6,7 @@ import dev.piton.consensus.LogStatus;
 import dev.piton.consensus.Voter;
 import dev.piton.consensus.recovery.PeerState;
 import dev.piton.server.endpoint.NodeStatus;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,6 +75,18 @@ final class DiscardRule {
     List<String> voterNames = latest.membership().voterIds();
     return voterNames.stream().filter(witnesses::containsKey).count()
         >= Math.max(1, Math.ceilDiv(voterNames.size(), 2));
+  }
+
+  /**
+   * Returns whether only witnesses have the entry {@code index}. A peer with a database may then
+   * need a snapshot that none of them can send.
+   */
+  static boolean isOnlyOnWitnesses(
+      long index, List<NodeStatus> peers, Collection<PeerState> witnesses) {
+    return witnesses.stream().anyMatch(witness -> witness.syncedPosition().index() >= index)
+        && peers.stream()
+            .filter(DiscardRule::hasCompleteState)
+            .noneMatch(peer -> requireNonNull(peer.raft()).lastLogIndex() >= index);
   }
 
   /** Returns the voters of the most recent log. An empty store would report its configuration. */

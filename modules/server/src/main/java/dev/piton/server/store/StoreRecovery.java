@@ -128,6 +128,13 @@ public final class StoreRecovery {
               stateDirectory);
         }
         // The peers' gates await a store without a log, so it cannot wait for a leader.
+        if (witness.isLogDamaged()
+            && !hasOnlyCopy
+            && DiscardRule.allowsDiscard(statuses, witnessNames)
+            && hasOnlyCurrentDatabase(stateDirectory, statuses, peerStates)) {
+          moveLogAside(stateDirectory, damage);
+          return;
+        }
         if (witness.hasIntactLog(options)
             ? DiscardRule.allowsWitnessDiscard(config.name(), statuses, witnessNames)
             : !hasOnlyCopy && DiscardRule.allowsDiscard(statuses, witnessNames)) {
@@ -159,7 +166,9 @@ public final class StoreRecovery {
     try (StorePeers peers = new StorePeers(configSource.get(), transport)) {
       for (int probeCount = 0;
           !allowsUnmarkedDiscard(
-              peers, StoreSettings.createLogOptions(configSource.get(), stateDirectory));
+              stateDirectory,
+              peers,
+              StoreSettings.createLogOptions(configSource.get(), stateDirectory));
           probeCount++) {
         if (probeCount % PROBES_PER_WARNING == 0) {
           LOG.error(
@@ -179,14 +188,16 @@ public final class StoreRecovery {
   }
 
   /** After a restart of every store, no peer becomes ready before this one responds to its gate. */
-  private static boolean allowsUnmarkedDiscard(StorePeers peers, ReplicatedLogOptions options)
+  private static boolean allowsUnmarkedDiscard(
+      Path stateDirectory, StorePeers peers, ReplicatedLogOptions options)
       throws IOException, InterruptedException {
     List<NodeStatus> statuses = peers.readStatuses(peers.getNames());
     if (DiscardRule.allowsLogDiscard(statuses, Set.of())) {
       return true;
     }
     Map<String, PeerState> peerStates = PeerSurvey.probePeers(options);
-    if (!DiscardRule.allowsDiscard(statuses, findWitnesses(peerStates).keySet())) {
+    if (!DiscardRule.allowsDiscard(statuses, findWitnesses(peerStates).keySet())
+        || hasOnlyCurrentDatabase(stateDirectory, statuses, peerStates)) {
       return false;
     }
     LogPosition position;
@@ -203,6 +214,13 @@ public final class StoreRecovery {
     Map<String, PeerState> states = new HashMap<>(peerStates);
     states.values().removeIf(state -> !state.passive() || state.sample().index() > 0);
     return states;
+  }
+
+  private static boolean hasOnlyCurrentDatabase(
+      Path stateDirectory, List<NodeStatus> statuses, Map<String, PeerState> peerStates) {
+    return readAppliedIndex(stateDirectory).stream()
+        .anyMatch(index ->
+            DiscardRule.isOnlyOnWitnesses(index, statuses, findWitnesses(peerStates).values()));
   }
 
   /** Returns nothing if the database cannot be opened. */
@@ -230,7 +248,7 @@ public final class StoreRecovery {
     FileOperations.syncParent(source);
     new ReplicaFiles(target).moveSnapshotsIfReadable(source);
     LOG.error(
-        "moved the damaged log to directory={}; keeping the database, since no peer has one",
+        "moved the damaged log to directory={}; keeping the database, since no peer has a current one",
         target,
         damage);
   }

@@ -3,7 +3,11 @@ package dev.piton.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.LogStatus;
+import dev.piton.consensus.StateHistory;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.recovery.PeerState;
+import dev.piton.consensus.storage.LogPosition;
+import dev.piton.consensus.storage.RaftConfiguration;
 import dev.piton.server.endpoint.NodeStatus;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +52,30 @@ class DiscardRuleTest {
     assertThat(allowsDiscard(intact, createStatus("c", "abc", null, false))).isFalse();
     assertThat(allowsDiscard(intact, createStatus("c", "abc", null, true))).isTrue();
     assertThat(allowsDiscard()).isFalse();
+  }
+
+  @Test
+  void laggingPeerAndWitnessDoNotReplaceACurrentDatabase() {
+    var position = new LogPosition(1, 9);
+    var witness =
+        new PeerState(
+            1,
+            position,
+            0,
+            RaftConfiguration.EMPTY,
+            false,
+            false,
+            0,
+            position,
+            List.of(),
+            4,
+            StateHistory.Sample.EMPTY,
+            true);
+    List<NodeStatus> peers = List.of(createStatus("b", "abc", true, false));
+
+    assertThat(DiscardRule.isOnlyOnWitnesses(5, peers, List.of(witness))).isFalse();
+    assertThat(DiscardRule.isOnlyOnWitnesses(6, peers, List.of(witness))).isTrue();
+    assertThat(DiscardRule.isOnlyOnWitnesses(10, peers, List.of(witness))).isFalse();
   }
 
   @Test
