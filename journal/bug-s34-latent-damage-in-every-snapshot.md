@@ -31,7 +31,8 @@ A tester of this fix (a model) found that a witness served nothing if its databa
 
 **Still open.** A range must be readable on one witness: an iterator does not name the key at which it fails, so the lagging store cannot be asked for it. A witness also needs its
 tip and applied index to be readable, and the entries that it applies must not read its damage. `known-bugs/stores/returning_store_stops_main_with_damaged_keys.py`
-now damages the same key on both witnesses; with different keys, as before, it passes.
+now damages the same key on both witnesses; with different keys, as before, it passes. `witnesses_with_missing_files_stop_main.py`, from that
+tester, also still fails with one lost blob file on each witness. Its cause was not found.
 
 **Cost.** A rebuild needs free space for the database and a quarter more, and copies and verifies all of it while the witness does not vote. Blame and
 the reference index are derived again. No new message type; witnesses of 0.4.0 reject the new requests.
