@@ -39,3 +39,6 @@ which ignores markers. The queue now skips them (`ReviewTest.queueDoesNotTakeADr
 It costs one more listed draft. If the same rebase applies another reverted draft again, or would exceed 500 entries, the marker takes an entry
 of its own, and stays if the rest then fails. Drops before 0.5.0, or through an earlier node, have no marker.
 `ResolvedDraftTest.discardedRevertedDraftReturnsOnlyByItsOwnRebase` and `revertedDraftThatAStackDiscardsDoesNotReturnWithASibling` show it.
+
+**Still open:** A rebase through a host of 0.4.0 ignores the marker, and reopens the discarded edit with a 200
+(`known-bugs/operations/earlier_host_reopens_discarded_reverted_draft.py`).

@@ -24,3 +24,7 @@ a time. A queue that shares the author's subject can do so too: its request is t
 
 **Tests:** `ResolvedDraftTest.queueDoesNotRestoreASupersededStack`, `queueDoesNotReopenADiscardedDraft` and
 `resolutionThatIsInFlightFailsTheRebaseOfItsSource`.
+
+**Still open:** The example queue with the author's subject lands a draft that was just discarded, and replaces the resolution of an amendment
+(`known-bugs/rebases/queue_with_author_subject_*.py`). `known-bugs/operations/earlier_host_replaces_concurrent_resolution.py` shows the race through
+0.4.0, with a resolution that leaves the lower change's open draft as it is.

@@ -22,3 +22,6 @@ so a change of leader within the skew of the clocks can reverse it.
 
 **Tests:** `ResolvedDraftTest.amendedDraftKeepsItsEditsAfterItsOlderVersionLanded`, `rebaseOfAnAmendmentOntoItsLandedVersionHasTheAmendedTree` and
 `amendedDraftDoesNotRestoreAnUndoneEditOfItsOlderVersion`.
+
+**Still open:** A stack on the first version gets that 409 too, although main has exactly that version, and the advice would undo the revert
+(`known-bugs/rebases/stack_on_first_version_is_refused_after_revert.py`).

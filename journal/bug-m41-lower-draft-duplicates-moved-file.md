@@ -22,3 +22,6 @@ precede the move of one of them. That file is then kept beside it, since the alt
 **Cost:** None.
 
 **Tests:** `StackRebasePropertyTest.twoConflictsShareAPath`, and `checkNoDuplicates` for every seed.
+
+**Still open:** After an `add_add` conflict, the lower draft has the moved file at both paths
+(`known-bugs/rebases/lower_draft_duplicates_file_after_add_add.py`).
