@@ -103,7 +103,7 @@ record TokenKeys(List<ECKey> keys, List<String> revokedIds) {
     return new PitonException(ErrorCode.UNAUTHENTICATED, reason);
   }
 
-  private static SignedJWT parseToken(String token) {
+  static SignedJWT parseToken(String token) {
     try {
       SignedJWT jwt = SignedJWT.parse(token);
       // The decoder skips foreign characters and unused bits, which would admit altered tokens.

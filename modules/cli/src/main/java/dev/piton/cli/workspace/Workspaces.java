@@ -2,6 +2,7 @@ package dev.piton.cli.workspace;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import dev.piton.api.Caller;
 import dev.piton.api.query.ConflictException;
 import dev.piton.cli.framework.CommandException;
 import dev.piton.cli.framework.ExitCode;
@@ -12,6 +13,7 @@ import dev.piton.cli.framework.TerminalText;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.security.UnverifiedTokens;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.commit.CommitRequest;
 import dev.piton.workspace.commit.Rebases;
@@ -52,7 +54,12 @@ final class Workspaces {
   }
 
   static Rebases createRebases(Invocation invocation, Workspace workspace) {
-    return new Rebases(workspace, invocation.getQueries(), invocation.getCaller());
+    // Only the end of a pending rebase runs in the client, which then needs the subject.
+    Caller caller = invocation.getCaller();
+    return new Rebases(
+        workspace,
+        invocation.getQueries(),
+        workspace.findPendingRebase() == null ? caller : UnverifiedTokens.addSubject(caller));
   }
 
   /**

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -41,6 +42,37 @@ class ConflictProceduresTest {
 
   private static String createDraft(String base, String path, String content) {
     return FIXTURE.createDraft(base, Map.of(), Map.of(path, new MergeCase.File(content, false)));
+  }
+
+  @Test
+  void authorWhoseSubjectHasJsonEscapesResolvesAGuardedDraft() throws IOException {
+    String token =
+        CLUSTER
+            .createCommand(
+                "token", "issue", CLUSTER.getDirectory(), "--subject", "DOMAIN\\user", "--admin")
+            .runSuccessfully()
+            .getStdout()
+            .strip();
+    API.landFiles("m", Map.of("escaped/a", "base\n", "escaped/guard", "base\n"));
+    Path local = FIXTURE.checkOut("escaped");
+    Function<String, CommandResult> runAsAuthor =
+        line ->
+            CLUSTER
+                .createCommand((Object[]) line.split(" "))
+                .withVariable("PITON_TOKEN", token)
+                .inDirectory(local)
+                .run();
+    Files.writeString(local.resolve("escaped/a"), "local\n");
+    runAsAuthor.apply("commit -m m --require-unchanged escaped/guard").assertExitCode(0);
+    API.landFiles("m", Map.of("escaped/a", "main\n", "escaped/guard", "main\n"));
+    runAsAuthor.apply("rebase --merge").assertExitCode(3);
+    Files.writeString(local.resolve("escaped/a"), "both\n");
+
+    // Only the author may accept the change of the guarded path.
+    runAsAuthor.apply("commit -m m --resolved").assertExitCode(0);
+
+    runAsAuthor.apply("land").assertExitCode(0);
+    assertThat(readMain("escaped/a")).isEqualTo("both\n");
   }
 
   @ParameterizedTest

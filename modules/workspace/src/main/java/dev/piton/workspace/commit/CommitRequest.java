@@ -30,7 +30,6 @@ public record CommitRequest(
     List<RepositoryPath> paths) {
   private static final Pattern JWT =
       Pattern.compile("[^.]+\\.((?:[\\w-]{4})*+(?:[\\w-]{2,3})?)\\.[^.]+");
-  private static final Pattern SUBJECT = Pattern.compile("[{,]\"sub\":\"([^\"\\\\]+)\"");
 
   public CommitRequest {
     paths = paths.isEmpty() ? List.of(RepositoryPath.ROOT) : List.copyOf(paths);
@@ -59,21 +58,12 @@ public record CommitRequest(
 
   /** Equal only for tokens with one subject and scope, whatever their expiry. */
   String computeClaimsDigest() {
-    return Digest.compute(readClaims(caller).replaceFirst("\"exp\":[0-9]+", "").getBytes(UTF_8))
-        .toString();
-  }
-
-  /** Returns the unverified subject, or "" if the token has none without escapes. */
-  static String findSubject(Caller caller) {
-    Matcher subject = SUBJECT.matcher(readClaims(caller));
-    return subject.find() ? subject.group(1) : caller.subject();
-  }
-
-  private static String readClaims(Caller caller) {
     Matcher jwt = JWT.matcher(caller.token());
-    return jwt.matches()
-        ? new String(Base64.getUrlDecoder().decode(jwt.group(1)), UTF_8)
-        : caller.token();
+    String claims =
+        jwt.matches()
+            ? new String(Base64.getUrlDecoder().decode(jwt.group(1)), UTF_8)
+            : caller.token();
+    return Digest.compute(claims.replaceFirst("\"exp\":[0-9]+", "").getBytes(UTF_8)).toString();
   }
 
   boolean isPartial() {

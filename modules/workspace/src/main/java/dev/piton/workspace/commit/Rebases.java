@@ -225,18 +225,13 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
       List<FileEdit> resolutions,
       List<RepositoryPath> requiredPaths) {
     try {
-      String subject = CommitRequest.findSubject(caller);
-      if (!requiredPaths.isEmpty() || (!resolutions.isEmpty() && !subject.isEmpty())) {
+      if (!requiredPaths.isEmpty() || !resolutions.isEmpty()) {
         // The request of a rebase has no field for required paths, nor for the open drafts that
         // this run saw, so a delayed one would supersede a rerun's resolution.
         Repository repository = workspace.getRepository();
         return new DraftRewriter(repository)
             .rebaseDraft(
-                new Caller(subject, caller.scope(), caller.token(), caller.draftKey()),
-                draft,
-                Snapshot.readSnapshot(repository, onto),
-                resolutions,
-                requiredPaths);
+                caller, draft, Snapshot.readSnapshot(repository, onto), resolutions, requiredPaths);
       }
       return queries.rebaseDraft(caller, draft, new Revision.Id(onto), resolutions);
     } catch (PitonException e) {
