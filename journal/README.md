@@ -144,6 +144,8 @@ describes the code of its time; [docs/](../docs) describes today's. Each topic s
 - [An export checks its files](export-verification.md)
 - [The cost of the fixes](cost-of-the-fixes.md)
 - [The nine places where the documents contradicted each other](contradicting-promises.md)
+- [The strictness of the stores' fault tests](fault-test-strictness.md)
+- [Do the tests of W1 to W27 detect their bugs?](tests-of-workspace-fixes.md)
 
 ## Bugs
 
@@ -189,6 +191,10 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [S33. A single store logs a failed write of its term at every start](bug-s33-false-error-at-start.md)
 - [S34. The return of a lagging store stops main if both others have latent damage](bug-s34-latent-damage-in-every-snapshot.md)
 - [S35. `piton store add` hangs on an idle cluster](bug-s35-store-add-hangs.md)
+- [S36. A store without its `identity` file discards the only log with a land](bug-s36-missing-identity.md)
+- [S37. Main stays down if every store has some damage](bug-s37-every-store-has-damage.md)
+- [S38. Damaged snapshot manifests stop main although every log and database is intact](bug-s38-damaged-snapshot-manifests.md)
+- [S39. A store discards the only current database](bug-s39-only-current-database-discarded.md)
 - [A leader may exit with "Corrupted entry" during a compaction](bug-compaction-race.md)
 - [M1. A rebase applies a change again that landed as its rebase](bug-m1-landed-rebase-applied-again.md)
 - [M2. The lower draft of a resolved stack overwrites a line of main](bug-m2-lower-draft-overwrites-main.md)
@@ -228,6 +234,11 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [M36. A rebase applies a discarded lower draft again](bug-m36-discarded-draft-returns.md)
 - [M37. A rebase onto an unlanded draft with the same edit closes its source](bug-m37-empty-rebase-onto-draft.md)
 - [M38. A revert onto another version of the change undoes only a part](bug-m38-partial-revert-on-other-version.md)
+- [M39. A queue's rebase of a superseded draft replaces the author's resolution](bug-m39-queue-replaces-resolution.md)
+- [M40. A rebase drops a draft whose older version landed](bug-m40-amended-draft-dropped.md)
+- [M41. A lower draft of a resolved stack duplicates a file that main moved](bug-m41-lower-draft-duplicates-moved-file.md)
+- [M42. An edit that its stack undid returns after a rename on main](bug-m42-undone-edit-returns-after-rename.md)
+- [M43. The resolution of an older draft replaces an amendment](bug-m43-resolution-replaces-amendment.md)
 - [D1. A landed change stays open, and a queue lands it again after its revert](bug-d1-landed-change-stays-open.md)
 - [D2. A change lands after its author abandoned its only open draft](bug-d2-withdrawn-change-lands.md)
 - [D3. A delayed attempt lists a withdrawn change again](bug-d3-late-attempt-relists-draft.md)
@@ -266,6 +277,10 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [D36. The merge queue lands a reverted change again, if a draft is stacked on it](bug-d36-queue-lands-reverted-lower-draft.md)
 - [D37. The rerun of a land lands, and then exits 1 without the id](bug-d37-scan-fails-after-land.md)
 - [D38. A rebase is told that an open lower draft is closed](bug-d38-torn-draft-status.md)
+- [D39. A draft that was committed before the workspace could move stays open after its edits land](bug-d39-unmoved-commit-stays-open.md)
+- [D40. A commit before the workspace could move skips `--require-unchanged`](bug-d40-unmoved-commit-skips-guard.md)
+- [D41. The merge queue lands a draft that its author replaced during the check](bug-d41-queue-lands-replaced-draft.md)
+- [D42. `commit --resolved` confirms a conflict that its own update created](bug-d42-commit-confirms-own-conflict.md)
 - [W1. `commit --resolved PATH` resolves every other conflict too](bug-w1-partial-resolve.md)
 - [W2. A rename clears `unresolved`](bug-w2-rename-clears-unresolved.md)
 - [W3. `discard` deletes ignored files when it restores their .gitignore](bug-w3-discard-deletes-ignored.md)
@@ -340,6 +355,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [N15. A node is healthy before its socket exists](bug-n15-socket-after-health.md)
 - [N16. Concurrent rebases of many files end a node](bug-n16-rebases-of-many-files-end-a-node.md)
 - [N17. A small rebase over a huge changeset ends a node](bug-n17-small-rebase-ends-a-node.md)
+- [N18. In an outage, a flood of misses ends a host with a full cache](bug-n18-miss-flood-ends-host.md)
 - [C1. With local reads, main is stale or goes back after a system suspend](bug-c1-system-suspend.md)
 - [C2. With local reads, main goes back inside a region](bug-c2-shorter-path.md)
 - [C3. With local reads, main is stale after a pause that stops every clock](bug-c3-stopped-clocks.md)
@@ -394,6 +410,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [G20. The import of a full export applies old lands again](bug-g20-full-export-is-imported-again.md)
 - [G21. The import after a restore keeps a file that a lost land deleted](bug-g21-lost-land-undid-surviving-one.md)
 - [G22. A stale spelling from 0.2.0 stops the mirror and its import](bug-g22-stale-spelling-stops-mirror.md)
+- [G23. After a restore, the import stops at a commit of carried lands](bug-g23-import-recreates-carried-changeset.md)
 - [O1. `restore` accepts a damaged backup](bug-o1-restore-of-damaged-backup.md)
 - [O2. A second restore reuses the epoch](bug-o2-reused-epoch.md)
 - [O3. `verify` calls an intact store damaged after a crash](bug-o3-verify-after-crash.md)
@@ -416,3 +433,7 @@ One file for each bug: who found it, its cause, the fix, what that cost, and its
 - [O20. `cluster status` reports no problem for a node with stale token keys](bug-o20-stale-token-keys.md)
 - [O21. A store with a damaged `format.toml` never recovers](bug-o21-damaged-marker.md)
 - [O22. `cluster status` reports a reloaded list of stores as stale](bug-o22-reloaded-store-list.md)
+- [O23. A damaged `history` file blocks a cache for good](bug-o23-damaged-history-record.md)
+- [O24. A store that is down brings back the draft rules of 0.2.0](bug-o24-down-store-closes-release-gate.md)
+- [O25. An upgrade after a rollback to 0.2.0 stops a majority of the stores](bug-o25-upgrade-after-rollback.md)
+- [O26. A store starts as an empty cluster after an interrupted `restore --config`](bug-o26-interrupted-restore.md)

@@ -28,4 +28,5 @@ request exits 1 once if the previous revert's receipt is missing: it was lost, i
 Copies of one workspace share their commit key.
 
 **Tests.** `RepeatedDraftTest`: the five tests whose names end in `AbandonedDraft`, and `revertNeedsNoReceiptOfAChangeWithASuccessor`.
-`CallerFidelityTest.revertWhoseOutputFailsIsNotReported`.
+`CallerFidelityTest.revertWhoseOutputFailsIsNotReported` also passed without the acknowledgment, probably since the launcher's exit cancels the command first.
+`LauncherConnectionTest.commandThatRecordsItsDeliveryRequestsAnAcknowledgment` fails without it.

@@ -18,9 +18,10 @@ that has changed; the replacement of a revert had the same gap. A rerun never re
 
 A tester (a model) then delayed the request of `commit --resolved`, which superseded the corrected rerun. That rebase now runs in the client, whose
 publication names the open drafts that it saw. It takes more requests, and the merge's memory is the client's.
+The client needs its subject for that. A pattern missed subjects with JSON escapes, so the JWT library reads it
+(`ConflictProceduresTest.authorWhoseSubjectHasJsonEscapesResolvesAGuardedDraft`).
 
-**Still open.** A node of 0.3.0 cannot forward that name, so a delayed replacement through it can supersede a later rerun. So can a delayed
-resolution if the token's subject needs a JSON escape, since the node then runs the rebase.
+**Still open.** A node of 0.3.0 cannot forward that name, so a delayed replacement through it can supersede a later rerun.
 
 **Failed and rejected attempts.** A lookup alone missed a request that arrived after it. One random key for all runs failed
 `ReviewTest.commitThatIsRunAgainFindsItsDraft`, whose rerun starts from a copy of the workspace. Sending the first request again would publish
