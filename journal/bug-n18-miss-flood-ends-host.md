@@ -11,6 +11,9 @@ The same flood then left at most 200 MiB after a full collection.
 
 **Failed attempt.** Without the share of the connections, 241 MiB remained.
 
+**A regression of the fix.** The limit fell as soon as a miss became idle, before a queued one had got its slot, so a sweep in between rejected misses that fitted.
+`missesPastTheIdleLimitFailOnlyInAnOutage` showed it in CI, and then in 30 of 150 concurrent runs. Free slots now count toward the limit, and 150 of 150 pass. The heap was not measured again.
+
 **Cost.** With thousands of idle misses, or over about 8,000 connections, a default host rejects misses earlier.
 
 **Test.** `OfferedSlotsTest.idleMissesAndConnectionsShortenTheQueueOfMisses`.

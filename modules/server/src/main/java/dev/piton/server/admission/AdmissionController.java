@@ -196,11 +196,16 @@ public final class AdmissionController implements AutoCloseable {
     }
     RequestClass other =
         requestClass == RequestClass.READ_MISS ? RequestClass.BULK_MISS : RequestClass.READ_MISS;
-    return Math.max(
-        Math.ceilDiv(limits.maxQueued(), 16),
-        limits.maxQueued()
-            - getQueue(other).getQueuedCount()
-            - 3 * (offeredSlots.getTakenCount() + countDisplacedMisses()) / 2);
+    int sharedCount =
+        Math.max(
+            Math.ceilDiv(limits.maxQueued(), 16),
+            limits.maxQueued()
+                - getQueue(other).getQueuedCount()
+                - 3 * (offeredSlots.getTakenCount() + countDisplacedMisses()) / 2);
+    // A miss that is about to get a released slot is no excess.
+    int freeSlotCount =
+        limits.getMaxRunning(requestClass) - getQueue(requestClass).getRunningCount();
+    return Math.min(limits.maxQueued(), sharedCount + freeSlotCount);
   }
 
   /** Beside a full cache, the heap has room for all misses only while connections hold little. */
