@@ -54,3 +54,7 @@ changeset that names it, and had one thread on the script's 4 cores. It now hash
 
 **Still open** with that option: the rest is the decryption of one TLS connection. Several connections were not tried, since they would take bandwidth from the log's connection in every download,
 for a gain only on such a JVM. The script is unchanged.
+
+An independent tester of the store fixes (a model) found that its trigger does not always fire: two stores that applied the same uploads can have equal files, which
+a download probably links, so it once passed on 0.2.0. A version that restarts the follower after 8 MiB, requires the refused download in the log and omits the JVM option
+passed here and failed on 0.2.0. It has not been checked by a second reader, and so has not replaced the script.

@@ -1,4 +1,4 @@
-# What the fixes of 0.3.0 and 0.4.0 cost
+# What the fixes of 0.3.0 to 0.5.0 cost
 
 0.2.0 (68fa969) and ca86a750 ran alternately, three times each, on one idle machine of 32 cores:
 
@@ -27,3 +27,14 @@ The same comparison of 68fa969 and f51333ce:
 
 A checkout in place, which is one into an empty working directory, takes four times as long. It now links every file into a substitute, so that a kill
 leaves one whole changeset (W14). That fix was not timed alone here.
+
+The same comparison of 68fa969 and b1ff3ca8. The first run of 0.2.0 waited for its virtual processors, and has the lowest rates:
+
+| Median (range) | 0.2.0 | 0.5.0 |
+|---|---|---|
+| Lands per second | 8,862 (4,705 to 10,082) | 8,616 (7,658 to 9,795) |
+| New checkout of 300 files, p50 in ms | 19.4 (19.0 to 22.7) | 19.2 (17.9 to 19.3) |
+| Checkout in place, p50 in ms | 28.3 (27.9 to 33.0) | 117 (109 to 117) |
+| Imported commits per second | 305 (204 to 343) | 201 (187 to 217) |
+
+These runs do not cover `piton commit`, which now takes two requests instead of one (D34).

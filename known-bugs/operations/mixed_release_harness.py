@@ -1,4 +1,4 @@
-"""A deployment during an upgrade: one of its two hosts still runs release 0.4.0."""
+"""A deployment during an upgrade: one of its two hosts still runs an earlier release."""
 
 import copy
 import os
@@ -14,7 +14,7 @@ CURRENT_HOST, EARLIER_HOST = "host-1", "host-0"
 def start_deployment(sandbox: Sandbox) -> Deployment:
     """Requests go to CURRENT_HOST by default."""
     if "PITON_EARLIER_EXECUTABLE" not in os.environ:
-        raise SetupError("PITON_EARLIER_EXECUTABLE does not name the bin/piton of release 0.4.0")
+        raise SetupError("PITON_EARLIER_EXECUTABLE does not name the bin/piton of the release that the script names")
     upstream_names = ["store-0", "central-0", "region-0"]
     deployment = Deployment(sandbox, [*upstream_names, EARLIER_HOST, CURRENT_HOST])
     deployment.run_deploy()
