@@ -18,9 +18,17 @@ A tester of the fix (a model) showed that the record's write blocked a node's ma
 Rejected: `deploy` could ask the running nodes, but it works offline, and an old file can also be copied by hand. Inferring a revocation from a key that disappears
 would make one copy of another cluster's file revoke every key for good.
 
-**Still open.** A node with an empty data directory gets only files that were once valid, so it accepts the key. So does a node whose key was revoked by 0.4.0 or earlier.
-`known-bugs/operations/emptied_node_accepts_key_of_old_deployment.py` shows the first.
+**Third fix.** A node with an empty data directory got only files that were once valid, so it accepted the key. Now each request between nodes names the sender's
+keys, and the response names those that are revoked. A read is checked again before its response. An empty cache has only data from such responses, so it has
+no window. A store learns from its probes of the others, which it repeats every 500 ms while they fail. Revocations spread only in responses, since a host runs beside untrusted jobs.
+Sending the whole revoked list was rejected: it grows without a bound.
 
-**Cost.** One optional member of the key set. An older key file no longer undoes a revocation.
+**Still open: a revocation by 0.4.0 or earlier.** Such a file lists no revoked ids. The upstream infers the revocation if the node also has a newer key that it knows, since
+keys leave oldest first. That leaves a node with only key A below an upstream with only key B. Keys have no time and no order outside a file, so these inputs also arise
+if A replaced B, and the upstream has the stale file. A must be rejected in the first case, and accepted in the second. Refusing both would let one upstream
+node with a stale or foreign file stop every cache below it. `known-bugs/operations/node_accepts_key_revoked_by_earlier_release.py` shows it.
 
-**Tests.** `DeploymentTest.authorityFromBeforeARevocationDoesNotRestoreTheKey`, `DeployedClusterTest`.
+**Cost.** One optional member of the key set, and a header in each request between nodes. An older key file no longer undoes a revocation. A node that lacks the
+new key rejects every token once its upstream has the revocation.
+
+**Tests.** `DeploymentTest.authorityFromBeforeARevocationDoesNotRestoreTheKey`, `DeployedClusterTest`, `StaleTokenKeysTest`, `TokenVerifierTest`, and `RevocationTest`, which also has the hung disk.

@@ -267,6 +267,11 @@ public class HttpRepository implements Repository, FeedSource {
     return router.hasEveryProbeFailed();
   }
 
+  /** Probes every node, without waiting for the responses. */
+  public void probeNodes() {
+    router.probeEndpoints();
+  }
+
   /** Calls {@code rpc} with the token of {@code caller}, or if that is null, the client's own. */
   public <Q, A> A callRpc(Rpc<Q, A> rpc, @Nullable Caller caller, Q request) {
     try {

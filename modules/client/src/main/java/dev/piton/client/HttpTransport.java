@@ -4,6 +4,7 @@ import dev.piton.client.routing.Router;
 import dev.piton.client.transport.Endpoint;
 import dev.piton.client.transport.HistoryTracker;
 import dev.piton.client.transport.HttpClients;
+import dev.piton.client.transport.RevocationTracker;
 import dev.piton.client.transport.TimeListener;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public final class HttpTransport implements AutoCloseable {
   private final HttpClients clients;
   private volatile TimeListener timeListener = (_, _) -> {};
   private volatile @Nullable HistoryTracker historyTracker;
+  private volatile @Nullable RevocationTracker revocationTracker;
 
   /** {@code sslContext} may be null for the JDK's default trust and no client certificate. */
   public HttpTransport(@Nullable SSLContext sslContext) {
@@ -47,6 +49,11 @@ public final class HttpTransport implements AutoCloseable {
     historyTracker = tracker;
   }
 
+  /** For a node: clients created later ask which keys of {@code tracker} are revoked. */
+  public void setRevocationTracker(RevocationTracker tracker) {
+    revocationTracker = tracker;
+  }
+
   Router createRouter(ClientOptions options) {
     Endpoint.Options endpointOptions =
         new Endpoint.Options(
@@ -58,6 +65,7 @@ public final class HttpTransport implements AutoCloseable {
           Endpoint endpoint = new Endpoint(url, endpointOptions, clients);
           endpoint.setTimeListener(timeListener);
           endpoint.setHistoryTracker(historyTracker);
+          endpoint.setRevocationTracker(revocationTracker);
           return endpoint;
         });
   }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,55 +26,46 @@ public final class TokenVerifier {
   private final ReloadingFile<CachingKeys> keys;
   private final TokenKeys initialKeys;
   private final Set<String> revokedIds = new ConcurrentSkipListSet<>();
-  private final Supplier<Optional<Instant>> clock;
+  private volatile List<String> listedIds = List.of();
 
   public TokenVerifier(Path tokenKeysFile) {
-    this(tokenKeysFile, () -> Optional.of(Instant.now()), List.of());
+    this(tokenKeysFile, List.of());
   }
 
   /**
-   * {@code clock} returns nothing while the time is in doubt. The local clock then applies, but is
-   * no proof of an expiry.
-   *
    * @param earlierRevokedIds an earlier result of {@link #readRevokedKeyIds}
    */
-  public TokenVerifier(
-      Path tokenKeysFile, Supplier<Optional<Instant>> clock, List<String> earlierRevokedIds) {
+  public TokenVerifier(Path tokenKeysFile, List<String> earlierRevokedIds) {
     revokedIds.addAll(earlierRevokedIds);
     this.keys = new ReloadingFile<>(tokenKeysFile, this::readKeys);
     this.initialKeys = keys.getValue().keys;
-    this.clock = clock;
   }
 
   /** A revocation is final, since the file may be replaced by one from an older deployment. */
   private CachingKeys readKeys(Path file) {
     TokenKeys listed = TokenKeys.read(file);
     revokedIds.addAll(listed.revokedIds());
-    return new CachingKeys(
-        new TokenKeys(
-            listed.keys().stream().filter(key -> !revokedIds.contains(key.getKeyID())).toList(),
-            List.copyOf(revokedIds)));
+    listedIds = listed.listKeyIds();
+    return new CachingKeys(listed);
   }
 
-  /**
-   * Throws UNAUTHENTICATED for a malformed, altered, expired or revoked token, and UNAVAILABLE if
-   * its expiry is in doubt.
-   */
+  /** Throws UNAUTHENTICATED for a malformed, altered, expired or revoked token. */
   public Caller verify(String token) {
-    return verify(token, null);
+    return verify(token, null, TimeBounds.of(Instant.now()));
   }
 
   /**
    * Also rejects a token of another epoch than {@code epoch}, if its key was added to the file
    * since the start. A restored cluster's keys can reach a running node before its configuration
-   * does.
+   * does. Throws UNAVAILABLE if the token expires within {@code time}.
    */
-  public Caller verify(String token, @Nullable String epoch) {
+  public Caller verify(String token, @Nullable String epoch, TimeBounds time) {
     VerifiedToken verified =
         keys.getValue()
             .verifyToken(token)
             // A token of a key that was just added must not wait for the periodic check.
             .or(() -> keys.reloadIfChanged().verifyToken(token))
+            .filter(signed -> !isRevoked(signed.key().getKeyID()))
             .orElseThrow(() ->
                 TokenKeys.createRejection(
                     "the token's signing key is revoked or belongs to another cluster"));
@@ -86,25 +77,61 @@ public final class TokenVerifier {
           "the token has epoch=%s, but this node still runs with epoch=%s"
               .formatted(verified.epoch(), epoch));
     }
-    Optional<Instant> time = clock.get();
-    if (!time.orElseGet(Instant::now).isBefore(verified.expiry())) {
-      throw time.isPresent()
-          ? TokenKeys.createRejection("the token expired at " + verified.expiry())
-          : PitonException.unavailable(
-              "the token has expiry=%s, which has passed by this node's clock, but no majority of the stores confirms that clock"
-                  .formatted(verified.expiry()));
+    if (!time.earliest().isBefore(verified.expiry())) {
+      throw TokenKeys.createRejection("the token expired at " + verified.expiry());
+    }
+    if (!time.latest().isBefore(verified.expiry())) {
+      throw PitonException.unavailable(
+          "the token has expiry=%s, which has passed by this node's clock, but no majority of the stores confirms that clock"
+              .formatted(verified.expiry()));
     }
     return verified.caller();
   }
 
   /** Returns the ids of the keys that it accepts now. */
   public List<String> readKeyIds() {
-    return keys.reloadIfChanged().keys.listKeyIds();
+    keys.reloadIfChanged();
+    return getKeyIds();
   }
 
-  /** Returns, in order, the ids of the keys that any version of the file has revoked. */
+  /** As {@link #readKeyIds}, without a check of the file. */
+  public List<String> getKeyIds() {
+    return listedIds.stream().filter(id -> !isRevoked(id)).toList();
+  }
+
+  /** Returns, in order, the ids that any version of the file, or another node, has revoked. */
   public List<String> readRevokedKeyIds() {
-    return keys.getValue().keys.revokedIds();
+    keys.getValue();
+    return List.copyOf(revokedIds);
+  }
+
+  public int getRevokedKeyCount() {
+    return revokedIds.size();
+  }
+
+  /**
+   * Returns the revoked ones among another node's {@code keyIds}, which are oldest first. Release
+   * 0.4.0 lists no revoked ids, but a key that this node lacks is revoked if it knows a newer one.
+   */
+  public List<String> selectRevokedIds(List<String> keyIds) {
+    int firstKnownIndex =
+        IntStream.range(0, keyIds.size())
+            .filter(index -> listedIds.contains(keyIds.get(index)) || isRevoked(keyIds.get(index)))
+            .findFirst()
+            .orElse(0);
+    return IntStream.range(0, keyIds.size())
+        .filter(index -> index < firstKnownIndex || isRevoked(keyIds.get(index)))
+        .mapToObj(keyIds::get)
+        .toList();
+  }
+
+  private boolean isRevoked(String keyId) {
+    return revokedIds.contains(keyId);
+  }
+
+  /** Revokes those of {@code keyIds} that the file lists, and returns whether any was valid. */
+  public boolean revokeKeys(List<String> keyIds) {
+    return revokedIds.addAll(listedIds.stream().filter(keyIds::contains).toList());
   }
 
   /** The cache is replaced with the key set, so removing a key revokes its cached tokens too. */

@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,14 +30,12 @@ class TokenVerifierTest {
 
   @TempDir private Path directory;
   private final TokenIssuer issuer = TokenIssuer.create();
-  private Instant now = EXPIRY.minusSeconds(1);
+  private TimeBounds time = TimeBounds.of(EXPIRY.minusSeconds(1));
   private TokenVerifier verifier;
 
   @BeforeEach
   void createVerifier() throws IOException {
-    verifier =
-        new TokenVerifier(
-            publishKeys(issuer.formatPublicKeys()), () -> Optional.ofNullable(now), List.of());
+    verifier = new TokenVerifier(publishKeys(issuer.formatPublicKeys()));
   }
 
   @Test
@@ -48,8 +45,23 @@ class TokenVerifierTest {
     publishKeys(restored.formatPublicKeys());
     String token = restored.issueToken("ci", Scope.READ, Instant.now().plusSeconds(3600));
 
-    assertThatThrownBy(() -> running.verify(token, "old")).hasMessageContaining("epoch=new");
-    assertThat(running.verify(token, "new").subject()).isEqualTo("ci");
+    assertThatThrownBy(() -> running.verify(token, "old", TimeBounds.of(Instant.now())))
+        .hasMessageContaining("epoch=new");
+    assertThat(running.verify(token, "new", TimeBounds.of(Instant.now())).subject())
+        .isEqualTo("ci");
+  }
+
+  @Test
+  void keyOfAnotherNodeIsRevokedOnlyIfItIsListedAsSuchOrPrecedesAKnownKey() throws IOException {
+    String listedId = issuer.getKeyIds().getFirst();
+    TokenVerifier recorded =
+        new TokenVerifier(publishKeys(issuer.formatPublicKeys()), List.of("revoked"));
+
+    assertThat(recorded.selectRevokedIds(List.of("older", listedId, "newer")))
+        .containsExactly("older");
+    assertThat(recorded.selectRevokedIds(List.of("older", "revoked", listedId)))
+        .containsExactly("older", "revoked");
+    assertThat(recorded.selectRevokedIds(List.of("unknown", "newer"))).isEmpty();
   }
 
   @Test
@@ -58,26 +70,26 @@ class TokenVerifierTest {
     Scope rootScope = new Scope(List.of(RepositoryPath.ROOT), false);
     for (Scope scope : List.of(Scope.READ, Scope.ADMIN, landScope, rootScope)) {
       String token = issuer.issueToken("ci", scope, EXPIRY);
-      assertThat(verifier.verify(token)).isEqualTo(new Caller("ci", scope, token));
+      assertThat(verifyToken(token)).isEqualTo(new Caller("ci", scope, token));
     }
   }
 
   @Test
   void rejectsCachedTokenOnceExpired() {
     String token = issuer.issueToken("ci", Scope.READ, EXPIRY);
-    verifier.verify(token);
-    now = EXPIRY;
+    verifyToken(token);
+    time = TimeBounds.of(EXPIRY);
     assertRejected(token);
   }
 
   @Test
   void unconfirmedClockAcceptsCurrentTokenAndCannotProveAnExpiry() {
-    now = null;
+    time = new TimeBounds(Instant.MIN, Instant.now());
     String current = issuer.issueToken("ci", Scope.READ, Instant.now().plusSeconds(3600));
     String expired = issuer.issueToken("ci", Scope.READ, Instant.now().minusSeconds(3600));
 
-    assertThat(verifier.verify(current).scope()).isEqualTo(Scope.READ);
-    assertThatThrownBy(() -> verifier.verify(expired))
+    assertThat(verifyToken(current).scope()).isEqualTo(Scope.READ);
+    assertThatThrownBy(() -> verifyToken(expired))
         .isInstanceOfSatisfying(
             PitonException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
@@ -113,15 +125,15 @@ class TokenVerifierTest {
     String oldToken = issuer.issueToken("old", Scope.READ, EXPIRY);
     TokenIssuer rotated = issuer.addKey();
     publishKeys(rotated.formatPublicKeys());
-    assertThat(verifier.verify(rotated.issueToken("new", Scope.READ, EXPIRY)).subject())
+    assertThat(verifyToken(rotated.issueToken("new", Scope.READ, EXPIRY)).subject())
         .isEqualTo("new");
-    assertThat(verifier.verify(oldToken).subject()).isEqualTo("old");
+    assertThat(verifyToken(oldToken).subject()).isEqualTo("old");
 
     publishKeys(rotated.removeOldKeys().formatPublicKeys());
 
     assertThatThrownBy(
             () -> {
-              while (verifier.verify(oldToken) != null) {
+              while (verifyToken(oldToken) != null) {
                 Thread.sleep(20);
               }
             })
@@ -132,8 +144,7 @@ class TokenVerifierTest {
   void keepsKeysWhenTheFileBecomesUnusable() throws IOException {
     publishKeys("{\"keys\": [");
     assertRejected(TokenIssuer.create().issueToken("forces a reload", Scope.READ, EXPIRY));
-    assertThat(verifier.verify(issuer.issueToken("ci", Scope.READ, EXPIRY)).subject())
-        .isEqualTo("ci");
+    assertThat(verifyToken(issuer.issueToken("ci", Scope.READ, EXPIRY)).subject()).isEqualTo("ci");
   }
 
   @Test
@@ -147,8 +158,12 @@ class TokenVerifierTest {
     return file;
   }
 
+  private Caller verifyToken(String token) {
+    return verifier.verify(token, null, time);
+  }
+
   private void assertRejected(String token) {
-    assertThatThrownBy(() -> verifier.verify(token))
+    assertThatThrownBy(() -> verifyToken(token))
         .hasNoCause()
         .hasMessageNotContaining("eyJ")
         .isInstanceOfSatisfying(

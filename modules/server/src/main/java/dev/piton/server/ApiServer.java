@@ -41,7 +41,6 @@ final class ApiServer implements AutoCloseable {
   private final NodeConfig config;
   private final HostRoutes hostRoutes;
   private final TokenVerifier tokenVerifier;
-  private final RevocationRecord revocations;
   private final ApiHandler handler;
   private final HttpServer http;
   private volatile Backend backend;
@@ -55,6 +54,7 @@ final class ApiServer implements AutoCloseable {
   ApiServer(
       NodeConfig config,
       SSLContext tlsContext,
+      TokenVerifier tokenVerifier,
       Backend firstBackend,
       AdmissionLimits limits,
       HostRoutes hostRoutes)
@@ -62,10 +62,7 @@ final class ApiServer implements AutoCloseable {
     this.config = config;
     this.hostRoutes = hostRoutes;
     this.backend = firstBackend;
-    revocations = new RevocationRecord(config.dataDirectory());
-    tokenVerifier =
-        new TokenVerifier(
-            config.keys().tokenKeys(), () -> backend.findTime(), revocations.getKeyIds());
+    this.tokenVerifier = tokenVerifier;
     registry
         .config()
         .commonTags(
@@ -126,7 +123,8 @@ final class ApiServer implements AutoCloseable {
         tokenVerifier,
         config.epoch(),
         new HistoryGuard(config.epoch(), backend.getHistory(), backend.getRepository()::readMain),
-        backend::findClusterTime);
+        backend::findClusterTime,
+        backend::getTimeBounds);
   }
 
   private List<Route> createRoutes() {
@@ -147,11 +145,6 @@ final class ApiServer implements AutoCloseable {
 
   List<Route> getRoutes() {
     return routes;
-  }
-
-  /** For one thread only. */
-  void saveRevocations() throws InterruptedException {
-    revocations.saveKeyIds(tokenVerifier.readRevokedKeyIds());
   }
 
   void drainRequests(Duration timeout) throws InterruptedException {

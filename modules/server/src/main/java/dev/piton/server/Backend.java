@@ -4,6 +4,7 @@ import dev.piton.api.FeedSource;
 import dev.piton.api.HistoryId;
 import dev.piton.api.Repository;
 import dev.piton.config.NodeConfig;
+import dev.piton.security.TimeBounds;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.http.Route;
 import dev.piton.server.http.ServedHistory;
@@ -38,14 +39,16 @@ interface Backend extends AutoCloseable {
     return false;
   }
 
-  /** Returns the time by which tokens expire, or nothing while it is in doubt. */
-  default Optional<Instant> findTime() {
+  /** Returns the time of a majority of the stores, or nothing while it is in doubt. */
+  default Optional<Instant> findClusterTime() {
     return Optional.of(Instant.now());
   }
 
-  /** Returns the time of a majority of the stores, for the downstream tier. */
-  default Optional<Instant> findClusterTime() {
-    return findTime();
+  /** Returns the time by which tokens expire. The local clock alone is no proof of an expiry. */
+  default TimeBounds getTimeBounds() {
+    return findClusterTime()
+        .map(TimeBounds::of)
+        .orElseGet(() -> new TimeBounds(Instant.MIN, Instant.now()));
   }
 
   /** Frees cached memory for one very large request. */
@@ -60,6 +63,9 @@ interface Backend extends AutoCloseable {
 
   /** Starts using the upstreams or the stores of {@code config}. */
   void updatePeers(NodeConfig config);
+
+  /** Asks other nodes for what the check of tokens lacks. Runs periodically, and never blocks. */
+  default void probePeers() {}
 
   /** Hands this node's duties to others, while it still serves. */
   default void prepareShutdown() throws InterruptedException {}

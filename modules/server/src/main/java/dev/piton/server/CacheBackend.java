@@ -14,6 +14,7 @@ import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
 import dev.piton.client.routing.RoutingPolicy;
 import dev.piton.config.NodeConfig;
+import dev.piton.security.TimeBounds;
 import dev.piton.server.backup.BackupEndpoint;
 import dev.piton.server.backup.VerificationEndpoint;
 import dev.piton.server.endpoint.NodeStatus;
@@ -146,8 +147,8 @@ final class CacheBackend implements Backend {
   }
 
   @Override
-  public Optional<Instant> findTime() {
-    return Optional.of(clock.correctTime(Instant.now()));
+  public TimeBounds getTimeBounds() {
+    return TimeBounds.of(clock.correctTime(Instant.now()));
   }
 
   @Override

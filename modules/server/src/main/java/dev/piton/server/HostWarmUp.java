@@ -17,6 +17,7 @@ import dev.piton.security.CertificateAuthority;
 import dev.piton.security.NodeIdentity;
 import dev.piton.security.TlsContexts;
 import dev.piton.security.TokenIssuer;
+import dev.piton.security.TokenVerifier;
 import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.server.endpoint.NodeStatus;
 import dev.piton.server.observability.Meters;
@@ -132,11 +133,13 @@ final class HostWarmUp implements AutoCloseable {
     NodeConfig hostConfig =
         createConfig(new NodeConfig.Listeners(null, null, socket), keys)
             .withUpstreams(List.of(upstreamAddress.toUrl("https")));
+    TokenVerifier verifier = new TokenVerifier(keys.tokenKeys());
     AdmissionLimits limits = AdmissionLimits.ofThisMachine();
     try (ApiServer _ =
             new ApiServer(
                 upstreamConfig,
                 tlsContext,
+                verifier,
                 new SampleBackend(upstreamConfig, sample),
                 limits,
                 HostRoutes.NONE);
@@ -149,7 +152,7 @@ final class HostWarmUp implements AutoCloseable {
                 new ClusterClock(null),
                 transport,
                 () -> false);
-        ApiServer _ = new ApiServer(hostConfig, tlsContext, cache, limits, hostRoutes);
+        ApiServer _ = new ApiServer(hostConfig, tlsContext, verifier, cache, limits, hostRoutes);
         PitonClient client =
             new PitonClient(ClientOptions.of("unix://" + socket, token), transport);
         InputStream metrics = client.openStream("/metrics")) {

@@ -45,6 +45,7 @@ public final class Node {
   private final SSLContext tlsContext;
   private final HttpTransport transport;
   private final HostRoutes hostRoutes;
+  private final NodeTokenKeys tokenKeys;
 
   /** The configuration of the start, with the current peers. */
   private NodeConfig config;
@@ -63,6 +64,8 @@ public final class Node {
     this.lastReadConfig = config;
     this.tlsContext = tlsContext;
     this.transport = transport;
+    tokenKeys = new NodeTokenKeys(config);
+    transport.setRevocationTracker(tokenKeys);
   }
 
   /**
@@ -227,7 +230,13 @@ public final class Node {
 
   private ApiServer startServer(Backend backend) throws IOException {
     ApiServer server =
-        new ApiServer(config, tlsContext, backend, AdmissionLimits.ofThisMachine(), hostRoutes);
+        new ApiServer(
+            config,
+            tlsContext,
+            tokenKeys.getVerifier(),
+            backend,
+            AdmissionLimits.ofThisMachine(),
+            hostRoutes);
     LOG.info("serving role={} {}", config.role().getWireName(), config.listeners());
     return server;
   }
@@ -244,7 +253,7 @@ public final class Node {
       LOG.info("draining");
       backend.prepareShutdown();
       server.drainRequests(DRAIN_TIMEOUT);
-      server.saveRevocations();
+      tokenKeys.saveRevocations();
       return false;
     }
   }
@@ -260,7 +269,8 @@ public final class Node {
         return;
       } catch (TimeoutException _) {
         server.abortOverdueRequests(backend.getDiskStallTime());
-        server.saveRevocations();
+        tokenKeys.saveRevocations();
+        backend.probePeers();
         reloadPeers(backend::updatePeers);
       }
     }

@@ -14,11 +14,18 @@ final class RevocationRecord {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(1);
 
   private final Path file;
+  private final FileWriter fileWriter;
   private volatile List<String> keyIds = List.of();
   private @Nullable Thread writer;
   private boolean hasFailed;
 
-  RevocationRecord(Path dataDirectory) {
+  /** The write of the file, which a test replaces. */
+  interface FileWriter {
+    void writeText(Path file, String text) throws IOException;
+  }
+
+  RevocationRecord(Path dataDirectory, FileWriter fileWriter) {
+    this.fileWriter = fileWriter;
     file = dataDirectory.resolve("revoked-keys");
     try {
       keyIds = RecordFile.readText(file).lines().toList();
@@ -48,7 +55,7 @@ final class RevocationRecord {
 
   private void writeKeyIds(List<String> currentIds) {
     try {
-      RecordFile.writeText(file, String.join("\n", currentIds));
+      fileWriter.writeText(file, String.join("\n", currentIds));
       keyIds = currentIds;
     } catch (IOException e) {
       if (!hasFailed) {

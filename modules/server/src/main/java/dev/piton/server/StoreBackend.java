@@ -125,8 +125,13 @@ final class StoreBackend implements Backend {
   }
 
   @Override
-  public Optional<Instant> findTime() {
+  public Optional<Instant> findClusterTime() {
     return store.getLog().findMajorityTime();
+  }
+
+  @Override
+  public void probePeers() {
+    peers.probeFailedPeers();
   }
 
   @Override

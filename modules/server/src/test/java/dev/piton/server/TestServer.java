@@ -13,6 +13,7 @@ import dev.piton.cluster.LocalCluster;
 import dev.piton.config.NodeConfig;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.security.TimeBounds;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.server.endpoint.NodeStatus;
@@ -39,6 +40,7 @@ import tools.jackson.databind.JsonNode;
 final class TestServer implements AutoCloseable {
   final LocalCluster cluster;
   final NodeConfig config;
+  final NodeTokenKeys tokenKeys;
   final ApiServer server;
   final String token;
   final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -75,10 +77,12 @@ final class TestServer implements AutoCloseable {
             region.keys(),
             host.capacity());
     token = cluster.getToken();
+    tokenKeys = new NodeTokenKeys(config);
     server =
         new ApiServer(
             config,
             TlsContexts.createNodeContext(config.keys()),
+            tokenKeys.getVerifier(),
             new FixedBackend(repository, roleRoutes),
             limits,
             HostRoutes.NONE);
@@ -213,8 +217,8 @@ final class TestServer implements AutoCloseable {
     }
 
     @Override
-    public Optional<Instant> findTime() {
-      return Optional.of(clock.correctTime(Instant.now()));
+    public TimeBounds getTimeBounds() {
+      return TimeBounds.of(clock.correctTime(Instant.now()));
     }
 
     @Override

@@ -41,5 +41,11 @@ public final class Headers {
   /** Between nodes: the {@link dev.piton.api.HistoryId} of the sender of a request or response. */
   public static final String HISTORY = "Piton-History";
 
+  /** On a request of a node: the ids of the token keys that it accepts, separated by commas. */
+  public static final String TOKEN_KEYS = "Piton-Token-Keys";
+
+  /** On a response to a node: those of {@link #TOKEN_KEYS} that are revoked. */
+  public static final String REVOKED_KEYS = "Piton-Revoked-Keys";
+
   private Headers() {}
 }

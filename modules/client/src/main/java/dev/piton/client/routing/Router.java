@@ -109,6 +109,12 @@ public final class Router implements AutoCloseable {
     }
   }
 
+  /** Probes every node that has no pending probe. */
+  public void probeEndpoints() {
+    endpoints.forEach(selector::requestProbe);
+    sendDueProbes();
+  }
+
   void sendDueProbes() {
     if (isClosed) {
       return;

@@ -43,6 +43,9 @@ public final class Endpoint {
   /** Bounds the error of a reported time, also if this process was paused during the probe. */
   private static final long MAX_TIME_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** The ids must fit in the headers beside the longest token. The oldest are revoked first. */
+  private static final int MAX_KEY_ID_COUNT = 16;
+
   private static final Pattern EPOCH_MILLIS = Pattern.compile("[0-9]{1,15}");
 
   /**
@@ -72,6 +75,7 @@ public final class Endpoint {
   private volatile boolean hasLostConnection;
   private volatile TimeListener timeListener = (_, _) -> {};
   private volatile @Nullable HistoryTracker historyTracker;
+  private volatile @Nullable RevocationTracker revocationTracker;
 
   public Endpoint(String url, Options options, HttpClients clients) {
     this.dataPools =
@@ -90,8 +94,27 @@ public final class Endpoint {
       pools.put(
           trafficClass,
           new ConnectionPool(
-              client, target -> client.newRequest(origin).transport(transport).path(target)));
+              client,
+              target ->
+                  trackRevocations(client.newRequest(origin).transport(transport).path(target))));
     }
+  }
+
+  /** Applies to probes too. The tracker learns of a revocation before the response is used. */
+  private Request trackRevocations(Request request) {
+    RevocationTracker tracker = revocationTracker;
+    if (tracker == null) {
+      return request;
+    }
+    List<String> keyIds = tracker.getKeyIds().stream().limit(MAX_KEY_ID_COUNT).toList();
+    return request
+        .headers(headers -> headers.put(Headers.TOKEN_KEYS, String.join(",", keyIds)))
+        .onResponseHeaders(response ->
+            tracker.addRevokedKeyIds(response.getHeaders().getCSV(Headers.REVOKED_KEYS, false)));
+  }
+
+  public void setRevocationTracker(@Nullable RevocationTracker tracker) {
+    revocationTracker = tracker;
   }
 
   private static URI parseOrigin(String url) {

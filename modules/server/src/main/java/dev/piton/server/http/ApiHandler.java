@@ -131,7 +131,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
 
   private void reportHealth(Request request, Response response, Callback callback) {
     Health current = isDraining ? new Health(false, false, false) : health.get();
-    service.authenticator().setTimeHeader(request, response, ChronoUnit.MILLIS);
+    service.authenticator().setNodeHeaders(request, response, ChronoUnit.MILLIS);
     service.authenticator().getHistoryGuard().setHistoryHeader(request, response);
     if (current.isReady()) {
       if (current.isLeader() && Authenticator.findCertificate(request) != null) {
@@ -216,6 +216,8 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     /** The estimate of the stores' time at {@link #startNanos} by which the token was checked. */
     private Optional<Instant> checkedTime = Optional.empty();
 
+    private int checkedRevokedKeyCount;
+
     Call(Request request, Response response, Callback callback, ConnectionAccount account) {
       Service current = service;
       this.router = current.router();
@@ -233,6 +235,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     void admitRequest() {
       try {
         checkedTime = authenticator.findClusterTime();
+        checkedRevokedKeyCount = authenticator.getRevokedKeyCount();
         caller = authenticator.authenticate(request);
         account.setPeer(Peer.CLIENT);
         route = router.findRoute(request.getMethod(), request.getHttpURI().getPath());
@@ -371,7 +374,7 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
         setCommonHeaders();
         if (caller != null) {
           historyGuard.setHeaders(request, response, error.getCode().isTransient());
-          setTimeHeader();
+          setNodeHeaders();
         }
       } catch (IllegalStateException e) {
         // The connection was closed while the request was queued.
@@ -395,29 +398,36 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     private void prepareCommit() {
       checkExpiry();
       historyGuard.setHeaders(request, response, false);
-      setTimeHeader();
+      setNodeHeaders();
     }
 
-    /** An upstream response can give a cache its first time, or correct it after a pause. */
+    /**
+     * An upstream response can give a cache its first time, correct it after a pause, or revoke a
+     * key.
+     */
     @Override
     public void checkExpiry() {
       Optional<Instant> time =
           authenticator
               .findClusterTime()
               .map(now -> now.minusNanos(System.nanoTime() - startNanos));
-      if (time.isPresent()
-          && !requireNonNull(route).canWriteChange()
-          && checkedTime
-              .filter(checked -> checked.plus(MAX_TIME_CORRECTION).isAfter(time.get()))
-              .isEmpty()) {
+      int revokedKeyCount = authenticator.getRevokedKeyCount();
+      boolean isTimeCorrected =
+          time.isPresent()
+              && checkedTime
+                  .filter(checked -> checked.plus(MAX_TIME_CORRECTION).isAfter(time.get()))
+                  .isEmpty();
+      if ((isTimeCorrected || revokedKeyCount != checkedRevokedKeyCount)
+          && !requireNonNull(route).canWriteChange()) {
         authenticator.identifyCaller(request);
         checkedTime = time;
+        checkedRevokedKeyCount = revokedKeyCount;
       }
     }
 
     /** Whole seconds, so that HTTP/2 finds the value in its header table. */
-    private void setTimeHeader() {
-      authenticator.setTimeHeader(request, response, ChronoUnit.SECONDS);
+    private void setNodeHeaders() {
+      authenticator.setNodeHeaders(request, response, ChronoUnit.SECONDS);
     }
 
     private void setCommonHeaders() {

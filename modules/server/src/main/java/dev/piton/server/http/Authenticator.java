@@ -6,10 +6,12 @@ import dev.piton.client.protocol.Headers;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.security.NodeIdentity;
+import dev.piton.security.TimeBounds;
 import dev.piton.security.TokenVerifier;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
@@ -27,13 +29,16 @@ public final class Authenticator {
   private final HistoryGuard historyGuard;
 
   private final Supplier<Optional<Instant>> clusterTime;
+  private final Supplier<TimeBounds> timeBounds;
 
   /** {@code clusterTime} returns the time of a majority of the stores, if this node knows it. */
   public Authenticator(
       TokenVerifier verifier,
       String epoch,
       HistoryGuard historyGuard,
-      Supplier<Optional<Instant>> clusterTime) {
+      Supplier<Optional<Instant>> clusterTime,
+      Supplier<TimeBounds> timeBounds) {
+    this.timeBounds = timeBounds;
     this.clusterTime = clusterTime;
     this.historyGuard = historyGuard;
     this.verifier = verifier;
@@ -55,13 +60,23 @@ public final class Authenticator {
     return clusterTime.get();
   }
 
-  /** Tells a node the stores' time, rounded down to {@code unit}. */
-  void setTimeHeader(Request request, Response response, ChronoUnit unit) {
+  /** Returns a value that changes when a key is revoked. */
+  int getRevokedKeyCount() {
+    return verifier.getRevokedKeyCount();
+  }
+
+  /** Tells a node the stores' time, rounded down to {@code unit}, and its revoked keys. */
+  void setNodeHeaders(Request request, Response response, ChronoUnit unit) {
     if (findCertificate(request) != null) {
       clusterTime
           .get()
           .ifPresent(time ->
               response.getHeaders().put(Headers.TIME, time.truncatedTo(unit).toEpochMilli()));
+      List<String> revokedIds =
+          verifier.selectRevokedIds(request.getHeaders().getCSV(Headers.TOKEN_KEYS, false));
+      if (!revokedIds.isEmpty()) {
+        response.getHeaders().put(Headers.REVOKED_KEYS, String.join(",", revokedIds));
+      }
     }
   }
 
@@ -72,7 +87,8 @@ public final class Authenticator {
         throw new PitonException(
             ErrorCode.UNAUTHENTICATED, "the Authorization header is not a Bearer token");
       }
-      return verifier.verify(authorization.substring(BEARER_PREFIX.length()).strip(), epoch);
+      return verifier.verify(
+          authorization.substring(BEARER_PREFIX.length()).strip(), epoch, timeBounds.get());
     }
     X509Certificate certificate = findCertificate(request);
     if (certificate == null) {

@@ -57,6 +57,13 @@ public final class StorePeers implements AutoCloseable {
     config = newConfig;
   }
 
+  /** Probes the peers that have failed, whose responses report revoked token keys. */
+  public void probeFailedPeers() {
+    clients.values().stream()
+        .filter(PitonClient::hasEveryProbeFailed)
+        .forEach(PitonClient::probeNodes);
+  }
+
   Set<String> getNames() {
     return Collections.unmodifiableSet(clients.keySet());
   }
