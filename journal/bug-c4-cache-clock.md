@@ -24,10 +24,20 @@ A tester of the fix (a model) found three gaps. Hosted commands begin their resp
 leaves a late estimate, so any correction by over 3 s causes the check, and the record is only a lower bound if the wall clock has jumped since. Treating it always as one rejected
 valid tokens on a fast host, as another tester showed.
 
-**Still open.** A cache that has booted with a wrong clock and reaches no node with the time has no evidence against that clock. Rejecting every token then would fail the reads of known ids in an outage.
-Likewise, a pause that stops the boot clock looks like a forward step of the wall clock until the upstream responds. A running cache keeps its estimate, so that a step rejects no valid token.
-`known-bugs/operations/paused_host_accepts_expired_token_in_outage.py` shows the pause.
-
 **Cost of the second fix.** A header in each response between nodes. A cache's start takes one probe longer, or 3 s if the upstream does not respond.
 
 **Tests of the second fix.** `ClusterClockTest`, `ClockSkewTest.hostThatStartsWithASlowClockRejectsAnExpiredToken`.
+
+**Third fix.** In an outage, a cache still accepted an expired token in two cases.
+
+- A pause that stops the boot clock looks like a forward step of the wall clock, and the cache assumed the step. Now it keeps bounds that cover both, and a token that expires between them gets a 503.
+  It probes its upstream until the doubt ends, and meanwhile reports no time downstream. A probe counts as current only if the wall clock also measured under 2 s.
+- A boot discarded the record. Its last time, written every 10 s, is now a lower bound after a boot.
+
+**Cost of the third fix.** After a forward step of a cache's wall clock past a valid token's expiry, that token gets 503 for up to 500 ms and a probe, or for the rest of an outage. A small synced write every 10 s.
+
+**Tests of the third fix.** `ClockSkewTest.hostWhoseWallClockJumpsPastTheExpiryAsksItsUpstream`, `ClusterClockTest`.
+
+**Still open, and no fix exists.** Take a cache in an outage whose machine was off or paused for an hour that none of its clocks counted, and one that was off or paused for a second. Their clocks,
+files and messages are equal. A token that expired in that hour must be rejected by the first, and a read of a known id with it must be served by the second.
+`known-bugs/operations/paused_host_accepts_expired_token_in_outage.py` shows the pause.

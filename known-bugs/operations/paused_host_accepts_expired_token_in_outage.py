@@ -1,18 +1,18 @@
 #!/usr/bin/env python3
 """P151: an expired token gets 401.
 
-Trigger: the host's machine is paused for 30 s (its monotonic and boot clocks stop), and its wall clock is right afterwards.
+Trigger: the host's machine is paused for 30 s (all its clocks stop), and its wall clock stays behind.
 During the pause a token expires.
 The region cache is down afterwards, and the host's process runs on. The token reads a cached file by id, 15 s after the pause.
-Expected: 401, since the token has expired by every wall clock.
+Expected: 401, or 503, since the token has expired.
 Actual: 200.
-Control: the boot clock counts the pause. Needs cc.
+Control: the wall clock is right afterwards. Needs cc.
 """
 
 import signal
 import time
 
-from clock_harness import BOOT, MONOTONIC, FaultyClock, start_node
+from clock_harness import BOOT, MONOTONIC, WALL, FaultyClock, start_node
 from deployment_harness import Deployment, Sandbox, SetupError, expect, run_check
 
 
@@ -31,7 +31,7 @@ def check_expiry(sandbox: Sandbox, is_control: bool) -> str:
     for _ in range(6):
         deployment.send_request("GET", "/v1/file", path="secret", rev=revision)
         time.sleep(1)
-    headers = {"Authorization": "Bearer " + deployment.issue_token("--subject", "ci", "--expires-in", "20s")}
+    headers = {"Authorization": "Bearer " + deployment.issue_token("--subject", "ci", "--expires-in", "25s")}
     host = deployment.processes["host-0"]
     host.send_signal(signal.SIGSTOP)
     time.sleep(0.5)
@@ -41,7 +41,7 @@ def check_expiry(sandbox: Sandbox, is_control: bool) -> str:
         raise SetupError("the store accepts the token")
     deployment.stop_nodes("region-0", signal_number=signal.SIGKILL)
     duration_s = time.monotonic() - start_time
-    for position in [MONOTONIC] if is_control else [MONOTONIC, BOOT]:
+    for position in [MONOTONIC, BOOT] if is_control else [MONOTONIC, BOOT, WALL]:
         clock.add_offset(position, -duration_s)
     host.send_signal(signal.SIGCONT)
     time.sleep(15)

@@ -89,7 +89,7 @@ final class CacheBackend implements Backend {
    */
   void awaitClusterTime() throws InterruptedException {
     Deadline deadline = Deadline.after(FIRST_PROBE_TIMEOUT);
-    while (clock.findClusterTime().isEmpty()
+    while (clock.findClusterTime(Instant.now()).isEmpty()
         && !upstream.hasEveryProbeFailed()
         && !deadline.isExpired()) {
       Thread.sleep(PROBE_POLL_INTERVAL);
@@ -148,12 +148,19 @@ final class CacheBackend implements Backend {
 
   @Override
   public TimeBounds getTimeBounds() {
-    return TimeBounds.of(clock.correctTime(Instant.now()));
+    return clock.getTimeBounds(Instant.now());
   }
 
   @Override
   public Optional<Instant> findClusterTime() {
-    return clock.findClusterTime();
+    return clock.findClusterTime(Instant.now());
+  }
+
+  @Override
+  public void probePeers() {
+    if (clock.isInDoubt(Instant.now())) {
+      upstream.probeNodes();
+    }
   }
 
   @Override

@@ -1,12 +1,14 @@
 package dev.piton.server;
 
 import dev.piton.io.RawClock;
+import dev.piton.security.TimeBounds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +16,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A cache's estimate of the time of a majority of the stores. It does not use the wall clock, and
+ * A cache's estimate of the time of a majority of the stores. The boot clock advances it, and it
  * does not expire, so that it also holds during a partition. Thread-safe.
  */
 final class ClusterClock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
   private static final Duration MAX_SKEW = Duration.ofSeconds(10);
   private static final Duration MAX_RECORD_ERROR = Duration.ofSeconds(3);
+  private static final Duration RECORD_INTERVAL = Duration.ofSeconds(10);
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
-
-  private final @Nullable Path file;
-
-  /** The stores' time at which this machine booted; null until the upstream reports a time. */
-  private volatile @Nullable Instant bootTime;
 
   /** The time at which this machine booted, by the stores' clocks and by the local wall clock. */
   private record BootTimes(Instant cluster, Instant local) {
@@ -36,88 +34,119 @@ final class ClusterClock {
     }
   }
 
-  /** From an earlier process. */
-  private final @Nullable BootTimes recorded;
+  private final @Nullable Path file;
+
+  /** A lower bound of the stores' time at the boot, from the record of an earlier boot. */
+  private final Instant minBootTime;
+
+  /** Null until the upstream has reported a time since the boot. */
+  private volatile @Nullable BootTimes estimate;
 
   private BootTimes saved = new BootTimes(Instant.EPOCH, Instant.EPOCH);
+  private Instant savedTime = Instant.EPOCH;
   private @Nullable Thread writer;
+  private boolean hasWriteFailed;
 
   /**
-   * @param file keeps the estimate for a restart during an outage, until the machine boots again
+   * @param file keeps the estimate for a restart during an outage. Its lines are the boot id, the
+   *     two {@link BootTimes}, and the stores' time at the write, which release 0.5.0 omits
    */
   ClusterClock(@Nullable Path file) {
     this.file = file;
-    this.recorded = file == null ? null : readRecord(file);
-  }
-
-  private static @Nullable BootTimes readRecord(Path file) {
+    Instant lowerBound = Instant.MIN;
     try {
-      List<String> lines = RecordFile.readText(file).lines().toList();
-      return lines.size() == 3 && lines.getFirst().equals(Files.readString(BOOT_ID_FILE).strip())
-          ? new BootTimes(Instant.parse(lines.get(1)), Instant.parse(lines.get(2)))
-          : null;
-    } catch (IOException | DateTimeParseException _) {
-      return null;
+      List<String> lines = file == null ? List.of() : RecordFile.readText(file).lines().toList();
+      if (lines.size() >= 3 && lines.getFirst().equals(Files.readString(BOOT_ID_FILE).strip())) {
+        estimate = new BootTimes(Instant.parse(lines.get(1)), Instant.parse(lines.get(2)));
+      } else if (lines.size() >= 4) {
+        // The disk may come from another machine, so only the time from now on is added.
+        lowerBound = Instant.parse(lines.get(3)).minusNanos(RawClock.readBootNanos());
+      }
+    } catch (IOException | DateTimeParseException e) {
+      LOG.warn("cannot read the stores' time from file={}: {}", file, e.toString());
     }
+    minBootTime = lowerBound;
   }
 
   /** A {@code time} that is not current is a lower bound, and can only advance the estimate. */
   synchronized void recordTime(Instant time, boolean isCurrent) {
     long uptimeNanos = RawClock.readBootNanos();
     Instant sample = time.minusNanos(uptimeNanos);
-    Instant previous = bootTime;
-    if (!isCurrent && previous != null && sample.isBefore(previous)) {
-      return;
+    BootTimes times = estimate;
+    if (isCurrent || times == null) {
+      times = new BootTimes(sample, Instant.now().minusNanos(uptimeNanos));
+    } else if (sample.isAfter(times.cluster())) {
+      // Only a current time measures the offset of the wall clock.
+      times = new BootTimes(sample, times.local().plus(Duration.between(times.cluster(), sample)));
     }
-    bootTime = sample;
-    BootTimes times = new BootTimes(sample, Instant.now().minusNanos(uptimeNanos));
-    if (file != null && !times.isCloseTo(saved) && (writer == null || !writer.isAlive())) {
+    estimate = times;
+    saveEstimate(times, times.cluster().plusNanos(uptimeNanos));
+  }
+
+  private void saveEstimate(BootTimes times, Instant time) {
+    if (file != null
+        && !(times.isCloseTo(saved) && isWithin(time, savedTime, RECORD_INTERVAL))
+        && (writer == null || !writer.isAlive())) {
       saved = times;
+      savedTime = time;
       // The caller is a thread of the transport, and the disk may hang.
       writer =
-          Thread.ofPlatform().name("clock-writer").daemon().start(() -> writeRecord(file, times));
+          Thread.ofPlatform()
+              .name("clock-writer")
+              .daemon()
+              .start(() -> writeRecord(file, times, time));
     }
   }
 
-  private static void writeRecord(Path file, BootTimes times) {
+  private void writeRecord(Path file, BootTimes times, Instant time) {
     try {
       RecordFile.writeText(
-          file, Files.readString(BOOT_ID_FILE) + times.cluster() + "\n" + times.local());
+          file,
+          Files.readString(BOOT_ID_FILE) + times.cluster() + "\n" + times.local() + "\n" + time);
     } catch (IOException e) {
-      LOG.warn("cannot record the stores' time in file={}: {}", file, e.toString());
+      if (!hasWriteFailed) {
+        LOG.warn("cannot record the stores' time in file={}: {}", file, e.toString());
+      }
+      hasWriteFailed = true;
     }
   }
 
-  Optional<Instant> findClusterTime() {
-    return Optional.ofNullable(bootTime)
-        .map(ClusterClock::addUptime)
-        .or(() -> findRecordedTime(Instant.now()));
+  /** Returns nothing while the time is unknown or in doubt. */
+  Optional<Instant> findClusterTime(Instant localTime) {
+    BootTimes times = estimate;
+    return times == null || isInDoubt(localTime)
+        ? Optional.empty()
+        : Optional.of(addUptime(times.cluster()));
+  }
+
+  boolean isInDoubt(Instant localTime) {
+    TimeBounds bounds = getTimeBounds(localTime);
+    return bounds.latest().isAfter(bounds.earliest());
+  }
+
+  /**
+   * Returns {@code localTime} unless the stores' time contradicts it. If the wall clock has moved
+   * against the boot clock, either it was stepped or a pause stopped the boot clock. Only the
+   * upstream can tell, so the bounds cover both until then.
+   */
+  TimeBounds getTimeBounds(Instant localTime) {
+    BootTimes times = estimate;
+    Instant clusterTime = addUptime(times == null ? minBootTime : times.cluster());
+    if (isWithin(clusterTime, localTime, MAX_SKEW)) {
+      return TimeBounds.of(localTime);
+    }
+    if (times == null) {
+      return TimeBounds.of(Collections.max(List.of(clusterTime, localTime)));
+    }
+    Duration jump = Duration.between(addUptime(times.local()), localTime);
+    return jump.abs().compareTo(MAX_SKEW) <= 0
+        ? TimeBounds.of(clusterTime)
+        : new TimeBounds(
+            clusterTime, Collections.max(List.of(clusterTime, clusterTime.plus(jump), localTime)));
   }
 
   private static Instant addUptime(Instant bootTime) {
     return bootTime.plusNanos(RawClock.readBootNanos());
-  }
-
-  /** Returns {@code localTime} unless the stores' time contradicts it. */
-  Instant correctTime(Instant localTime) {
-    return Optional.ofNullable(bootTime)
-        .map(ClusterClock::addUptime)
-        .or(() -> findRecordedTime(localTime))
-        .filter(time -> !isWithin(time, localTime, MAX_SKEW))
-        .orElse(localTime);
-  }
-
-  /**
-   * If the wall clock has moved against the boot clock since the record, a pause may have stopped
-   * the latter. The record is then only a lower bound.
-   */
-  private Optional<Instant> findRecordedTime(Instant localTime) {
-    if (recorded == null) {
-      return Optional.empty();
-    }
-    boolean isExact = isWithin(addUptime(recorded.local()), localTime, MAX_SKEW);
-    return Optional.of(addUptime(recorded.cluster()))
-        .filter(time -> isExact || time.isAfter(localTime));
   }
 
   private static boolean isWithin(Instant first, Instant second, Duration limit) {

@@ -11,6 +11,7 @@ import dev.piton.client.HttpTransport;
 import dev.piton.client.PitonClient;
 import dev.piton.io.RawClock;
 import dev.piton.model.ErrorCode;
+import dev.piton.security.TimeBounds;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.admission.AdmissionLimits;
 import dev.piton.server.admission.RequestClass;
@@ -37,15 +38,54 @@ class ClusterClockTest {
   @ParameterizedTest
   @ValueSource(ints = {-600, 600})
   void storesTimeReplacesWrongClock(int skewSeconds) {
-    Instant storesTime = STORES_TIME;
-    Instant localTime = storesTime.plusSeconds(skewSeconds);
+    Instant localTime = Instant.now();
+    Instant storesTime = localTime.minusSeconds(skewSeconds);
     ClusterClock clock = new ClusterClock(null);
-    assertThat(clock.correctTime(localTime)).isEqualTo(localTime);
-    assertThat(clock.findClusterTime()).isEmpty();
+    assertThat(clock.getTimeBounds(localTime)).isEqualTo(TimeBounds.of(localTime));
+    assertThat(clock.findClusterTime(localTime)).isEmpty();
 
     clock.recordTime(storesTime, true);
 
-    assertThat(clock.correctTime(localTime)).isBetween(storesTime, storesTime.plusSeconds(300));
+    TimeBounds bounds = clock.getTimeBounds(Instant.now());
+    assertThat(bounds.earliest()).isBetween(storesTime, storesTime.plusSeconds(300));
+    assertThat(bounds.latest()).isEqualTo(bounds.earliest());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-600, 0, 600})
+  void boundsCoverAPauseOfTheBootClockAndAStepOfTheWallClock(int skewSeconds) {
+    Instant storesTime = Instant.now().minusSeconds(skewSeconds);
+    Duration pause = Duration.ofHours(1);
+    ClusterClock clock = new ClusterClock(null);
+    clock.recordTime(storesTime, true);
+    // A response from before the pause is no evidence.
+    clock.recordTime(storesTime.plusSeconds(1), false);
+
+    for (Instant localTime : List.of(Instant.now().plus(pause), storesTime.plus(pause))) {
+      TimeBounds bounds = clock.getTimeBounds(localTime);
+      assertThat(bounds.earliest()).isBetween(storesTime, storesTime.plusSeconds(300));
+      assertThat(bounds.latest()).isAfter(storesTime.plus(pause).minusSeconds(10));
+      assertThat(clock.findClusterTime(localTime)).as("the time for the downstream tier").isEmpty();
+    }
+  }
+
+  @Test
+  void timeOfAnEarlierBootIsALowerBound(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("clock");
+    new ClusterClock(file).recordTime(STORES_TIME, true);
+    while (!Files.exists(file)) {
+      Thread.sleep(10);
+    }
+    RecordFile.writeText(
+        file, RecordFile.readText(file).replaceFirst(".*", UUID.randomUUID().toString()));
+
+    ClusterClock clock = new ClusterClock(file);
+
+    assertThat(clock.getTimeBounds(Instant.EPOCH).earliest())
+        .isBetween(STORES_TIME, STORES_TIME.plusSeconds(300));
+    Instant laterTime = STORES_TIME.plus(Duration.ofDays(1));
+    assertThat(clock.getTimeBounds(laterTime)).isEqualTo(TimeBounds.of(laterTime));
+    assertThat(clock.findClusterTime(laterTime)).isEmpty();
   }
 
   @Test
@@ -55,9 +95,9 @@ class ClusterClockTest {
     clock.recordTime(STORES_TIME, false);
 
     clock.recordTime(earlierTime, false);
-    assertThat(clock.findClusterTime().orElseThrow()).isAfterOrEqualTo(STORES_TIME);
+    assertThat(clock.findClusterTime(Instant.now()).orElseThrow()).isAfterOrEqualTo(STORES_TIME);
     clock.recordTime(earlierTime, true);
-    assertThat(clock.findClusterTime().orElseThrow()).isBefore(STORES_TIME);
+    assertThat(clock.findClusterTime(Instant.now()).orElseThrow()).isBefore(STORES_TIME);
   }
 
   @Test
@@ -68,18 +108,20 @@ class ClusterClockTest {
     Instant clusterBootTime = fastBootTime.minus(Duration.ofDays(3650));
     String times = clusterBootTime + "\n" + fastBootTime;
     RecordFile.writeText(file, UUID.randomUUID() + "\n" + times);
-    assertThat(new ClusterClock(file).correctTime(Instant.EPOCH)).isEqualTo(Instant.EPOCH);
+    assertThat(new ClusterClock(file).getTimeBounds(Instant.now()).earliest())
+        .isAfter(fastBootTime);
 
     RecordFile.writeText(
         file, Files.readString(Path.of("/proc/sys/kernel/random/boot_id")) + times);
     ClusterClock clock = new ClusterClock(file);
 
-    assertThat(clock.correctTime(Instant.EPOCH)).isAfter(clusterBootTime);
-    assertThat(clock.correctTime(fastBootTime.plusNanos(RawClock.readBootNanos())))
-        .isBefore(fastBootTime);
-    assertThat(clock.findClusterTime()).as("the time for the downstream tier").isPresent();
+    assertThat(clock.getTimeBounds(Instant.EPOCH).earliest()).isAfter(clusterBootTime);
+    assertThat(clock.getTimeBounds(Instant.now()).latest()).isBefore(fastBootTime);
+    assertThat(clock.findClusterTime(Instant.now()))
+        .as("the time for the downstream tier")
+        .isPresent();
     Instant timeAfterPause = fastBootTime.plus(Duration.ofDays(3650));
-    assertThat(clock.correctTime(timeAfterPause)).isEqualTo(timeAfterPause);
+    assertThat(clock.getTimeBounds(timeAfterPause).latest()).isEqualTo(timeAfterPause);
   }
 
   @Test
@@ -97,7 +139,8 @@ class ClusterClockTest {
         client.readMain();
       }
 
-      assertThat(clock.findClusterTime().orElseThrow()).isAfter(storesTime.minusSeconds(1));
+      assertThat(clock.findClusterTime(Instant.now()).orElseThrow())
+          .isAfter(storesTime.minusSeconds(1));
     }
   }
 

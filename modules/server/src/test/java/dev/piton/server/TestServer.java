@@ -218,12 +218,12 @@ final class TestServer implements AutoCloseable {
 
     @Override
     public TimeBounds getTimeBounds() {
-      return TimeBounds.of(clock.correctTime(Instant.now()));
+      return clock.getTimeBounds(Instant.now());
     }
 
     @Override
     public Optional<Instant> findClusterTime() {
-      return clock.findClusterTime();
+      return clock.findClusterTime(Instant.now());
     }
 
     @Override

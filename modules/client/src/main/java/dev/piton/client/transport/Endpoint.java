@@ -216,11 +216,14 @@ public final class Endpoint {
   /** {@code listener} may run on a thread of the transport, and must not block. */
   public void sendProbe(Consumer<ProbeResult> listener) {
     long startNanos = System.nanoTime();
+    Instant startTime = Instant.now();
     getPool(Call.TrafficClass.CONTROL)
         .sendProbe(result -> {
           reportTime(
               result.getResponse().getHeaders(),
-              System.nanoTime() - startNanos < MAX_TIME_DELAY_NANOS);
+              System.nanoTime() - startNanos < MAX_TIME_DELAY_NANOS
+                  // A pause of the machine may show only in the wall clock.
+                  && Instant.now().isBefore(startTime.plusNanos(MAX_TIME_DELAY_NANOS)));
           if (result.isSucceeded() && hasLostConnection) {
             client.getExecutor().execute(this::openDataConnections);
           }

@@ -55,6 +55,39 @@ class ClockSkewTest {
     }
   }
 
+  /** To the host, a step of its wall clock is the same as a pause that stops its boot clock. */
+  @Test
+  void hostWhoseWallClockJumpsPastTheExpiryAsksItsUpstream() throws IOException {
+    assumeTrue(Files.exists(LIBRARY), "libfaketime is not installed");
+    try (TestCluster cluster = TestCluster.start("--stores", 1, "--regions", 1, "--hosts", 1)) {
+      TestNode host = cluster.getFirstHost();
+      List<TestNode> regions = cluster.getNodes("region");
+      String target =
+          "/v1/file?path=a&rev=" + cluster.getApi().landFiles("Add a", Map.of("a", "text"));
+      String token = issueToken(cluster, "1h");
+      Path offsetFile = Files.writeString(cluster.allocatePath(), "+0");
+      cluster.stopNode(host, Signal.TERM);
+      cluster.startNode(host, createClockVariables(offsetFile));
+      assertThat(readStatus(host, token, target)).isEqualTo(200);
+
+      regions.forEach(region -> cluster.stopNode(region, Signal.KILL));
+      replaceOffset(cluster, offsetFile, "+2h");
+      Polling.waitUntil("a 503 in the outage", () -> readStatus(host, token, target) == 503);
+      assertThat(readStatus(host, cluster.getToken(), target)).as("a later expiry").isEqualTo(200);
+
+      regions.forEach(cluster::startNode);
+      Polling.waitUntil("the upstream's time", () -> readStatus(host, token, target) == 200);
+    }
+  }
+
+  private static void replaceOffset(TestCluster cluster, Path offsetFile, String offset)
+      throws IOException {
+    Files.move(
+        Files.writeString(cluster.allocatePath(), offset),
+        offsetFile,
+        StandardCopyOption.ATOMIC_MOVE);
+  }
+
   private static int readStatus(TestNode node, String token, String target) {
     HttpApi api = new HttpApi(node.url(), token);
     return Polling.waitForValue(
@@ -105,10 +138,7 @@ class ClockSkewTest {
       HttpApi skewedStore = new HttpApi(store.url(), token);
       assertThat(cluster.findLeader()).isEqualTo(store);
 
-      Files.move(
-          Files.writeString(cluster.allocatePath(), "+40d"),
-          offsetFile,
-          StandardCopyOption.ATOMIC_MOVE);
+      replaceOffset(cluster, offsetFile, "+40d");
       String tip = host.readTip();
       long deadlineNanos = System.nanoTime() + Polling.DEFAULT_TIMEOUT.toNanos();
       while (skewedStore.getJson("/v1/status").get("leader").asBoolean()) {
