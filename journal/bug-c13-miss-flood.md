@@ -25,5 +25,19 @@ for a subject on two cores, and tried 900 misses a second. With distinct ids, 5 
 
 All 20 archives then succeeded with 5,000 jobs that retry at once, with one unknown id and with distinct ones. The tests are in `OfferedSlotsTest`.
 
-**Open.** Only the upstream knows whether a miss is servable, and [the heap bounds](bug-n18-miss-flood-ends-host.md) how many can wait. The jobs above that bound fail and retry, until the
-host's processors or its queue are full. On a loaded machine, 5 of 20 servable reads failed with 8,000 jobs, against 2 on 0.4.0, whose longer queue did not fit in the heap.
+**Fourth fix.** 0.5.0 was worse than 0.4.0 above 5,000 jobs. [The bound on the heap](bug-n18-miss-flood-ends-host.md) had shortened the queue of misses from 8,192 to about 640 whenever the idle ones are at their
+limit. The jobs' retries filled it, and a full queue drops its newest request, servable or not. A node now remembers for 8 s the ids whose wait failed. In an outage, a miss of such an id gets
+its 503 before the queue, if its subject has queued misses. Failed reads out of 60, one run each, at a load average of 60 to 90 on 32 cores:
+
+| Flood | 0.4.0 | Before | After |
+|---|---|---|---|
+| 8,000 jobs, one id | 0 | 2 with 503 | 0 |
+| 13,000 jobs, one id | | 29 with 503 | 2 with 429 |
+| 13,000 jobs, each repeats its own id | | 8 with 503, 20 with 429 | 20 with 429 |
+
+A 429 comes from the queue of every read, when the processors are saturated. The cost: at most 16,384 remembered ids at a default host, and an id that becomes servable can fail for 8 s more while such a flood
+lasts. The test is `OfferedSlotsTest.retryOfAFailedMissStaysOutOfItsSubjectsQueue`.
+
+**Open, and no complete fix exists.** A miss of an id that the node has not tried is servable or not by what only the upstream knows. It must wait for the response, and holds memory meanwhile. A finite heap
+therefore fails some of a large enough flood, and cannot choose the unservable ones. In an outage's first 5 s, a node also cannot tell it from a slow upstream.
+`known-bugs/known_core/miss_flood_fails_reads_that_region_holds.py` sends new ids.

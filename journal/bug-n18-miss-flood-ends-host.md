@@ -12,7 +12,7 @@ The same flood then left at most 200 MiB after a full collection.
 **Failed attempt.** Without the share of the connections, 241 MiB remained.
 
 **A regression of the fix.** The limit fell as soon as a miss became idle, before a queued one had got its slot, so a sweep in between rejected misses that fitted.
-`missesPastTheIdleLimitFailOnlyInAnOutage` showed it in CI, and then in 30 of 150 concurrent runs. Free slots now count toward the limit, and 150 of 150 pass. The heap was not measured again.
+`missesPastTheIdleLimitFailOnlyInAnOutage` showed it in CI, and then in 30 of 150 concurrent runs. Free slots now count toward the limit, and 150 of 150 pass. The heap was not measured again. A second reading (a model) found the bound intact: the queue grows only by the number of slots that no miss holds.
 
 **Cost.** With thousands of idle misses, or over about 8,000 connections, a default host rejects misses earlier.
 

@@ -1,6 +1,7 @@
 package dev.piton.api;
 
 import dev.piton.model.HeapSizes;
+import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -33,6 +34,14 @@ public interface RequestContext {
    * before claiming a load that others may join, since they hold that capacity while they wait.
    */
   default void beginUpstreamWork() {}
+
+  /**
+   * As {@link #beginUpstreamWork()}, for a load that starts with {@code missId}. In an outage, an
+   * id that has just failed gets no capacity that other misses wait for.
+   */
+  default void beginUpstreamWork(ObjectId missId) {
+    beginUpstreamWork();
+  }
 
   /**
    * Starts a wait for the upstream during which a miss holds no data. If the wait is long, another

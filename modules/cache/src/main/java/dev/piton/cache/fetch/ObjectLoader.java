@@ -90,7 +90,7 @@ public final class ObjectLoader {
       return;
     }
     RequestContext context = RequestContext.getCurrent();
-    context.beginUpstreamWork();
+    context.beginUpstreamWork(misses.getFirst().id());
     Deadline slowTime = Deadline.after(SLOW_LOAD_TIME);
     try {
       shareLoads(

@@ -124,6 +124,7 @@ public final class AdmissionController implements AutoCloseable {
     offeredSlots =
         new OfferedSlots(
             () -> limits.getMaxIdleMissCount() - countDisplacedMisses(),
+            2 * limits.maxQueued(),
             this::releaseSlot,
             this::isBlockingOwnSubject);
     for (RequestClass requestClass : RequestClass.values()) {

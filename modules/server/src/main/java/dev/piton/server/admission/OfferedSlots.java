@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
+import dev.piton.model.ObjectId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,12 +45,21 @@ final class OfferedSlots {
 
   private final Set<Ticket> interrupted = new HashSet<>();
 
+  /** The objects whose wait failed, oldest first, with the time until which that counts. */
+  private final SequencedMap<ObjectId, Deadline> failedIds = new LinkedHashMap<>();
+
+  private final int maxFailedIdCount;
+
   /** Until then, a miss without a response counts as unservable rather than slow. */
   private Deadline outageEnd = Deadline.after(Duration.ZERO);
 
   /** {@code isBlocking} tests whether a request of the same subject waits for such a slot. */
   OfferedSlots(
-      IntSupplier maxTakenCount, Consumer<Ticket> slotReleaser, Predicate<Ticket> isBlocking) {
+      IntSupplier maxTakenCount,
+      int maxFailedIdCount,
+      Consumer<Ticket> slotReleaser,
+      Predicate<Ticket> isBlocking) {
+    this.maxFailedIdCount = maxFailedIdCount;
     this.maxTakenCount = maxTakenCount;
     this.slotReleaser = slotReleaser;
     this.isBlocking = isBlocking;
@@ -76,7 +86,23 @@ final class OfferedSlots {
     if (isUnavailable && !isInterrupted && taken.containsKey(request)) {
       outageEnd = Deadline.after(RequestContext.TIMEOUT);
     }
+    ObjectId missId = request.getMissId();
+    if (missId != null && (isUnavailable || isInterrupted)) {
+      failedIds.putLast(missId, Deadline.after(RequestContext.TIMEOUT));
+      if (failedIds.size() > maxFailedIdCount) {
+        failedIds.pollFirstEntry();
+      }
+    }
     return isInterrupted;
+  }
+
+  /**
+   * Returns whether {@code request} repeats a miss that has just failed in an outage, while its
+   * subject has queued misses. Such retries would fill the queue, which then rejects servable ones.
+   */
+  synchronized boolean isRepeatedFailure(Ticket request) {
+    Deadline failureEnd = failedIds.get(request.getMissId());
+    return failureEnd != null && !failureEnd.isExpired() && isOutage() && isBlocking.test(request);
   }
 
   /** Returns whether the slot was taken. */

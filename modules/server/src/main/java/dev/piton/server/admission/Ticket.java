@@ -4,6 +4,7 @@ import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.MemoryLimitException;
+import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,7 @@ public final class Ticket implements RequestContext {
   /** The sum of {@link #mergeBytes} and the largest nested comparison so far. */
   private long peakMergeBytes;
 
+  private @Nullable ObjectId missId;
   private boolean hasOfferedSlot;
   private boolean hasBeenServed;
   private boolean hasCompressor;
@@ -133,6 +135,17 @@ public final class Ticket implements RequestContext {
       case QUERY, STREAM -> beginWait();
       case READ_MISS, BULK_MISS, LAND, LARGE -> {}
     }
+  }
+
+  @Override
+  public void beginUpstreamWork(ObjectId missId) {
+    this.missId = missId;
+    beginUpstreamWork();
+  }
+
+  /** For the request's own thread. Returns the first object of its latest load, if any. */
+  @Nullable ObjectId getMissId() {
+    return missId;
   }
 
   /**
@@ -473,6 +486,12 @@ public final class Ticket implements RequestContext {
   private void moveToClass(RequestClass newClass) {
     releaseSlot();
     requestClass = newClass;
+    if (newClass.isMiss() && controller.getOfferedSlots().isRepeatedFailure(this)) {
+      throw PitonException.unavailable(
+          "the upstream has just failed to send object="
+              + missId
+              + ", and other misses are queued");
+    }
     acquireSlot();
   }
 

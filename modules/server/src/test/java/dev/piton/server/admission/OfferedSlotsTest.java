@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.RequestContext;
 import dev.piton.cache.upstream.SharedLoads;
+import dev.piton.model.ChangesetId;
+import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -127,6 +131,50 @@ class OfferedSlotsTest {
     }
   }
 
+  @Test
+  void retryOfAFailedMissStaysOutOfItsSubjectsQueue() {
+    AdmissionLimits limits = AdmissionLimits.of(2, 16 << 20);
+    ObjectId failedId = new ChangesetId(Digest.compute(new byte[] {1}));
+    ObjectId otherId = new ChangesetId(Digest.compute(new byte[] {2}));
+    CompletableFuture<Boolean> failure = new CompletableFuture<>();
+    CompletableFuture<Boolean> response = CompletableFuture.completedFuture(true);
+    CompletableFuture<Boolean> slotRelease = new CompletableFuture<>();
+    try (AdmissionController controller = AdmissionController.start(limits)) {
+      FakeRequest failed = submitMiss(controller, "ci", failedId, failure);
+      waitUntil(() -> startedWaitCount.get() == 1);
+      long slotCount =
+          AdmissionLimits.getSubjectShare(limits.getMaxRunning(RequestClass.READ_MISS));
+      for (int index = 0; index <= slotCount; index++) {
+        FakeRequest holder = new FakeRequest(RequestClass.READ, "ci");
+        holder.work =
+            ticket -> {
+              ticket.beginUpstreamWork();
+              startedWaitCount.incrementAndGet();
+              slotRelease.join();
+            };
+        holder.finished.complete(true);
+        controller.submitRequest(holder);
+      }
+      waitUntil(() ->
+          startedWaitCount.get() == 1 + slotCount
+              && controller.getQueuedCount(RequestClass.READ_MISS) == 1);
+      failure.completeExceptionally(PitonException.unavailable("timeout"));
+      assertThat(failed.workResult.join()).contains(ErrorCode.UNAVAILABLE);
+
+      FakeRequest retry = submitMiss(controller, "ci", failedId, response);
+      waitUntil(() ->
+          retry.workResult.isDone() || controller.getQueuedCount(RequestClass.READ_MISS) == 2);
+      FakeRequest servable = submitMiss(controller, "ci", otherId, response);
+      waitUntil(() -> controller.getQueuedCount(RequestClass.READ_MISS) >= 2);
+      assertThat(submitMiss(controller, "other", failedId, response).workResult.join()).isEmpty();
+      slotRelease.complete(true);
+
+      assertThat(retry.workResult.join()).contains(ErrorCode.UNAVAILABLE);
+      assertThat(servable.workResult.join()).isEmpty();
+      assertThat(submitMiss(controller, "ci", failedId, response).workResult.join()).isEmpty();
+    }
+  }
+
   /** Returns the misses that fill the idle limit and the slots; the first two are the oldest. */
   private List<FakeRequest> fillIdleMisses(
       AdmissionController controller, CompletableFuture<Boolean> response) {
@@ -147,10 +195,22 @@ class OfferedSlotsTest {
 
   private FakeRequest submitMiss(
       AdmissionController controller, String subject, CompletableFuture<Boolean> response) {
+    return submitMiss(controller, subject, null, response);
+  }
+
+  private FakeRequest submitMiss(
+      AdmissionController controller,
+      String subject,
+      @Nullable ObjectId missId,
+      CompletableFuture<Boolean> response) {
     FakeRequest request = new FakeRequest(RequestClass.READ, subject);
     request.work =
         ticket -> {
-          ticket.beginUpstreamWork();
+          if (missId == null) {
+            ticket.beginUpstreamWork();
+          } else {
+            ticket.beginUpstreamWork(missId);
+          }
           ticket.offerSlot();
           startedWaitCount.incrementAndGet();
           try {
