@@ -32,7 +32,8 @@ alternate between old stores that still run and the restored ones. A first versi
 
 A store of 0.3.0 or earlier cannot apply the entry with the id, and responds with the configured epoch. If such a cluster is restored twice into one deployment, against
 the documented steps and on machines without the record, its files and responses equal those of a correct restore. A newer store cannot change what the earlier one
-serves. It could only keep the cluster from starting, and so fail every correct restore in the middle of an upgrade.
+serves. It could only keep the cluster from starting, or as a majority stop that store, and so fail every correct restore in the middle of an upgrade. Nor can `restore`
+choose the epoch: it runs on each store's machine with only the backup and the node's files, which are equal in both restores, and the stores must agree.
 `known-bugs/operations/restore_with_earlier_release_reuses_epoch.py` shows it, given such a release.
 
 For the same reason a cache of 0.3.0 below restored stores reports the configured epoch. A client that takes the epoch from it gets a 503 from a newer cache, and the reverse.

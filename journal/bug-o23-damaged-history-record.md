@@ -11,4 +11,4 @@ A record of 0.4.0 is rewritten at the first start.
 
 **Cost.** Release 0.4.0 treats the new record as absent. Damage from before the upgrade is not detected.
 
-**Test.** `CacheHistoryTest` flips every bit of the file.
+**Test.** `CacheHistoryTest` flips every bit of the file, and fails if the checksum is not compared.

@@ -13,4 +13,4 @@ beside it. A new deployment whose restore never began cannot be told from a new 
 
 **Cost.** After a failed restore, an operator who wants an empty store must delete that directory.
 
-**Test.** `BackupTest.storeDoesNotStartUntilAnIncompleteRestoreIsRepeated`.
+**Test.** `BackupTest.storeDoesNotStartUntilAnIncompleteRestoreIsRepeated`, which fails if the mark follows the opening of the backup.

@@ -26,7 +26,17 @@ of an isolated cache from 501 to 101 ms. The seeded model gives these requests p
 Only the last meets 2.8. It fails `isolatedNodeRanksBehindASlowOneUntilItReachesItsUpstream` and `overdueProbeStartsTheHedgeEarly`, which bound the reaction to a fault, while
 this limit bounds a cost. So the interval stays, and the limits are now 2.89 and 2.98, within 0.02 of the model's results.
 
+A second attempt kept the first node's 100 ms, and gave the second node and the slow ones separate intervals. None met 2.8:
+
+| Intervals of the second node and of slow ones, s | Highest failing figure | Other tests that fail |
+|---|---|---|
+| 4, 1 | 2.85 | None |
+| 20, 1 | 2.82 | `busyHostProbesOnlyItsFirstTwoCachesAndAnApplicationNone` |
+| 4, 4 | 2.82 | A host returns to a recovered cache after 25 s, against a limit of 12 s |
+
 ## A missed change of the voters
+
+The original schedule cannot return: it grew three voters to five while one was absent, which is the state in which [S8](bug-s8-machine-images.md) loses a land.
 
 Since S8, the stores refuse a fifth voter while one is absent, so the fault stayed at four voters and lost one disk. It still requires that refusal. Then
 the target returns while a temporary fifth voter is added, and misses that voter's replacement. It again has a stale membership and lacks lands when
