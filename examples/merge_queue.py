@@ -19,7 +19,6 @@ import threading
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime
 
 EXIT_CONFLICT, EXIT_UNAVAILABLE, EXIT_UNKNOWN = 3, 4, 5
 
@@ -95,21 +94,20 @@ def check_draft(draft, projects, options):
 
 
 def is_requested(change: str, own_subject: str) -> bool:
-    """A change that has landed is requested again only by another subject's later rebase."""
+    """A change that has landed is requested again only by another subject's rebase onto a base that contains the land."""
     landed = run_piton("drafts", "--change", change, "--state", "landed")["drafts"]
     if not landed:
         return True
-    land_time = parse_time(run_piton("log", "--rev", landed[0]["landed_as"], "-n", "1")["changesets"][0])
+    land_sequence = max(read_sequence(draft["landed_as"]) for draft in landed)
     return any(
-        draft["subject"] != own_subject and parse_time(draft) > land_time
+        draft["subject"] != own_subject and read_sequence(run_piton("drafts", "--paths", draft["changeset"])["base"]) >= land_sequence
         for state in ("open", "superseded")
         for draft in run_piton("drafts", "--change", change, "--state", state)["drafts"]
-        if not draft["message"].startswith("Dropped by a rebase after it landed as ")
     )
 
 
-def parse_time(entry: dict[str, str]) -> datetime:
-    return datetime.fromisoformat(entry["time"].replace("Z", "+00:00"))
+def read_sequence(changeset: str) -> int:
+    return run_piton("show", "--rev", changeset)["sequence"]
 
 
 def list_stack_changes(draft: str, projects: list[str]) -> dict[str, str]:
@@ -126,12 +124,12 @@ def list_stack_changes(draft: str, projects: list[str]) -> dict[str, str]:
     return changes
 
 
-def is_proposed(draft: str, change: str) -> bool:
-    """Returns whether the open draft of `change` has the files of `draft`, as a rebase over other projects does."""
-    return any(
-        entry["changeset"] == draft or read_files(entry["changeset"]) == read_files(draft)
-        for entry in run_piton("drafts", "--change", change)["drafts"]
-    )
+def find_proposal(draft: str, change: str) -> str | None:
+    """Returns the open draft of `change` if it has the files of `draft`, as a rebase over other projects does."""
+    for entry in run_piton("drafts", "--change", change)["drafts"]:
+        if entry["changeset"] == draft or read_files(entry["changeset"]) == read_files(draft):
+            return entry["changeset"]
+    return None
 
 
 def read_files(draft: str) -> tuple[list[tuple[str, str, str]], list[str]]:
@@ -140,10 +138,24 @@ def read_files(draft: str) -> tuple[list[tuple[str, str, str]], list[str]]:
     return files, run_piton("drafts", "--paths", draft)["paths"]
 
 
+def land_proposed_draft(draft: str, changes: dict[str, str], projects: list[str]) -> str | None:
+    """Returns the changeset, or None if an author has replaced or dropped a draft of the stack. A superseded draft could land."""
+    while all(proposals := [find_proposal(*item) for item in changes.items()]):
+        # The check read all of each project, so it holds only while main leaves them unchanged.
+        guards = [f"--require-unchanged={project}" for project in projects] + [f"--require-open={each}" for each in proposals]
+        try:
+            return run_piton("land", "--draft", draft, *guards)["changeset"]
+        except subprocess.CalledProcessError as error:
+            # A conflict without paths means that a proposal was superseded, perhaps by a rebase with the same files.
+            if error.returncode != EXIT_CONFLICT or json.loads(error.stdout)["conflicts"]:
+                raise
+    return None
+
+
 def land_change(change, options):
     replaced_draft = None
     while drafts := run_piton("drafts", "--change", change)["drafts"]:
-        draft = run_piton("rebase", "--draft", drafts[0]["changeset"])["changeset"]
+        draft = run_piton("rebase", "--not-as-author", "--draft", drafts[0]["changeset"])["changeset"]
         if draft == replaced_draft:
             return "replaced"
         projects = list_projects(draft)
@@ -153,14 +165,10 @@ def land_change(change, options):
             return "reverted"
         if not check_draft(draft, projects, options):
             return "failed"
-        # A superseded draft can land, although its author has replaced or dropped it during the check.
-        if not all(is_proposed(*item) for item in changes.items()):
-            replaced_draft = draft
-            continue
         try:
-            # The check read all of each project, so it holds only while main leaves them unchanged.
-            guards = [f"--require-unchanged={project}" for project in projects]
-            return "landed " + run_piton("land", "--draft", draft, *guards)["changeset"]
+            if changeset := land_proposed_draft(draft, changes, projects):
+                return "landed " + changeset
+            replaced_draft = draft
         except subprocess.CalledProcessError as error:
             if error.returncode != EXIT_CONFLICT:
                 raise

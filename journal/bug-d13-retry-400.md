@@ -25,4 +25,4 @@ One more field of an error. With a leader of 0.2.0 such a land stays unknown unt
 The documents of 0.3.0 told them to retry until a 400 was marked. That was weaker than the earlier "200, 400 or 409", and a malformed request, which never
 reaches the leader, would be sent for ever. An unmarked 400 depends only on the request's bytes, with one exception: 23 of 300 requests that were
 truncated within their headers got one. Those now get a 503, and the earlier promise is restored. Piton's own clients build only valid requests, so for
-them an unmarked 400 still means altered bytes, and settles nothing. The test is `LandReplayTest.truncatedRetryIsNoInvalidRequest`.
+them an unmarked 400 still means altered bytes, and settles nothing. The test is `ErrorResponsesTest.truncatedRetryIsNoInvalidRequest`.

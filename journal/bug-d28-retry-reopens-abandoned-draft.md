@@ -28,5 +28,4 @@ request exits 1 once if the previous revert's receipt is missing: it was lost, i
 Copies of one workspace share their commit key.
 
 **Tests.** `RepeatedDraftTest`: the five tests whose names end in `AbandonedDraft`, and `revertNeedsNoReceiptOfAChangeWithASuccessor`.
-`CallerFidelityTest.revertWhoseOutputFailsIsNotReported` also passed without the acknowledgment, probably since the launcher's exit cancels the command first.
-`LauncherConnectionTest.commandThatRecordsItsDeliveryRequestsAnAcknowledgment` fails without it.
+`CallerFidelityTest.revertWhoseOutputFailsIsNotReported` and `LauncherConnectionTest.commandThatRecordsItsDeliveryRequestsAnAcknowledgment` cover the acknowledgment.

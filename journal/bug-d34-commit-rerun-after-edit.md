@@ -21,7 +21,9 @@ publication names the open drafts that it saw. It takes more requests, and the m
 The client needs its subject for that. A pattern missed subjects with JSON escapes, so the JWT library reads it
 (`ConflictProceduresTest.authorWhoseSubjectHasJsonEscapesResolvesAGuardedDraft`).
 
-**Still open.** A node of 0.3.0 cannot forward that name, so a delayed replacement through it can supersede a later rerun.
+A node of 0.3.0 cannot forward that name. So the leader remembers the last event at which it staged each draft, and rejects a replacement without a name if the change
+has had an event since. It also does so after an election or a minute; a client that still runs stages its draft again. The drafts' times would not do: a discard has none,
+and two leaders' clocks differ. The test is `ResolvedDraftTest.leaderRejectsADelayedReplacementWithoutExpectations`.
 
 **Failed and rejected attempts.** A lookup alone missed a request that arrived after it. One random key for all runs failed
 `ReviewTest.commitThatIsRunAgainFindsItsDraft`, whose rerun starts from a copy of the workspace. Sending the first request again would publish

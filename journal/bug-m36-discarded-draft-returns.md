@@ -40,5 +40,7 @@ It costs one more listed draft. If the same rebase applies another reverted draf
 of its own, and stays if the rest then fails. Drops before 0.5.0, or through an earlier node, have no marker.
 `ResolvedDraftTest.discardedRevertedDraftReturnsOnlyByItsOwnRebase` and `revertedDraftThatAStackDiscardsDoesNotReturnWithASibling` show it.
 
-**Still open:** A rebase through a host of 0.4.0 ignores the marker, and reopens the discarded edit with a 200
-(`known-bugs/operations/earlier_host_reopens_discarded_reverted_draft.py`).
+**Through a node of 0.4.0,** which ignores markers, the rebase still reopened the discarded edit. The leader now repeats the check for each change that a publication reopens.
+It does so under the lock of those changes, since no expectation covers a concurrent marker. That node repeats a rebase for 8 s after a conflict, and stages its drafts each time,
+so the leader's rejection is a 400. It costs one read index, and a merge if the author reopens a reverted lower draft.
+`ResolvedDraftTest.leaderProtectsADropMarkerFromANodeThatIgnoresIt` shows it.

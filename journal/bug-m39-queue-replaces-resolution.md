@@ -14,17 +14,34 @@ now also ends if the caller created the change's open draft. That refused the re
 (`authorMayRepeatTheRebaseOfAnAmendment`).
 
 A tester of upgrades (a model) ran the queue through an earlier node. The leader now checks another subject's publication that has no expectations
-(`leaderProtectsAResolutionFromANodeThatSendsNoExpectations`). A node of 0.4.0 sends some for an open stack, and keeps the race for its top draft.
+(`leaderProtectsAResolutionFromANodeThatSendsNoExpectations`). A node of 0.4.0 sends some for an open stack, but none for its top draft,
+so the leader checks each draft that lacks one (`leaderProtectsAResolutionFromANodeThatExpectsOnlyLowerDrafts`).
 
-**Rejected:** A request field that requires an open draft would protect only the queues that send it. Exempting nobody would leave no way to
-restore a dropped draft.
+**Rejected:** Exempting nobody would leave no way to restore a dropped draft.
 
 **Cost:** One read index for each rebase. Only the author can restore a dropped draft, also if main merely had the same edit for
-a time. A queue that shares the author's subject can do so too: its request is the author's.
+a time.
 
 **Tests:** `ResolvedDraftTest.queueDoesNotRestoreASupersededStack`, `queueDoesNotReopenADiscardedDraft` and
 `resolutionThatIsInFlightFailsTheRebaseOfItsSource`.
 
-**Still open:** The example queue with the author's subject lands a draft that was just discarded, and replaces the resolution of an amendment
-(`known-bugs/rebases/queue_with_author_subject_*.py`). `known-bugs/operations/earlier_host_replaces_concurrent_resolution.py` shows the race through
-0.4.0, with a resolution that leaves the lower change's open draft as it is.
+## A queue with the author's subject
+
+Its rebase of a draft that was just discarded had the same bytes as the author's request to restore that draft, so no rule on the subject can serve both.
+The request now says which it is: `as_author: false` gives up the author's rights, including that to accept a change of a required path. The example queue sends it.
+The default stays true, because released clients restore a draft that way. A rebase that requires an open draft was rejected: it would still pass
+`require_unchanged` as the author, and would fail after every harmless rebase by a second queue.
+
+| Further case | Found by | Fix | Test in `ResolvedDraftTest` |
+|---|---|---|---|
+| The queue reopened a discarded draft | A tester of the fix (a model) | `as_author` | `rebaseThatIsNotAsAuthorRestoresNothing`; `ReviewTest.queueWithTheAuthorsSubjectDoesNotReopenADiscardedDraft` |
+| Any rebase of an amendment by its author replaced its resolution | The same | The exemption is gone. The open draft is compared with the amendment's own rebase | `rebaseOfAnAmendmentDoesNotReplaceItsResolution` |
+| Another subject's resolution reopened a discarded draft | The same | A 409, unless that resolution drops the draft too | `onlyTheAuthorsResolutionReopensADiscardedDraft` |
+| `land --resolved --require-unchanged` by another subject replaced the author's resolution | An independent tester of drafts (a model) | A client's rebase with required paths skipped the checks, from the time when it did not know its subject | `resolutionWithRequiredPathsDoesNotReplaceThatOfTheAuthor` |
+| The author's own delayed rebase reopened the draft that it had since discarded | A developer (a model) | Its `onto` precedes main's conflicting edit, so the exemption needs an `onto` with main's latest version of the files. Another result could not land | `delayedRebaseOfTheAuthorDoesNotReopenADiscardedDraft` |
+| After any abandoned rebase, a later discard was unprotected | The same | Only the abandon of the change's newest draft counts | `earlierAbandonOfARebaseDoesNotPermitReopeningADiscardedDraft` |
+
+**Cost:** Every publication has expectations. An author's rebase of a draft that is not open reads main, and its history at the draft's files. The rebase of a superseded
+amendment merges twice. The example queue needs nodes of 0.6.0. If an upper draft's resolution must take effect in another subject's discarded draft, only that subject can make it.
+
+A 409 said that a rebase had dropped a draft which was moved to a base before its change's land. The message now names both causes.

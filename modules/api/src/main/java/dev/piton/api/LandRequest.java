@@ -5,6 +5,7 @@ import dev.piton.model.Limits;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Utf8;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -25,14 +26,31 @@ public sealed interface LandRequest {
    * Lands a draft and the drafts below it, whole or not at all, as one changeset each.
    *
    * @param requireUnchanged checked since the stack's base, like the drafts' own
+   * @param requireOpen unless these drafts are open, the result is a conflict with no paths. No
+   *     rebase or commit can replace one between that check and the land
    */
-  record OfDraft(String idempotencyKey, ChangesetId draft, List<RepositoryPath> requireUnchanged)
+  record OfDraft(
+      String idempotencyKey,
+      ChangesetId draft,
+      List<RepositoryPath> requireUnchanged,
+      List<ChangesetId> requireOpen)
       implements LandRequest {
     public OfDraft {
       checkKey(idempotencyKey);
       Limits.checkLimit(
           "require_unchanged count", requireUnchanged.size(), Limits.MAX_CHANGE_FILE_COUNT);
       requireUnchanged = requireUnchanged.stream().sorted().distinct().toList();
+      Limits.checkLimit("require_open count", requireOpen.size(), Limits.MAX_STACK_DRAFT_COUNT);
+      requireOpen =
+          requireOpen.stream()
+              .sorted(Comparator.comparing(ChangesetId::toString))
+              .distinct()
+              .toList();
+    }
+
+    public OfDraft(
+        String idempotencyKey, ChangesetId draft, List<RepositoryPath> requireUnchanged) {
+      this(idempotencyKey, draft, requireUnchanged, List.of());
     }
 
     public OfDraft(String idempotencyKey, ChangesetId draft) {

@@ -181,7 +181,11 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
 
   @Override
   public ChangesetId rebaseDraft(
-      Caller caller, ChangesetId draft, Revision onto, List<FileEdit> resolutions) {
+      Caller caller,
+      ChangesetId draft,
+      Revision onto,
+      List<FileEdit> resolutions,
+      boolean isAsAuthor) {
     ContentUploader uploader = new ContentUploader(this, caller);
     List<Bodies.File> files =
         resolutions.stream().map(edit -> Bodies.File.of(edit, uploader)).toList();
@@ -189,7 +193,11 @@ public final class PitonClient extends HttpRepository implements Queries, AutoCl
     // A retry onto a newer tip would be another draft. With resolutions, the node requires an id.
     Revision pinned = files.isEmpty() ? new Revision.Id(onto.resolveId(this)) : onto;
     Bodies.Rebase request =
-        new Bodies.Rebase(draft, pinned.toString(), files.isEmpty() ? null : files);
+        new Bodies.Rebase(
+            draft,
+            pinned.toString(),
+            files.isEmpty() ? null : files,
+            isAsAuthor ? null : Boolean.FALSE);
     return postJson(caller.ensureDraftKey(), "/v1/rebase", request, Bodies.Created.class)
         .changeset();
   }

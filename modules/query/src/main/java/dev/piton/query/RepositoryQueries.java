@@ -122,7 +122,11 @@ public final class RepositoryQueries implements Queries {
 
   @Override
   public ChangesetId rebaseDraft(
-      Caller caller, ChangesetId draft, Revision onto, List<FileEdit> resolutions) {
+      Caller caller,
+      ChangesetId draft,
+      Revision onto,
+      List<FileEdit> resolutions,
+      boolean isAsAuthor) {
     caller.checkCanWrite();
     if (!resolutions.isEmpty()) {
       Queries.checkPinned(onto);
@@ -132,7 +136,12 @@ public final class RepositoryQueries implements Queries {
         draft,
         () ->
             drafts.rebaseDraft(
-                caller, draft, Snapshot.resolveRevision(repository, onto), resolutions));
+                caller,
+                draft,
+                Snapshot.resolveRevision(repository, onto),
+                resolutions,
+                List.of(),
+                isAsAuthor));
   }
 
   @Override

@@ -29,6 +29,7 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.Tree;
 import dev.piton.model.TreeId;
 import dev.piton.store.land.Admission;
+import dev.piton.store.land.ChangeLocks;
 import dev.piton.store.land.DiskReserve;
 import dev.piton.store.land.ReplicaLander;
 import dev.piton.store.land.Uploader;
@@ -96,9 +97,13 @@ final class ReplicatedStore implements Store {
             new DiskReserve(
                 options.dataDirectory(), options.diskReserveBytes(), log::isLogFull, counters),
             counters);
-    drafts = new StoreDrafts(this, storage, logClient, router, visibleMain, uploader, admission);
+    ChangeLocks changeLocks = new ChangeLocks();
+    drafts =
+        new StoreDrafts(
+            this, storage, logClient, router, visibleMain, uploader, admission, changeLocks);
     lander =
-        new ReplicaLander(storage, logClient, router, visibleMain, uploader, admission, counters);
+        new ReplicaLander(
+            storage, logClient, router, visibleMain, uploader, admission, changeLocks, counters);
     replica = new ReadOnlyReplica(storage, machine.getTips(), logClient, visibleMain, counters);
     historyLimiter = new QueryLimiter("history", Math.max(2, CORE_COUNT / 2), counters);
     blameLimiter = new QueryLimiter("blame", Math.clamp(CORE_COUNT / 2, 2, 8), counters);

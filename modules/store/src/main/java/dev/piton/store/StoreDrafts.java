@@ -14,8 +14,10 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.Limits;
 import dev.piton.query.merge.LegacyPublications;
 import dev.piton.store.land.Admission;
+import dev.piton.store.land.ChangeLocks;
 import dev.piton.store.land.DraftUpdater;
 import dev.piton.store.land.DraftWriter;
+import dev.piton.store.land.StagedDrafts;
 import dev.piton.store.land.Uploader;
 import dev.piton.store.replication.LeaderRouter;
 import dev.piton.store.replication.LogClient;
@@ -31,11 +33,11 @@ import java.util.function.Function;
  * Thread-safe.
  */
 final class StoreDrafts implements DraftService {
-  private final Repository repository;
   private final Storage storage;
   private final LogClient logClient;
   private final LeaderRouter router;
   private final VisibleMain visibleMain;
+  private final StagedDrafts stagedDrafts;
   private final DraftWriter writer;
   private final DraftUpdater updater;
 
@@ -46,14 +48,24 @@ final class StoreDrafts implements DraftService {
       LeaderRouter router,
       VisibleMain visibleMain,
       Uploader uploader,
-      Admission admission) {
-    this.repository = repository;
+      Admission admission,
+      ChangeLocks locks) {
     this.storage = storage;
     this.logClient = logClient;
     this.router = router;
     this.visibleMain = visibleMain;
     writer = new DraftWriter(storage, logClient, uploader, admission);
-    updater = new DraftUpdater(storage, logClient, admission);
+    stagedDrafts = new StagedDrafts(storage.getDrafts());
+    updater =
+        new DraftUpdater(
+            storage,
+            logClient,
+            admission,
+            locks,
+            (caller, publish) -> {
+              LegacyPublications.checkPublication(repository, caller, publish);
+              stagedDrafts.checkNotOutdated(publish);
+            });
   }
 
   @Override
@@ -108,6 +120,9 @@ final class StoreDrafts implements DraftService {
     return router.routeRepeatable(
         () -> {
           ChangesetId draft = writer.createDraft(caller, change, isListed);
+          if (!isListed) {
+            stagedDrafts.recordStaging(draft);
+          }
           if (DraftWriter.dependsOnMain(change)) {
             visibleMain.awaitStoredStateVisible();
           }
@@ -123,11 +138,7 @@ final class StoreDrafts implements DraftService {
     router.routeRepeatable(
         () ->
             visibleMain.holdRejection(() -> {
-              updater.updateDrafts(
-                  caller,
-                  update instanceof DraftUpdate.Publish publish
-                      ? LegacyPublications.addExpectations(repository, caller, publish)
-                      : update);
+              updater.updateDrafts(caller, update);
               return update;
             }),
         leader -> {

@@ -13,13 +13,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.Caller;
+import dev.piton.api.Change;
 import dev.piton.api.DraftEntry;
+import dev.piton.api.DraftEvents;
 import dev.piton.api.DraftQuery;
 import dev.piton.api.DraftState;
 import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
+import dev.piton.api.LandRequest;
+import dev.piton.api.LandResult;
 import dev.piton.api.Scope;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.read.Snapshot;
 import java.util.ArrayList;
@@ -27,6 +32,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -300,6 +306,268 @@ class ResolvedDraftTest extends ClusterTestBase {
 
     ChangesetId second = rebaseDraft(QUEUE, draft, onto, writeText("f", "second"));
     assertThat(listIds(DraftState.OPEN)).containsExactly(second);
+  }
+
+  @Test
+  void rebaseThatIsNotAsAuthorRestoresNothing() {
+    ChangesetId discarded = createDraft(GENESIS, "f");
+    waitForNextMillisecond();
+    ChangesetId replaced = createDraft(GENESIS, "f");
+    ChangesetId guarded =
+        store.createDraft(
+            ADMIN,
+            new Change(
+                GENESIS,
+                "author",
+                "Guarded",
+                List.of(writeText("g", "1")),
+                List.of(RepositoryPath.of("f"))));
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+    discardDraft(discarded, onto);
+    ChangesetId resolved = rebaseDraft(QUEUE, replaced, onto, RESOLVED_FILE);
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+
+    assertThatThrownBy(() -> rebaseNotAsAuthor(discarded, restored))
+        .hasMessageContaining("is closed");
+    assertThatThrownBy(() -> rebaseNotAsAuthor(replaced, restored))
+        .hasMessageContaining("has other content");
+    assertThatThrownBy(() -> rebaseNotAsAuthor(guarded, restored))
+        .hasMessageContaining("require_unchanged");
+    assertThat(listIds(DraftState.OPEN)).containsExactly(resolved, guarded);
+  }
+
+  @Test
+  void rebaseOfAnAmendmentDoesNotReplaceItsResolution() {
+    ChangesetId first = createDraft(GENESIS, "f");
+    ChangesetId amended = amendDraft(first, writeText("f", "amended"));
+    landDraft(store, first);
+    rebaseDraft(ADMIN, amended, store.readMain().changeset());
+    rebaseDraft(QUEUE, amended, store.readMain().changeset());
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+    rebaseDraft(ADMIN, amended, onto, writeText("f", "first resolution"));
+    ChangesetId resolved = rebaseDraft(ADMIN, amended, onto, RESOLVED_FILE);
+    ChangesetId restored = landOnTip(store, writeText("f", "draft"));
+
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, amended, restored))
+        .hasMessageContaining("has other content");
+    assertThat(listIds(DraftState.OPEN)).containsExactly(resolved);
+  }
+
+  @Test
+  void delayedRebaseOfTheAuthorDoesNotReopenADiscardedDraft() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId earlierTip = landOnTip(store, writeText("other", "1"));
+    discardDraft(draft, landOnTip(store, MAIN_FILE));
+
+    assertThatThrownBy(() -> rebaseDraft(ADMIN, draft, earlierTip))
+        .hasMessageContaining("is closed");
+    assertThat(listIds(DraftState.OPEN)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheAuthorsResolutionReopensADiscardedDraft(boolean hasUpperDraft) {
+    ChangesetId lower = createDraft(GENESIS, "f");
+    ChangesetId top = hasUpperDraft ? createDraft(lower, "g") : lower;
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+    discardDraft(lower, onto);
+
+    assertThatThrownBy(() -> rebaseDraft(QUEUE, top, onto, RESOLVED_FILE))
+        .hasMessageContaining("is closed");
+    if (hasUpperDraft) {
+      assertThat(readParent(rebaseDraft(QUEUE, top, onto, MAIN_FILE))).isEqualTo(onto);
+    }
+    ChangesetId reopened = rebaseDraft(ADMIN, lower, onto, RESOLVED_FILE);
+    assertThat(listIds(DraftState.OPEN)).contains(reopened);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardReplacesAnEarlierResolution(boolean hasUpperDraft) {
+    ChangesetId lower = createDraft(GENESIS, "f");
+    ChangesetId top = hasUpperDraft ? createDraft(lower, "g") : lower;
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+    ChangesetId resolved = rebaseDraft(ADMIN, top, onto, RESOLVED_FILE);
+    assertThatThrownBy(() -> rebaseDraft(QUEUE, top, onto, MAIN_FILE))
+        .hasMessageContaining("has other content");
+
+    if (hasUpperDraft) {
+      ChangesetId upper = rebaseDraft(ADMIN, top, onto, MAIN_FILE);
+      assertThat(listIds(DraftState.OPEN)).containsExactly(upper);
+    } else {
+      rebaseDraft(QUEUE, resolved, landOnTip(store, writeText("other", "1")));
+      discardDraft(top, onto);
+      assertThat(listIds(DraftState.OPEN)).isEmpty();
+    }
+  }
+
+  @Test
+  void resolutionWithRequiredPathsDoesNotReplaceThatOfTheAuthor() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+    rebaseDraft(ADMIN, draft, onto, RESOLVED_FILE);
+
+    assertThatThrownBy(() ->
+            new DraftRewriter(store)
+                .rebaseDraft(
+                    QUEUE,
+                    draft,
+                    Snapshot.readSnapshot(store, onto),
+                    List.of(writeText("f", "other")),
+                    List.of(RepositoryPath.of("lib")),
+                    true))
+        .hasMessageContaining("has other content");
+  }
+
+  @Test
+  void earlierAbandonOfARebaseDoesNotPermitReopeningADiscardedDraft() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    ChangesetId onto = landOnTip(store, writeText("other", "1"));
+    store.getDrafts().updateDrafts(QUEUE, new DraftUpdate.Abandon(rebaseDraft(QUEUE, draft, onto)));
+    waitForNextMillisecond();
+    ChangesetId rebased = rebaseDraft(QUEUE, draft, onto);
+    discardDraft(rebased, landOnTip(store, MAIN_FILE));
+    ChangesetId restored = landOnTip(store, deleteFile("f"));
+
+    assertThatThrownBy(() -> rebaseDraft(QUEUE, draft, restored)).hasMessageContaining("is closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderProtectsADropMarkerFromANodeThatIgnoresIt(boolean isAuthor) {
+    ChangesetId lower = createDraft(GENESIS, "f");
+    ChangesetId upper = createDraft(lower, "g");
+    landDraft(store, lower);
+    landOnTip(store, deleteFile("f"));
+    discardDraft(lower, landOnTip(store, MAIN_FILE));
+    Caller caller = isAuthor ? ADMIN : QUEUE;
+    DraftUpdate publish =
+        stageAsRelease4(caller, lower, null, upper, landOnTip(store, deleteFile("f")));
+
+    assertThatThrownBy(() -> store.getDrafts().updateDrafts(caller, publish))
+        .hasMessageContaining("is closed");
+    assertThat(listIds(DraftState.OPEN)).containsExactly(upper);
+  }
+
+  @Test
+  void leaderProtectsAResolutionFromANodeThatExpectsOnlyLowerDrafts() {
+    ChangesetId lower = createDraft(GENESIS, "f");
+    ChangesetId upper = createDraft(lower, "g");
+    landOnTip(store, writeText("g", "main"));
+    ChangesetId onto = rebaseDraft(ADMIN, lower, store.readMain().changeset());
+    ChangesetId resolved = rebaseDraft(ADMIN, upper, onto, writeText("g", "resolved"));
+    DraftUpdate publish =
+        stageAsRelease4(QUEUE, lower, onto, upper, landOnTip(store, deleteFile("g")));
+
+    assertThatThrownBy(() -> store.getDrafts().updateDrafts(QUEUE, publish))
+        .hasMessageContaining("has other content");
+    assertThat(listIds(DraftState.OPEN)).containsExactly(resolved, onto);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderRejectsADelayedReplacementWithoutExpectations(boolean changesLeader) {
+    ChangesetId first = createDraft(GENESIS, "f");
+    ChangesetId delayed =
+        store.getDrafts().stageDraft(ADMIN, createChange(GENESIS, writeText("f", "second")));
+    ChangesetId last = amendDraft(first, writeText("f", "third"));
+    if (changesLeader) {
+      cluster.changeLeader(1, 0);
+    }
+    DraftUpdate publish =
+        new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(first, delayed)));
+
+    assertThatThrownBy(() -> store.getDrafts().updateDrafts(ADMIN, publish))
+        .hasMessageContaining("was staged");
+    assertThat(listIds(DraftState.OPEN)).containsExactly(last);
+    ChangesetId restaged = amendDraft(first, writeText("f", "fourth"));
+    assertThat(listIds(DraftState.OPEN)).containsExactly(restaged);
+  }
+
+  @Test
+  void watchNeverShowsADropMarkerAsOpen() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    landDraft(store, draft);
+    landOnTip(store, deleteFile("f"));
+    long afterId = store.getDrafts().readLastEventId();
+    discardDraft(draft, landOnTip(store, MAIN_FILE));
+
+    assertThat(
+            store
+                .getDrafts()
+                .readEvents(new DraftEvents.Query(afterId, List.of(), DraftEvents.Mode.BULK))
+                .events())
+        .extracting(event -> event.draft().state())
+        .containsExactly(DraftState.SUPERSEDED);
+  }
+
+  @Test
+  void replacementThatIsInFlightFailsALandThatRequiresItsSourceOpen() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    DraftUpdate publish = stageResolution(draft);
+    cluster.holdProposals();
+    CompletableFuture<Void> replacement = startUpdate(publish);
+    waitUntil(() -> cluster.getPendingCount() == 1);
+    CompletableFuture<LandResult> land = Lands.startLand(store, createGuardedLand(draft));
+    waitUntil(() -> store.getStatus().queueDepth() == 2);
+    cluster.releaseProposals();
+
+    replacement.join();
+    assertThat(land.join()).isEqualTo(new LandResult.Conflict(List.of()));
+    assertThat(store.readMain().changeset()).isEqualTo(GENESIS);
+  }
+
+  @Test
+  void landThatRequiresAnOpenDraftPrecedesALaterReplacementAndReplays() {
+    ChangesetId draft = createDraft(GENESIS, "f");
+    DraftUpdate publish = stageResolution(draft);
+    CompletableFuture<LandResult> land = startHeldLand(createGuardedLand(draft));
+    CompletableFuture<Void> replacement = startUpdate(publish);
+    waitUntil(() -> store.getStatus().queueDepth() == 2);
+    cluster.releaseProposals();
+
+    LandResult.Landed landed = (LandResult.Landed) land.join();
+    assertThatThrownBy(replacement::join).hasMessageContaining("another open draft");
+    assertThat(store.land(ADMIN, createGuardedLand(draft))).isEqualTo(landed.toReplay());
+  }
+
+  private static LandRequest createGuardedLand(ChangesetId draft) {
+    return new LandRequest.OfDraft("key", draft, List.of(), List.of(draft));
+  }
+
+  private DraftUpdate stageResolution(ChangesetId draft) {
+    return DraftUpdate.Publish.ofReplacement(
+        store.getDrafts().readStatuses(List.of(draft)).getFirst(),
+        store.getDrafts().stageDraft(ADMIN, createChange(GENESIS, RESOLVED_FILE)));
+  }
+
+  private CompletableFuture<Void> startUpdate(DraftUpdate update) {
+    return CompletableFuture.runAsync(
+        () -> store.getDrafts().updateDrafts(ADMIN, update), Thread::startVirtualThread);
+  }
+
+  /** Returns what a node of 0.4.0 publishes for a stack of "f" and "g" whose top it saw open. */
+  private DraftUpdate stageAsRelease4(
+      Caller caller,
+      ChangesetId lower,
+      @Nullable ChangesetId openLower,
+      ChangesetId upper,
+      ChangesetId onto) {
+    ChangesetId newLower =
+        store.getDrafts().stageDraft(caller, createChange(onto, writeText("f", "draft")));
+    ChangesetId newUpper =
+        store.getDrafts().stageDraft(caller, createChange(newLower, writeText("g", "draft")));
+    return new DraftUpdate.Publish(
+        List.of(
+            new DraftUpdate.Replacement(lower, newLower),
+            new DraftUpdate.Replacement(upper, newUpper)),
+        List.of(),
+        List.of(new DraftUpdate.Expectation(lower, openLower)));
+  }
+
+  private ChangesetId rebaseNotAsAuthor(ChangesetId draft, ChangesetId onto) {
+    return new DraftRewriter(store)
+        .rebaseDraft(ADMIN, draft, Snapshot.readSnapshot(store, onto), List.of(), List.of(), false);
   }
 
   /** Replaces {@code draft} as the rerun of a failed commit does. */

@@ -165,9 +165,13 @@ final class InMemoryDrafts implements DraftService {
     }
     for (DraftUpdate.Replacement each : publish.replacements()) {
       if (!entries.containsKey(each.draft())) {
+        int eventIndex = events.size();
         addDraft(each.draft(), getEntry(each.source()).change());
         supersedeOpenDrafts(
             each.source(), draft -> !draft.equals(each.draft()) || hasLandedAfterBase(draft));
+        if (getEntry(each.draft()).state() != DraftState.OPEN) {
+          events.remove(eventIndex); // The draft was never open.
+        }
       }
     }
     for (DraftUpdate.DroppedDraft each : publish.droppedDrafts()) {

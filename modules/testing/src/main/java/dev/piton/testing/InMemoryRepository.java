@@ -280,7 +280,11 @@ public class InMemoryRepository implements Repository, FeedSource {
         switch (request) {
           case LandRequest.OfChange land ->
               landStack(caller, List.of(buildDraft(caller, land.change())), List.of(), List.of());
-          case LandRequest.OfDraft land -> landDraft(caller, land.draft(), land.requireUnchanged());
+          case LandRequest.OfDraft land ->
+              drafts.readStatuses(land.requireOpen()).stream()
+                      .allMatch(status -> status.state() == DraftState.OPEN)
+                  ? landDraft(caller, land.draft(), land.requireUnchanged())
+                  : new LandResult.Conflict(List.of());
           case LandRequest.OfImport land ->
               land.expectedTip().equals(getTip().changeset())
                   ? appendCommits(land.commits())

@@ -170,7 +170,7 @@ class PendingLandTest extends WorkspaceFixture {
     ChangesetId draft = runCommand(workspace -> Drafts.commitChanges(workspace, createCommit("m")));
     repository.land(
         InMemoryRepository.ADMIN,
-        WorkspaceLander.createDraftRequest(draft, List.of(RepositoryPath.of("b"))));
+        WorkspaceLander.createDraftRequest(draft, List.of(RepositoryPath.of("b")), List.of()));
 
     assertThat(repository.land(InMemoryRepository.ADMIN, WorkspaceLander.createDraftRequest(draft)))
         .isInstanceOf(LandResult.Conflict.class);

@@ -19,6 +19,7 @@ import dev.piton.workspace.commit.WorkspaceLander;
 import dev.piton.workspace.state.Base;
 import dev.piton.workspace.state.WorkspaceException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,6 +40,12 @@ public final class LandCommand implements Subcommand {
       description = "Land this draft and those below it. Needs no workspace.")
   private @Nullable ChangesetId draft;
 
+  @Option(
+      names = "--require-open",
+      paramLabel = "ID",
+      description = "With --draft: land only if this draft is open. Repeatable.")
+  private List<ChangesetId> requireOpen = new ArrayList<>();
+
   @Mixin private CommitOptions options;
   @Mixin private JsonOption json;
 
@@ -48,10 +55,13 @@ public final class LandCommand implements Subcommand {
       if (options.needsWorkspace()) {
         throw new CommandException(
             ExitCode.USAGE,
-            "--draft lands a draft as it is, and takes only --require-unchanged and --json");
+            "--draft lands a draft as it is, and takes only --require-unchanged, --require-open and --json");
       }
       landDraft(invocation, draft);
       return;
+    }
+    if (!requireOpen.isEmpty()) {
+      throw new CommandException(ExitCode.USAGE, "--require-open needs --draft");
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       CommitRequest request = options.createRequest(invocation, workspace);
@@ -81,7 +91,8 @@ public final class LandCommand implements Subcommand {
   }
 
   private void landDraft(Invocation invocation, ChangesetId id) {
-    LandRequest request = WorkspaceLander.createDraftRequest(id, options.getRequireUnchanged());
+    LandRequest request =
+        WorkspaceLander.createDraftRequest(id, options.getRequireUnchanged(), requireOpen);
     Repository repository = invocation.getRepository();
     LandResult result = repository.land(invocation.getCaller(), request);
     LandResult.Landed earlier =
@@ -150,9 +161,11 @@ public final class LandCommand implements Subcommand {
         }
         throw new CommandException(
             ExitCode.CONFLICT,
-            "nothing landed, because main has touched "
-                + WorkspaceException.describePaths(conflict.paths())
-                + " since the base; run piton rebase, then land again");
+            conflict.paths().isEmpty()
+                ? "nothing landed, because a draft of --require-open is not open"
+                : "nothing landed, because main has touched "
+                    + WorkspaceException.describePaths(conflict.paths())
+                    + " since the base; run piton rebase, then land again");
       }
       case LandResult.Unknown unknown ->
           throw new CommandException(

@@ -10,6 +10,7 @@ import dev.piton.cli.framework.Subcommand;
 import dev.piton.model.ChangesetId;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.state.Base;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,6 +37,12 @@ public final class RebaseCommand implements Subcommand {
       description = "Move despite conflicts, and write conflict markers into text files.")
   private boolean keepsConflicts;
 
+  @Option(
+      names = "--not-as-author",
+      description =
+          "With --draft: have only another subject's rights in the change, as a merge queue must.")
+  private boolean isNotAsAuthor;
+
   @Mixin private JsonOption json;
 
   @Override
@@ -48,8 +55,15 @@ public final class RebaseCommand implements Subcommand {
       Workspaces.printChangeset(
           invocation,
           json,
-          new Base(invocation.getQueries().rebaseDraft(invocation.getCaller(), draft, onto), null));
+          new Base(
+              invocation
+                  .getQueries()
+                  .rebaseDraft(invocation.getCaller(), draft, onto, List.of(), !isNotAsAuthor),
+              null));
       return;
+    }
+    if (isNotAsAuthor) {
+      throw new CommandException(ExitCode.USAGE, "--not-as-author needs --draft");
     }
     try (Workspace workspace = Workspaces.openWorkspace(invocation)) {
       Workspaces.printUpdate(

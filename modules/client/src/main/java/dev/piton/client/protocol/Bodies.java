@@ -1,5 +1,6 @@
 package dev.piton.client.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.piton.api.FileEdit;
 import dev.piton.model.BlobId;
 import dev.piton.model.BlobRef;
@@ -41,7 +42,10 @@ public final class Bodies {
 
   /** The request of {@code POST /v1/rebase}. {@code onto} is a revision, by default main. */
   public record Rebase(
-      ChangesetId draft, @Nullable String onto, @Nullable List<File> resolutions) {}
+      ChangesetId draft,
+      @Nullable String onto,
+      @Nullable List<File> resolutions,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean asAuthor) {}
 
   /** An element of a change's {@code files}. */
   public record File(

@@ -87,6 +87,12 @@ final class ChangeCodecs {
     encoder.writeString(request.idempotencyKey());
     switch (request) {
       case LandRequest.OfChange land -> writeChange(land.change(), encoder.writeByte(0));
+      case LandRequest.OfDraft land when !land.requireOpen().isEmpty() ->
+          encoder
+              .writeByte(4)
+              .writeDigest(land.draft().digest())
+              .writeList(land.requireUnchanged(), (path, output) -> output.writePath(path))
+              .writeList(land.requireOpen(), (id, output) -> output.writeDigest(id.digest()));
       case LandRequest.OfDraft land when land.requireUnchanged().isEmpty() ->
           encoder.writeByte(1).writeDigest(land.draft().digest());
       case LandRequest.OfDraft land ->
@@ -111,6 +117,13 @@ final class ChangeCodecs {
           new LandRequest.OfImport(
               key, decoder.readChangesetId(), decoder.readList(ImportedCommit::readFrom));
       case 3 -> new LandRequest.OfDraft(key, decoder.readChangesetId(), readRequiredPaths(decoder));
+      case 4 ->
+          new LandRequest.OfDraft(
+              key,
+              decoder.readChangesetId(),
+              readRequiredPaths(decoder),
+              decoder.readList(
+                  "require_open count", Limits.MAX_STACK_DRAFT_COUNT, Decoder::readChangesetId));
       default -> throw new CorruptDataException("a land request has an unknown type");
     };
   }

@@ -51,7 +51,7 @@ public final class DraftRewriter {
   /** Implements {@link Queries#rebaseDraft}. */
   public ChangesetId rebaseDraft(
       Caller caller, ChangesetId draft, Snapshot onto, List<FileEdit> resolutions) {
-    return rebaseDraft(caller, draft, onto, resolutions, List.of());
+    return rebaseDraft(caller, draft, onto, resolutions, List.of(), true);
   }
 
   /** Also adds {@code requiredPaths} to the {@code require_unchanged} of the new top draft. */
@@ -60,7 +60,8 @@ public final class DraftRewriter {
       ChangesetId draft,
       Snapshot onto,
       List<FileEdit> resolutions,
-      List<RepositoryPath> requiredPaths) {
+      List<RepositoryPath> requiredPaths,
+      boolean isAsAuthor) {
     DraftStack stack = DraftStack.readStack(repository, draft);
     if (stack.drafts().isEmpty()) {
       throw PitonException.invalidRequest("draft=" + draft + " is a landed changeset, not a draft");
@@ -77,7 +78,7 @@ public final class DraftRewriter {
       }
       top =
           new StackRebase(repository, keyed, stack, onto.changeset(), resolutions)
-              .rebaseStack(requiredPaths);
+              .rebaseStack(requiredPaths, isAsAuthor);
     }
     if (top.equals(onto.changeset())) {
       throw PitonException.invalidRequest(

@@ -1,7 +1,6 @@
 package dev.piton.query.merge;
 
 import dev.piton.api.Blobs;
-import dev.piton.api.Caller;
 import dev.piton.api.DraftStatus;
 import dev.piton.api.Repository;
 import dev.piton.model.ChangesetId;
@@ -29,9 +28,12 @@ final class RequiredPaths {
 
   private RequiredPaths() {}
 
-  /** Throws CONFLICT if {@code onto} touched a required path of another subject's draft. */
+  /**
+   * Throws CONFLICT if {@code onto} touched a required path of a change that {@code subject} did
+   * not start.
+   */
   static void checkUnchanged(
-      Caller caller,
+      @Nullable String subject,
       List<Header> drafts,
       Ancestry stack,
       Ancestry onto,
@@ -43,7 +45,7 @@ final class RequiredPaths {
       Description description = draft.changeset().description();
       DraftStatus status = statuses.get(draft.id());
       String owner = status == null ? description.subject() : status.owner();
-      if (owner.equals(caller.subject())) {
+      if (owner.equals(subject)) {
         continue;
       }
       Set<RepositoryPath> paths =
@@ -63,7 +65,7 @@ final class RequiredPaths {
           if (path != null) {
             throw new PitonException(
                 ErrorCode.CONFLICT,
-                "draft=%s has require_unchanged=%s, which changeset=%s touched, so only subject=%s can rebase it"
+                "draft=%s has require_unchanged=%s, which changeset=%s touched, so only subject=%s can rebase it, as its author"
                     .formatted(
                         draft.id(),
                         PitonException.quoteValue(path.toString()),

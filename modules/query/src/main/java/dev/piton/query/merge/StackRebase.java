@@ -1,6 +1,7 @@
 package dev.piton.query.merge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Blobs;
 import dev.piton.api.Caller;
@@ -63,7 +64,10 @@ final class StackRebase implements StackMerge.DraftSink {
   private final Set<ChangesetId> amendments = new HashSet<>();
 
   private boolean isPreview;
-  private boolean isSubjectKnown;
+
+  /** The subject whose rights as an author this rebase has, or null if it has none. */
+  private @Nullable String authorSubject;
+
   private ChangesetId top;
   private @Nullable Change topChange;
 
@@ -88,7 +92,8 @@ final class StackRebase implements StackMerge.DraftSink {
    * Returns the new top draft, or {@code onto} if no draft changes anything there. Returns null if
    * another attempt with the caller's key, or another rebase of its drafts, was published first.
    */
-  @Nullable ChangesetId rebaseStack(List<RepositoryPath> requiredPaths) {
+  @Nullable ChangesetId rebaseStack(List<RepositoryPath> requiredPaths, boolean isAsAuthor) {
+    authorSubject = isAsAuthor ? caller.subject() : null;
     ChangesetId result = stageStack(requiredPaths);
     if (!replacements.isEmpty()
         || (!droppedDrafts.isEmpty()
@@ -144,8 +149,25 @@ final class StackRebase implements StackMerge.DraftSink {
             caller,
             new DraftUpdate.Publish(
                 Stream.concat(markers.stream(), replacements.stream()).toList(),
-                droppedDrafts,
+                droppedDrafts.stream()
+                    .map(each ->
+                        new DraftUpdate.DroppedDraft(
+                            findDiscardedDraft(each.source()), each.baseSequence()))
+                    .toList(),
                 expectations));
+  }
+
+  /**
+   * A resolution that leaves nothing of {@code source} replaces its change's open draft, like any
+   * other resolution. A drop supersedes a draft on the same or a later base only if it names that.
+   */
+  private ChangesetId findDiscardedDraft(ChangesetId source) {
+    DraftStatus status = statuses.get(source);
+    return status != null
+            && !reviewedPathsByDraft.getOrDefault(status, Set.of()).isEmpty()
+            && droppedDrafts.stream().anyMatch(each -> each.source().equals(source))
+        ? requireNonNullElse(status.openDraft(), source)
+        : source;
   }
 
   private boolean hasLanded(ChangesetId draft) {
@@ -157,18 +179,15 @@ final class StackRebase implements StackMerge.DraftSink {
 
   /**
    * {@link #checkSupersededDrafts} holds only while the changes keep their open drafts, and a
-   * marker would supersede a new one.
+   * marker or a delayed publication would supersede a new one.
    */
   private List<DraftUpdate.Expectation> listExpectations(
       List<DraftUpdate.DroppedDraft> markedDrafts) {
-    // A resolution that is delayed must not supersede its correction, whoever made that.
-    Stream<DraftStatus> checkedStatuses =
-        reviewedPathsByDraft.keySet().stream()
-            .filter(status -> !resolutions.isEmpty() || isChecked(status));
     return Stream.concat(
-            checkedStatuses,
+            reviewedPathsByDraft.keySet().stream(),
             markedDrafts.stream().map(dropped -> requireNonNull(statuses.get(dropped.source()))))
-        .map(status -> new DraftUpdate.Expectation(status.draft(), status.openDraft()))
+        .map(status ->
+            new DraftUpdate.Expectation(findDiscardedDraft(status.draft()), status.openDraft()))
         .distinct()
         .toList();
   }
@@ -218,11 +237,9 @@ final class StackRebase implements StackMerge.DraftSink {
         && onto.equals(drafts.getFirst().changeset().parent())) {
       return drafts.getLast().id();
     }
-    // The exceptions run in a client, which does not know its subject. A node checks the same
-    // rebase after a preview, and has done so before a resolution.
-    isSubjectKnown = !isPreview && requiredPaths.isEmpty();
-    if (isSubjectKnown) {
-      RequiredPaths.checkUnchanged(caller, drafts, stack, ontoStack, statuses);
+    // The rebase that follows a preview is checked.
+    if (!isPreview) {
+      RequiredPaths.checkUnchanged(authorSubject, drafts, stack, ontoStack, statuses);
     }
     try {
       new StackMerge(content, stack, ontoStack, counterparts, amendedPositions, this)
@@ -257,36 +274,41 @@ final class StackRebase implements StackMerge.DraftSink {
   }
 
   private void checkSupersededDrafts() {
+    Set<ChangesetId> replacedDrafts =
+        replacements.stream().map(DraftUpdate.Replacement::source).collect(Collectors.toSet());
     reviewedPathsByDraft.forEach((status, paths) -> {
-      if (!isChecked(status)) {
+      if (status.state() == DraftState.OPEN || !isChecked(status)) {
         return;
       }
-      if (draftsWithCleanEdits.contains(status.draft())) {
+      // A resolution is a review, but only the owner's can reopen a change.
+      if (draftsWithCleanEdits.contains(status.draft())
+          || (!isPreview && !isOwner(status) && replacedDrafts.contains(status.draft()))) {
         SupersededDrafts.checkNotClosed(stack, status);
       }
-      SupersededDrafts.checkNotResolved(
-          stack,
-          ontoStack.stack().getBaseSequence(),
-          status,
-          paths.isEmpty() || mayReplaceResolution(status) ? paths : Set.of());
+      if (!mayReplaceAmendment(status, paths)) {
+        SupersededDrafts.checkNotResolved(
+            stack,
+            ontoStack.stack().getBaseSequence(),
+            status,
+            paths.isEmpty() || mayReplaceResolution(status) ? paths : Set.of());
+      }
     });
   }
 
   /**
    * By naming a draft that is not open, a change's owner asks for content that was dropped, or that
-   * another subject replaced. Otherwise the caller, such as a queue, may have read that draft just
-   * before the owner replaced it.
+   * another subject replaced. Otherwise the caller may have read that draft just before the owner
+   * replaced it.
    */
   private boolean isChecked(DraftStatus status) {
     DraftStatus topStatus = statuses.get(stack.getTop().id());
     ChangesetId open = status.openDraft();
     return topStatus != null
         && (topStatus.state() == DraftState.OPEN
-            || (isSubjectKnown
+            || (!isPreview
                 && (!isOwner(status)
-                    || (open != null
-                        && isCreatedByCaller(open)
-                        && !amendments.contains(status.draft())))));
+                    || (open != null && isCreatedByCaller(open))
+                    || isOntoOutdated(status))));
   }
 
   private boolean isCreatedByCaller(ChangesetId draft) {
@@ -294,18 +316,62 @@ final class StackRebase implements StackMerge.DraftSink {
   }
 
   /**
+   * Returns whether main has touched the draft's files after {@code onto}. The result then cannot
+   * land, and the request may be a delayed one that precedes the draft's resolution.
+   */
+  private boolean isOntoOutdated(DraftStatus status) {
+    Ancestry main = Ancestry.readAncestry(repository, repository.readMain().changeset());
+    Set<RepositoryPath> paths =
+        Delta.readFiles(repository, repository.readChangeset(status.draft())).stream()
+            .map(FileChange::path)
+            .collect(Collectors.toSet());
+    return !main.readSteps(
+            paths, ontoStack.stack().getBaseSequence(), main.getTop().position(), false, 1)
+        .isEmpty();
+  }
+
+  /**
+   * Returns whether the draft is an amendment, and either its successor is its rebase without a
+   * resolution, or its owner names it to resolve {@code reviewedPaths} again.
+   */
+  private boolean mayReplaceAmendment(DraftStatus status, Set<RepositoryPath> reviewedPaths) {
+    ChangesetId successor =
+        SupersededDrafts.findSuccessor(stack, ontoStack.stack().getBaseSequence(), status);
+    if (successor == null || !amendments.contains(status.draft())) {
+      return false;
+    }
+    if (!reviewedPaths.isEmpty()
+        && isOwner(status)
+        && requireNonNull(statuses.get(stack.getTop().id())).state() != DraftState.OPEN) {
+      return true;
+    }
+    Changeset rebase = repository.readChangeset(successor);
+    DraftStack source = DraftStack.readStack(repository, status.draft());
+    try {
+      ChangesetId preview =
+          new StackRebase(repository, caller, source, requireNonNull(rebase.parent()), List.of())
+              .previewStack();
+      return repository.readChangeset(preview).root().equals(rebase.root());
+    } catch (PitonException e) {
+      if (e.getCode() == ErrorCode.CONFLICT) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /**
    * A conflict shows only the old draft's files, so its resolution would erase what another subject
    * has changed since.
    */
   private boolean mayReplaceResolution(DraftStatus status) {
-    return !isSubjectKnown
+    return isPreview
         || isOwner(status)
-        || status.state() == DraftState.OPEN
-        || !SupersededDrafts.hasEditsOfAnother(repository, status, caller.subject());
+        || !SupersededDrafts.hasEditsOfAnother(repository, status, authorSubject);
   }
 
   private boolean isOwner(DraftStatus status) {
-    return status.owner().equals(caller.subject());
+    return status.owner().equals(authorSubject);
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,18 +41,18 @@ final class SupersededDrafts {
     boolean isTop = status.draft().equals(stack.getTop().id());
     if (status.openDraft() != null
         || endsWithLand(stack, status)
-        || (isTop && hasAbandonedRebase(repository, status))
+        || (isTop && endsWithAbandonedRebase(repository, status))
         || isReopened(repository, status.draft())) {
       return;
     }
     throw new PitonException(
         ErrorCode.CONFLICT,
         isTop
-            ? "draft=%s is closed, because a rebase dropped it, so only subject=%s can apply it again"
+            ? "draft=%s is closed, because a rebase dropped it or moved it before its change's land, so only subject=%s can apply it again, as its author and onto main's latest version of its files"
                 .formatted(status.draft(), PitonException.quoteValue(status.owner()))
             : "the lower draft="
                 + status.draft()
-                + " is closed, because a rebase dropped it or was abandoned, and this rebase would apply it again;"
+                + " is closed, because a rebase dropped it, moved it before its change's land or was abandoned, and this rebase would apply it again;"
                 + " to keep it, rebase it first; to omit it, first rebase onto the changeset at which it was dropped");
   }
 
@@ -59,7 +60,8 @@ final class SupersededDrafts {
    * Returns whether a later draft of the change has edits that {@code subject} did not make: it is
    * another's, and no clean rebase of the draft of {@code status} or of one of {@code subject}.
    */
-  static boolean hasEditsOfAnother(Repository repository, DraftStatus status, String subject) {
+  static boolean hasEditsOfAnother(
+      Repository repository, DraftStatus status, @Nullable String subject) {
     Changeset source = repository.readChangeset(status.draft());
     List<Changeset> laterDrafts =
         Stream.of(DraftState.OPEN, DraftState.SUPERSEDED, DraftState.LANDED)
@@ -81,8 +83,14 @@ final class SupersededDrafts {
     return false;
   }
 
-  private static boolean hasAbandonedRebase(Repository repository, DraftStatus status) {
-    OffsetDateTime time = repository.readChangeset(status.draft()).description().time();
+  /** An abandon does not account for the closing of a later draft. */
+  private static boolean endsWithAbandonedRebase(Repository repository, DraftStatus status) {
+    OffsetDateTime time =
+        streamDrafts(repository, status, DraftState.SUPERSEDED)
+            .map(DraftEntry::time)
+            .reduce(
+                repository.readChangeset(status.draft()).description().time(),
+                BinaryOperator.maxBy(OffsetDateTime.timeLineOrder()));
     return streamDrafts(repository, status, DraftState.ABANDONED)
         .anyMatch(entry -> !entry.time().isBefore(time));
   }
@@ -167,14 +175,7 @@ final class SupersededDrafts {
    */
   static void checkNotResolved(
       Ancestry stack, long ontoSequence, DraftStatus draft, Set<RepositoryPath> reviewedPaths) {
-    ChangesetId successor = draft.openDraft();
-    for (DraftStatus.Landing landing : draft.landings().reversed()) {
-      if (successor == null
-          && landing.sequence() > stack.stack().getBaseSequence()
-          && landing.sequence() <= ontoSequence) {
-        successor = landing.draft();
-      }
-    }
+    ChangesetId successor = findSuccessor(stack, ontoSequence, draft);
     Repository repository = stack.repository();
     if (successor == null || successor.equals(draft.draft())) {
       return;
@@ -195,6 +196,19 @@ final class SupersededDrafts {
           "%sdraft=%s was superseded by draft=%s, which has other content; %s"
               .formatted(isTop ? "" : "the lower ", draft.draft(), successor, recovery));
     }
+  }
+
+  /** Returns the change's open draft, or else its last one to land between the two bases. */
+  static @Nullable ChangesetId findSuccessor(Ancestry stack, long ontoSequence, DraftStatus draft) {
+    ChangesetId successor = draft.openDraft();
+    for (DraftStatus.Landing landing : draft.landings().reversed()) {
+      if (successor == null
+          && landing.sequence() > stack.stack().getBaseSequence()
+          && landing.sequence() <= ontoSequence) {
+        successor = landing.draft();
+      }
+    }
+    return successor;
   }
 
   /**

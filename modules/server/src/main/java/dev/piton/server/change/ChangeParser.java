@@ -41,10 +41,13 @@ public final class ChangeParser {
   private @Nullable String message;
   private @Nullable List<FileEdit> files;
   private List<RepositoryPath> requireUnchanged = List.of();
+  private List<ChangesetId> requireOpen = List.of();
   private Revision onto = Revision.main();
+  private boolean isAsAuthor = true;
 
   /** The request of a rebase. */
-  public record Rebase(ChangesetId draft, Revision onto, List<FileEdit> resolutions) {}
+  public record Rebase(
+      ChangesetId draft, Revision onto, List<FileEdit> resolutions, boolean isAsAuthor) {}
 
   private ChangeParser(JsonReader reader, ContentUploader uploader) {
     this.reader = reader;
@@ -55,9 +58,12 @@ public final class ChangeParser {
   public static LandRequest parseLand(InputStream body, Repository repository, Caller caller)
       throws IOException {
     ChangeParser parser =
-        parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readField);
+        parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readLandField);
     String key = requireField("idempotency_key", parser.idempotencyKey);
     if (parser.draft == null) {
+      if (!parser.requireOpen.isEmpty()) {
+        throw PitonException.invalidRequest("require_open needs the field draft");
+      }
       return new LandRequest.OfChange(key, parser.finishChange());
     }
     if (parser.base != null
@@ -67,7 +73,7 @@ public final class ChangeParser {
       throw PitonException.invalidRequest(
           "draft=" + parser.draft + " cannot be combined with base, files, author or message");
     }
-    return new LandRequest.OfDraft(key, parser.draft, parser.requireUnchanged);
+    return new LandRequest.OfDraft(key, parser.draft, parser.requireUnchanged, parser.requireOpen);
   }
 
   /** As {@link #parseLand}, for a change that needs no key. */
@@ -88,11 +94,11 @@ public final class ChangeParser {
         parseRequest(body, new ContentUploader(repository, caller), ChangeParser::readRebaseField);
     ChangesetId draft = requireField("draft", parser.draft);
     if (parser.files == null) {
-      return new Rebase(draft, parser.onto, List.of());
+      return new Rebase(draft, parser.onto, List.of(), parser.isAsAuthor);
     }
     Queries.checkPinned(parser.onto);
     parser.uploader.flushBatch();
-    return new Rebase(draft, parser.onto, parser.files);
+    return new Rebase(draft, parser.onto, parser.files, parser.isAsAuthor);
   }
 
   private static ChangeParser parseRequest(
@@ -116,10 +122,24 @@ public final class ChangeParser {
     }
   }
 
+  private void readLandField(String field) {
+    if (field.equals("require_open")) {
+      requireOpen =
+          reader.readArray(field, Limits.MAX_STACK_DRAFT_COUNT, () -> readChangesetId(field));
+    } else {
+      readField(field);
+    }
+  }
+
+  private ChangesetId readChangesetId(String field) {
+    return new ChangesetId(parseId(field, reader.readText(field, MAX_WORD_BYTES)));
+  }
+
   private void readRebaseField(String field) {
     switch (field) {
       case "draft" -> readField(field);
       case "onto" -> onto = Revision.parse(reader.readTextOrNumber(field));
+      case "as_author" -> isAsAuthor = reader.readBoolean(field);
       case "resolutions" -> files = readFiles(field);
       default -> throw JsonReader.createUnknownFieldError(field);
     }
@@ -152,9 +172,8 @@ public final class ChangeParser {
 
   private void readField(String field) {
     switch (field) {
-      case "base" -> base = new ChangesetId(parseId(field, reader.readText(field, MAX_WORD_BYTES)));
-      case "draft" ->
-          draft = new ChangesetId(parseId(field, reader.readText(field, MAX_WORD_BYTES)));
+      case "base" -> base = readChangesetId(field);
+      case "draft" -> draft = readChangesetId(field);
       case "idempotency_key" ->
           idempotencyKey = reader.readText(field, Limits.MAX_IDEMPOTENCY_KEY_BYTES);
       case "author" -> author = reader.readText(field, Limits.MAX_AUTHOR_BYTES);

@@ -95,7 +95,8 @@ public final class WriteEndpoints {
         ChangeParser.parseRebase(exchange.openParsedBody(), repository, caller);
     sendDraft(
         exchange,
-        queries.rebaseDraft(caller, request.draft(), request.onto(), request.resolutions()));
+        queries.rebaseDraft(
+            caller, request.draft(), request.onto(), request.resolutions(), request.isAsAuthor()));
   }
 
   private void serveRevert(Exchange exchange) throws IOException {

@@ -16,7 +16,9 @@ public final class LandException extends PitonException {
   public LandException(LandResult.Conflict conflict) {
     super(
         ErrorCode.CONFLICT,
-        "main changed after the base, at path_count=" + conflict.paths().size());
+        conflict.paths().isEmpty()
+            ? "a draft of require_open is not open"
+            : "main changed after the base, at path_count=" + conflict.paths().size());
     conflictingPaths = conflict.paths();
   }
 

@@ -10,6 +10,7 @@ import dev.piton.store.storage.DerivedTrees;
 import dev.piton.store.storage.DerivedTrees.StagedEdit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The lands of one log entry. The sequencer fills it; afterwards only its outcome changes. */
@@ -72,10 +73,13 @@ final class Batch {
 
   void proposeTo(LogClient logClient) {
     trees.finishEditing();
+    OptionalLong checkedTerm =
+        lands.stream().flatMapToLong(land -> land.checkedTerm().stream()).min();
     boolean indexesDrafts = hasDrafts && logClient.listOutdatedVoters().isEmpty();
     var _ =
         logClient
             .proposeEntry(
+                checkedTerm.isPresent() ? checkedTerm : logClient.getLeaderTerm(),
                 new StoreCommand.Advance(
                     expectedTip,
                     collectionCount,

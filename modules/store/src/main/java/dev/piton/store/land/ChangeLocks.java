@@ -11,10 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an update of a change out of the log between another update's check of it and its entry.
- * Thread-safe.
+ * Keeps an update of a change out of the log between a request's check of it and that request's
+ * entry. Thread-safe.
  */
-final class ChangeLocks {
+public final class ChangeLocks {
   private record Lock(
       Set<ChangesetId> checked, Set<ChangesetId> updated, CompletableFuture<Boolean> release) {}
 

@@ -23,7 +23,8 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * Abandons and publishes drafts. The state machine settles a race with a land or another update, so
@@ -35,9 +36,21 @@ public final class DraftUpdater {
   private final ChangeRules rules;
   private final LogClient logClient;
   private final Admission admission;
-  private final ChangeLocks locks = new ChangeLocks();
+  private final ChangeLocks locks;
+  private final BiConsumer<Caller, DraftUpdate.Publish> publicationCheck;
 
-  public DraftUpdater(Storage storage, LogClient logClient, Admission admission) {
+  /**
+   * @param publicationCheck runs on current state, while no other publication of the same changes
+   *     can be proposed
+   */
+  public DraftUpdater(
+      Storage storage,
+      LogClient logClient,
+      Admission admission,
+      ChangeLocks locks,
+      BiConsumer<Caller, DraftUpdate.Publish> publicationCheck) {
+    this.locks = locks;
+    this.publicationCheck = publicationCheck;
     this.objects = storage.getObjects();
     this.index = storage.getDrafts();
     this.rules = new ChangeRules(storage);
@@ -63,7 +76,7 @@ public final class DraftUpdater {
   private void abandonDraft(Caller caller, DraftUpdate.Abandon update) {
     caller.checkCanActFor(readDraft(update.draft()).description().subject());
     if (!index.isAbandoned(update.draft())) {
-      commitUpdate(update);
+      commitUpdate(caller, update);
       checkUpdate(update);
     }
   }
@@ -102,7 +115,7 @@ public final class DraftUpdater {
             "replacements has draft=" + replacement.draft() + " or its key twice");
       }
     }
-    commitUpdate(update);
+    commitUpdate(caller, update);
     if (published.isEmpty() || published.stream().anyMatch(draft -> index.findRow(draft) == null)) {
       checkUpdate(update);
     }
@@ -116,7 +129,7 @@ public final class DraftUpdater {
     return changeset;
   }
 
-  private void commitUpdate(DraftUpdate update) {
+  private void commitUpdate(Caller caller, DraftUpdate update) {
     checkUpdate(update);
     logClient.checkVotersUpgraded();
     boolean usesChangeRules = logClient.canUseChangeRules();
@@ -126,23 +139,27 @@ public final class DraftUpdater {
     }
     LogClient.awaitApplied(
         update instanceof DraftUpdate.Publish publish
-            ? proposePublish(publish, usesChangeRules)
+            ? proposePublish(caller, publish, usesChangeRules)
             : logClient.proposeEntry(new StoreCommand.UpdateDrafts(update, usesChangeRules), null),
         LogClient.COMMIT_TIMEOUT);
   }
 
   /** The lock lasts as long as the proposal, which can outlast its request. */
   private CompletableFuture<LogClient.Outcome> proposePublish(
-      DraftUpdate.Publish publish, boolean usesChangeRules) {
+      Caller caller, DraftUpdate.Publish publish, boolean usesChangeRules) {
+    Set<ChangesetId> updatedChanges = index.readChanges(publish.listSources());
     Runnable release =
         locks.acquireLock(
-            readChanges(
-                publish.expectations().stream().map(DraftUpdate.Expectation::source).toList()),
-            readChanges(publish.listSources()),
+            index.readChanges(
+                Stream.concat(
+                        publish.listSources().stream(),
+                        publish.expectations().stream().map(DraftUpdate.Expectation::source))
+                    .toList()),
+            updatedChanges,
             Deadline.after(LogClient.LEADER_TIMEOUT));
     try {
       OptionalLong term = logClient.getLeaderTerm();
-      checkExpectations(publish);
+      checkPublication(caller, publish);
       return logClient
           .proposeEntry(
               term,
@@ -155,14 +172,7 @@ public final class DraftUpdater {
     }
   }
 
-  private Set<ChangesetId> readChanges(List<ChangesetId> drafts) {
-    return drafts.stream().map(draft -> index.readRow(draft).change()).collect(Collectors.toSet());
-  }
-
-  private void checkExpectations(DraftUpdate.Publish publish) {
-    if (publish.expectations().isEmpty()) {
-      return;
-    }
+  private void checkPublication(Caller caller, DraftUpdate.Publish publish) {
     logClient.awaitReadIndex();
     if (!publish.replacements().isEmpty()
         && publish.replacements().stream().allMatch(each -> index.findRow(each.draft()) != null)) {
@@ -177,6 +187,7 @@ public final class DraftUpdater {
             "the change of draft=" + expected.source() + " has another open draft");
       }
     }
+    publicationCheck.accept(caller, publish);
   }
 
   /**

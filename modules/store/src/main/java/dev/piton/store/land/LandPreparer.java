@@ -2,6 +2,7 @@ package dev.piton.store.land;
 
 import dev.piton.api.Caller;
 import dev.piton.api.Change;
+import dev.piton.api.DraftState;
 import dev.piton.api.ImportedCommit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -131,7 +132,10 @@ final class LandPreparer {
         stackPaths.requiredPaths(), stack.getTop().root(), stackPaths.filePaths(), tip);
     List<RepositoryPath> paths = stackPaths.listAllPaths();
     List<RepositoryPath> conflicts = history.findConflicts(paths, stack.getBaseSequence(), tip);
-    if (!conflicts.isEmpty()) {
+    // No draft becomes open again, so that conflict is permanent too.
+    if (!conflicts.isEmpty()
+        || request.requireOpen().stream()
+            .anyMatch(id -> drafts.readRow(id).state() != DraftState.OPEN)) {
       return new Settled(new LandResult.Conflict(conflicts));
     }
     Uploader.Staging staging = uploader.startStaging();

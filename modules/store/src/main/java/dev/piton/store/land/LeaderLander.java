@@ -6,14 +6,19 @@ import dev.piton.api.LandRejections;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
 import dev.piton.api.Tip;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.Digest;
 import dev.piton.model.PitonException;
 import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCounters;
+import dev.piton.store.storage.DraftIndex;
 import dev.piton.store.storage.MainTable;
 import dev.piton.store.storage.Storage;
 import java.lang.ref.SoftReference;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,7 @@ final class LeaderLander implements AutoCloseable {
   private static final class Attempt {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile long checkedSequence = Long.MAX_VALUE;
+    private OptionalLong checkedTerm = OptionalLong.empty();
     private CompletableFuture<?> lastSubmission = CompletableFuture.completedFuture(null);
   }
 
@@ -38,6 +44,8 @@ final class LeaderLander implements AutoCloseable {
   private final MainTable main;
   private final LogClient logClient;
   private final Admission admission;
+  private final DraftIndex drafts;
+  private final ChangeLocks changeLocks;
   private final StoreCounters counters;
   private final LandPreparer preparer;
   private final Uploader uploader;
@@ -58,10 +66,13 @@ final class LeaderLander implements AutoCloseable {
       LandPreparer preparer,
       Uploader uploader,
       Admission admission,
+      ChangeLocks changeLocks,
       StoreCounters counters) {
     this.main = storage.getMain();
     this.logClient = logClient;
     this.admission = admission;
+    this.drafts = storage.getDrafts();
+    this.changeLocks = changeLocks;
     this.counters = counters;
     this.preparer = preparer;
     this.uploader = uploader;
@@ -82,6 +93,9 @@ final class LeaderLander implements AutoCloseable {
     try {
       Runnable release = admission.admitWrite(weight);
       var _ = attempt.completion.thenRun(release);
+      if (request instanceof LandRequest.OfDraft land && !land.requireOpen().isEmpty()) {
+        lockChanges(land.requireOpen(), attempt);
+      }
       return runAttempt(caller, request, key, attempt, Admission.isLarge(weight), deadline);
     } finally {
       var _ =
@@ -90,6 +104,24 @@ final class LeaderLander implements AutoCloseable {
             attempt.completion.complete(null);
           });
     }
+  }
+
+  /**
+   * Applies every earlier publication of the changes of {@code openDrafts}, and excludes later ones
+   * until {@code attempt} ends. Another leader ignores the lock, so the land is tied to this term.
+   */
+  private void lockChanges(List<ChangesetId> openDrafts, Attempt attempt) {
+    Runnable release =
+        changeLocks.acquireLock(
+            logClient.readConfirmingAbsence(() -> drafts.readChanges(openDrafts)),
+            Set.of(),
+            Deadline.after(LogClient.LEADER_TIMEOUT));
+    var _ = attempt.completion.thenRun(release);
+    attempt.checkedTerm = logClient.getLeaderTerm();
+    if (attempt.checkedTerm.isEmpty()) {
+      throw PitonException.unavailable("the leader changed before the land");
+    }
+    logClient.awaitReadIndex();
   }
 
   private LandResult runAttempt(
@@ -122,7 +154,13 @@ final class LeaderLander implements AutoCloseable {
       }
       if (land != null) {
         QueuedLand queued =
-            new QueuedLand(key, fingerprint, collectionCount, land, new CompletableFuture<>());
+            new QueuedLand(
+                key,
+                fingerprint,
+                collectionCount,
+                attempt.checkedTerm,
+                land,
+                new CompletableFuture<>());
         attempt.lastSubmission = queued.outcome();
         LandResult result = sequenceLand(queued, deadline);
         if (result != null) {

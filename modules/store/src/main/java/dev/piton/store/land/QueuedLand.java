@@ -2,13 +2,19 @@ package dev.piton.store.land;
 
 import dev.piton.api.Tip;
 import dev.piton.model.Digest;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
-/** A land on its way through the sequencer. {@code outcome} always completes, and never fails. */
+/**
+ * A land on its way through the sequencer. {@code outcome} always completes, and never fails.
+ *
+ * @param checkedTerm if present, the land's checks hold only in that term
+ */
 record QueuedLand(
     Digest key,
     Digest fingerprint,
     long collectionCount,
+    OptionalLong checkedTerm,
     PreparedLand land,
     CompletableFuture<Outcome> outcome) {
   sealed interface Outcome {}

@@ -32,6 +32,7 @@ public final class ReplicaLander implements AutoCloseable {
       VisibleMain visibleMain,
       Uploader uploader,
       Admission admission,
+      ChangeLocks changeLocks,
       StoreCounters counters) {
     this.router = router;
     this.visibleMain = visibleMain;
@@ -39,7 +40,7 @@ public final class ReplicaLander implements AutoCloseable {
     this.weigher = new LandWeigher(storage.getObjects());
     LandPreparer preparer = new LandPreparer(storage, logClient, uploader);
     this.leaderLander =
-        new LeaderLander(storage, logClient, preparer, uploader, admission, counters);
+        new LeaderLander(storage, logClient, preparer, uploader, admission, changeLocks, counters);
   }
 
   public LandResult land(Caller caller, LandRequest request) {

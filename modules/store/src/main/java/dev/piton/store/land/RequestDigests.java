@@ -36,6 +36,11 @@ final class RequestDigests {
         header.writeList(change.requireUnchanged(), (path, output) -> output.writePath(path));
       }
       case LandRequest.OfDraft land -> {
+        if (!land.requireOpen().isEmpty()) {
+          header
+              .writeByte(4)
+              .writeList(land.requireOpen(), (id, output) -> output.writeDigest(id.digest()));
+        }
         header.writeByte(2).writeDigest(land.draft().digest());
         land.requireUnchanged().forEach(header::writePath);
       }

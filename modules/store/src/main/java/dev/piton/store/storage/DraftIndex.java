@@ -13,10 +13,12 @@ import dev.piton.model.PitonException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -122,6 +124,11 @@ public final class DraftIndex {
           "draft=" + id + " does not exist, or belongs to an unfinished rebase");
     }
     return row;
+  }
+
+  /** Throws NOT_FOUND unless each of {@code drafts} is listed. */
+  public Set<ChangesetId> readChanges(List<ChangesetId> drafts) {
+    return drafts.stream().map(draft -> readRow(draft).change()).collect(Collectors.toSet());
   }
 
   public boolean isAbandoned(ChangesetId id) {
@@ -244,6 +251,30 @@ public final class DraftIndex {
               .filter(offset -> block[offset] == DraftState.OPEN.getCode())
               .mapToObj(offset -> readRow(blockIndex * blockSize + offset));
         });
+  }
+
+  public long readLastEventId() {
+    return readHead().lastEventId();
+  }
+
+  /** Returns whether a draft of {@code change} has an event after {@code eventId}. */
+  public boolean hasEventAfter(ChangesetId change, long eventId) {
+    Set<Long> numbers =
+        listChangeRows(change).stream().map(Row::number).collect(Collectors.toSet());
+    return streamEvents(eventId + 1, Long.MAX_VALUE)
+        .anyMatch(event -> numbers.contains(event.number()));
+  }
+
+  /** Excludes {@code endId}. */
+  Stream<Event> streamEvents(long startId, long endId) {
+    return RecordStreams.streamRecords(
+            database,
+            Column.DRAFTS,
+            new RecordStreams.KeyRange(
+                DraftKeys.EVENT_PREFIX,
+                DraftKeys.encodeEvent(startId),
+                DraftKeys.encodeEvent(endId)))
+        .map(Event::decode);
   }
 
   Head readHead() {

@@ -19,9 +19,13 @@ import dev.piton.query.read.LogEntries;
 import dev.piton.store.storage.DraftIndex.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * One query of the draft index. A list intersects one set of draft numbers for each condition, by
@@ -54,6 +58,7 @@ public final class DraftSearch {
   private final Database database;
   private final DraftIndex index;
   private final ObjectTable objects;
+  private final Map<Long, Set<Long>> supersededNumbersByEntryEndId = new HashMap<>();
   private long stepCount;
   private long responseBytes;
 
@@ -123,7 +128,8 @@ public final class DraftSearch {
       }
       Row row = index.readRow(event.number());
       Changeset draft = objects.readChangeset(row.id());
-      if (query.paths().isEmpty() || touchesAny(draft, query.paths())) {
+      if (!isListedAsSuperseded(event, row)
+          && (query.paths().isEmpty() || touchesAny(draft, query.paths()))) {
         if (query.mode() != DraftEvents.Mode.BULK
             && responseBytes + LogEntries.getTextBytes(draft.description().message())
                 > MAX_SMALL_RESPONSE_BYTES) {
@@ -134,6 +140,25 @@ public final class DraftSearch {
       throughId = event.id();
     }
     return new DraftEvents(events, throughId, throughId < lastId);
+  }
+
+  /** A log entry adds every draft as open, also one that it supersedes. That was never open. */
+  private boolean isListedAsSuperseded(DraftIndex.Event event, Row row) {
+    if (event.state() != DraftState.OPEN || row.state() == DraftState.OPEN) {
+      return false;
+    }
+    long idCount = DraftIndexWriter.EVENT_IDS_PER_ENTRY;
+    long entryEndId = (event.id() / idCount + 1) * idCount;
+    return supersededNumbersByEntryEndId
+        .computeIfAbsent(
+            entryEndId,
+            _ ->
+                index
+                    .streamEvents(event.id() + 1, entryEndId)
+                    .filter(later -> later.state() == DraftState.SUPERSEDED)
+                    .map(DraftIndex.Event::number)
+                    .collect(Collectors.toSet()))
+        .contains(event.number());
   }
 
   private boolean isExhausted() {

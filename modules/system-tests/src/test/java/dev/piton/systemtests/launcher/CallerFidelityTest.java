@@ -158,6 +158,7 @@ class CallerFidelityTest {
         .assertExitCode(5);
   }
 
+  /** The output blocks during a whole land, in which an unacknowledged revert would complete. */
   @ParameterizedTest
   @ValueSource(strings = {"on", "off"})
   void revertWhoseOutputFailsIsNotReported(String daemonSetting) {
@@ -165,7 +166,13 @@ class CallerFidelityTest {
         """
         "$0" checkout out && cd out && echo 1 >reverted-$PITON_DAEMON && id=$("$0" land -m m) && cd .. || exit 2
         export XDG_STATE_HOME=$PWD
-        "$0" revert "$id" >/dev/full && exit 2
+        mkfifo pipe && exec 3<>pipe || exit 2
+        dd if=/dev/zero of=pipe bs=4096 oflag=nonblock 2>/dev/null
+        "$0" revert "$id" >pipe 3<&- &
+        until "$0" drafts --json reverted-$PITON_DAEMON | grep -q '"open"'; do kill -0 $! || exit 2; done
+        (cd out && echo 1 >later-$PITON_DAEMON && "$0" land -m later) || exit 2
+        exec 3<&-
+        wait $! && exit 2
         "$0" abandon "$("$0" drafts --json reverted-$PITON_DAEMON | grep -oE '[0-9a-f]{64}' | head -n 1)" || exit 2
         ls piton/revert-* || exit 2
         "$0" revert "$id"

@@ -211,6 +211,7 @@ class ReviewTest {
 
   @Test
   void queueAppliesARevertedChangeAgainOnlyForItsAuthor() {
+    api.landFiles("Leave the empty changeset", Map.of("docs/stack", "1"));
     String lower = createDraft("app/stack/lower");
     Map<String, Object> change = new HashMap<>(createChange("app/stack/upper"));
     change.put("base", lower);
@@ -220,6 +221,8 @@ class ReviewTest {
             .get("changeset");
     JsonNode revert = api.postJson("/v1/revert", Map.of("changeset", landed)).get("changeset");
     api.postJson("/v1/land", Map.of("draft", revert, "idempotency_key", "revert"));
+    // A rebase onto a base before the land is listed as superseded, and is no request.
+    agent.postJson("/v1/rebase", Map.of("draft", lower, "onto", 0));
 
     assertThat(runQueue(1, "true")).endsWith(" reverted\n");
     assertThat(runQueue(2, "true").lines()).allMatch(line -> line.endsWith(" reverted"));
@@ -299,16 +302,116 @@ class ReviewTest {
         .isEqualTo(isResolved ? List.of() : List.of(first));
   }
 
-  private static String runQueue(int outcomeCount, Object... arguments) {
+  @Test
+  void queueWithTheAuthorsSubjectDoesNotReopenADiscardedDraft() throws Exception {
+    String path = "lib/discarded/file";
+    api.landFiles("Add the file", Map.of(path, "base"));
+    String draft = queue.postJson("/v1/drafts", createChange(path)).get("changeset").asString();
 
+    String outcome =
+        runQueueWithPause(
+            "rebase",
+            () -> {
+              api.landFiles("Conflict", Map.of(path, "main"));
+              Map<String, String> resolution = Map.of("path", path, "content", "main");
+              assertThat(
+                      sendPost(
+                          queue,
+                          "/v1/rebase",
+                          Map.of(
+                              "draft",
+                              draft,
+                              "onto",
+                              api.readTip(),
+                              "resolutions",
+                              List.of(resolution))))
+                  .isEqualTo(400);
+              api.landFiles("Restore the file", Map.of(path, "base"));
+            });
+
+    assertThat(outcome).contains(" refused ", "is closed");
+  }
+
+  /**
+   * The replacement follows the queue's last read, and has a resolution, a new parent or neither.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"resolution", "parent", "clean"})
+  void queueLandsADraftWhoseReplacementRacesItsLandOnlyWithTheSameStack(String replacement)
+      throws Exception {
+    String path = "lib/raced/" + replacement;
+    api.landFiles("Add the file", Map.of(path, "conflicting"));
+    String conflicting = api.readTip();
+    api.landFiles("Edit the file", Map.of(path, "base"));
+    String draft = createDraft(path);
+
+    String outcome =
+        runQueueWithPause(
+            "land",
+            () -> {
+              api.landFiles("Change another project", Map.of("unchecked/file", path));
+              Map<String, Object> request = new HashMap<>(Map.of("draft", draft));
+              if (replacement.equals("resolution")) {
+                request.put("onto", conflicting);
+                request.put("resolutions", List.of(Map.of("path", path, "content", "resolved")));
+              } else if (replacement.equals("parent")) {
+                // The queue ignores new drafts of its own subject.
+                request.put(
+                    "onto",
+                    queue.postJson("/v1/drafts", createChange("lib/raced/lower")).get("changeset"));
+              }
+              queue.postJson("/v1/rebase", request);
+            });
+
+    assertThat(outcome).contains(replacement.equals("resolution") ? " refused " : " landed ");
+    assertThat(
+            api.getJson("/v1/drafts?state=landed&change=" + draft)
+                .findValuesAsString("changeset")
+                .contains(draft))
+        .as("the first draft has landed")
+        .isEqualTo(replacement.equals("clean"));
+  }
+
+  /**
+   * Runs {@code action} just before the queue's first {@code subcommand}, and returns one outcome.
+   */
+  private static String runQueueWithPause(String subcommand, Runnable action) throws Exception {
+    Path directory = Files.createDirectory(CLUSTER.allocatePath());
+    Path wrapper =
+        Files.writeString(
+            directory.resolve("piton"),
+            """
+            #!/bin/sh
+            if test "$1" = %1$s; then touch '%2$s/paused'; until test -e '%2$s/resumed'; do sleep 0.05; done; fi
+            exec '%3$s' "$@"
+            """
+                .formatted(subcommand, directory, Distribution.getExecutable()));
+    assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+    CompletableFuture<String> outcome =
+        CompletableFuture.supplyAsync(
+            () -> runQueueWithExecutable(wrapper, 1, "true"), Thread::startVirtualThread);
+    try {
+      Polling.waitUntil("the pause", () -> Files.exists(directory.resolve("paused")));
+      action.run();
+    } finally {
+      Files.createFile(directory.resolve("resumed"));
+    }
+    return outcome.get();
+  }
+
+  private static String runQueue(int outcomeCount, Object... arguments) {
+    return runQueueWithExecutable(Distribution.getExecutable(), outcomeCount, arguments);
+  }
+
+  private static String runQueueWithExecutable(
+      Path executable, int outcomeCount, Object... arguments) {
     try (RunningCommand running =
         TestCommand.of(
                 Distribution.getCheckout().resolve("examples/merge_queue.py"),
                 Stream.concat(Stream.of("--subject", "queue"), Stream.of(arguments)).toArray())
             .withVariables(CLUSTER.getClientVariables())
             .withVariable("PITON_TOKEN", QUEUE_TOKEN)
-            .withVariable(
-                "PATH", Distribution.getExecutable().getParent() + ":" + System.getenv("PATH"))
+            .withVariable("PATH", executable.getParent() + ":" + System.getenv("PATH"))
             .start()) {
       try {
         Polling.waitUntil(

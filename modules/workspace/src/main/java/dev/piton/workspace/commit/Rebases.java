@@ -231,7 +231,12 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
         Repository repository = workspace.getRepository();
         return new DraftRewriter(repository)
             .rebaseDraft(
-                caller, draft, Snapshot.readSnapshot(repository, onto), resolutions, requiredPaths);
+                caller,
+                draft,
+                Snapshot.readSnapshot(repository, onto),
+                resolutions,
+                requiredPaths,
+                true);
       }
       return queries.rebaseDraft(caller, draft, new Revision.Id(onto), resolutions);
     } catch (PitonException e) {

@@ -184,9 +184,9 @@ public final class RevertDrafts {
     if (hasParent(first, onto)) {
       return first;
     }
-    ChangesetId staged = stageRevert(caller.ensureDraftKey(), onto, first);
-    List<FileChange> files = readFiles(staged);
     while (true) {
+      ChangesetId staged = stageRevert(caller.ensureDraftKey(), onto, first);
+      List<FileChange> files = readFiles(staged);
       DraftStatus status = readStatus(first);
       ChangesetId open = status.openDraft();
       if (open != null

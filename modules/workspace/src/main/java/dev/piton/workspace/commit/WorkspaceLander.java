@@ -127,22 +127,28 @@ public final class WorkspaceLander {
    * Returns the request for {@code draft}. Its key makes any repetition by one subject harmless.
    */
   public static LandRequest createDraftRequest(ChangesetId draft) {
-    return createDraftRequest(draft, List.of());
+    return createDraftRequest(draft, List.of(), List.of());
   }
 
-  /** A key names one request, so it covers {@code requireUnchanged}. */
+  /** A key names one request, so it covers {@code requireUnchanged} and {@code requireOpen}. */
   public static LandRequest createDraftRequest(
-      ChangesetId draft, List<RepositoryPath> requireUnchanged) {
-    byte[] paths =
+      ChangesetId draft, List<RepositoryPath> requireUnchanged, List<ChangesetId> requireOpen) {
+    Encoder conditions =
         new Encoder()
             .writeList(
                 requireUnchanged.stream().sorted().distinct().toList(),
-                (path, output) -> output.writePath(path))
-            .toByteArray();
+                (path, output) -> output.writePath(path));
+    requireOpen.stream()
+        .map(ChangesetId::toString)
+        .sorted()
+        .distinct()
+        .forEach(conditions::writeString);
+    boolean hasConditions = !requireUnchanged.isEmpty() || !requireOpen.isEmpty();
     return new LandRequest.OfDraft(
-        "draft-" + draft + (requireUnchanged.isEmpty() ? "" : "-" + Digest.compute(paths)),
+        "draft-" + draft + (hasConditions ? "-" + Digest.compute(conditions.toByteArray()) : ""),
         draft,
-        requireUnchanged);
+        requireUnchanged,
+        requireOpen);
   }
 
   /**
