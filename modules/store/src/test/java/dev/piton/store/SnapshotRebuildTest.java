@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.piton.api.FileEdit;
+import dev.piton.consensus.CommittedEntry;
+import dev.piton.consensus.LogReader;
 import dev.piton.io.FileOperations;
+import dev.piton.store.replication.CommitProof;
 import dev.piton.store.replication.SnapshotRebuild;
 import dev.piton.store.storage.DatabaseMerge;
+import dev.piton.store.storage.ObjectExchange;
 import dev.piton.store.storage.RecordingListener;
 import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
@@ -16,8 +20,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The local database is an earlier checkpoint of one store, and the peer's a later one of another.
@@ -25,6 +32,8 @@ import org.junit.jupiter.api.Test;
 class SnapshotRebuildTest extends ClusterTestBase {
   private Path local;
   private Path peer;
+  private LogReader peerLog = _ -> Stream.empty();
+  private int requestCount;
 
   private void commitWrites(int first, int last) {
     for (int index = first; index < last; index++) {
@@ -57,12 +66,29 @@ class SnapshotRebuildTest extends ClusterTestBase {
   }
 
   private Path rebuildSnapshot(long commitIndex) throws IOException {
+    long compactedIndex = DatabaseMerge.readState(local).appliedIndex();
     return new SnapshotRebuild(
-            cluster::streamEntriesAfter,
+            index -> cluster.streamEntriesAfter(Math.max(index, compactedIndex)),
             commitIndex,
-            request -> List.of(DatabaseMerge.handleRequest(peer, request)),
+            this::callPeer,
             directory.resolve("work"))
         .rebuildSnapshot(List.of(local), 1);
+  }
+
+  private List<byte[]> callPeer(byte[] request) throws IOException {
+    requestCount++;
+    if (ObjectExchange.isRequest(request)) {
+      return List.of(
+          ObjectExchange.handleRequest(request, List.of(ObjectExchange.createSource(peer))));
+    }
+    if (CommitProof.isRequest(request)) {
+      return List.of(
+          CommitProof.handleRequest(
+              request, peerLog, DatabaseMerge.readState(peer).appliedIndex()));
+    }
+    return DatabaseMerge.isRequest(request)
+        ? List.of(DatabaseMerge.handleRequest(peer, request))
+        : List.of();
   }
 
   private StorageVerifier.Summary verifyFiles(Path files) throws IOException {
@@ -73,13 +99,20 @@ class SnapshotRebuildTest extends ClusterTestBase {
 
   /** Flips a bit in the key of the upload with {@code seed}. */
   private static void flipKeyBit(Path files, int seed) throws IOException {
+    flipBit(files, seed, -5);
+  }
+
+  /**
+   * Flips a bit at {@code distance} from the start of the content of the upload with {@code seed}.
+   */
+  private static void flipBit(Path files, int seed, int distance) throws IOException {
     byte[] content = new byte[2000];
     new Random(seed).nextBytes(content);
     for (Path file : FileOperations.listDirectory(files)) {
       byte[] bytes = Files.readAllBytes(file);
       int offset = new String(bytes, ISO_8859_1).indexOf(new String(content, ISO_8859_1));
       if (offset >= 0) {
-        bytes[offset - 5] ^= 1;
+        bytes[offset + distance] ^= 1;
         Files.write(file, bytes);
         return;
       }
@@ -122,17 +155,79 @@ class SnapshotRebuildTest extends ClusterTestBase {
     assertThat(verifyFiles(rebuildSnapshot(Long.MAX_VALUE))).isEqualTo(expected);
   }
 
+  /** Each upload keeps its content in one database, and may lose its record's header in both. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void restoresEveryObjectWithOneIntactValue(int randomSeed) throws IOException {
+    StorageVerifier.Summary expected = verifyFiles(peer);
+    Random random = new Random(randomSeed);
+    for (int seed = 0; seed < 20; seed++) {
+      flipBit(local, seed, -5 - random.nextInt(65));
+      flipBit(peer, seed, -5 - random.nextInt(65));
+      flipBit(random.nextBoolean() ? local : peer, seed, random.nextInt(2000));
+    }
+
+    assertThat(verifyFiles(rebuildSnapshot(Long.MAX_VALUE))).isEqualTo(expected);
+  }
+
+  @Test
+  void peerSuppliesTheKeysOfALostTableDespiteItsDamagedRecords() throws IOException {
+    StorageVerifier.Summary expected = verifyFiles(local);
+    peer = Files.createDirectory(directory.resolve("same-state"));
+    for (Path file : FileOperations.listDirectory(local)) {
+      Files.copy(file, peer.resolve(file.getFileName()));
+    }
+    damageTables(local, "objects");
+    flipKeyBit(peer, 3);
+
+    assertThat(verifyFiles(rebuildSnapshot(0))).isEqualTo(expected);
+  }
+
+  @Test
+  void fetchesTheObjectsOfALostBlobFileTogether() throws IOException {
+    StorageVerifier.Summary expected = verifyFiles(local);
+    for (Path file : FileOperations.listDirectory(local)) {
+      if (file.toString().endsWith(".blob")) {
+        Files.delete(file);
+      }
+    }
+    for (int seed = 0; seed < 20; seed++) {
+      flipKeyBit(peer, seed);
+    }
+
+    assertThat(verifyFiles(rebuildSnapshot(0))).isEqualTo(expected);
+    assertThat(requestCount).isEqualTo(3); // The state, the proof and the objects.
+  }
+
   @Test
   void failsIfNoDatabaseHasARecord() throws IOException {
-    flipKeyBit(local, 3);
-    flipKeyBit(peer, 3);
+    flipBit(local, 3, 0);
+    flipBit(peer, 3, 0);
 
     assertThatThrownBy(() -> rebuildSnapshot(Long.MAX_VALUE))
         .hasMessageContaining("do not complete");
   }
 
   @Test
+  void appliesEntriesAfterTheCommitIndexThatThePeerHasApplied() throws IOException {
+    StorageVerifier.Summary expected = verifyFiles(peer);
+    damageTables(local, "history");
+    peerLog = cluster::streamEntriesAfter;
+
+    assertThat(verifyFiles(rebuildSnapshot(0))).isEqualTo(expected);
+  }
+
+  @Test
   void appliesNoEntryAfterTheCommitIndex() throws IOException {
+    long lastIndex = DatabaseMerge.readState(peer).appliedIndex();
+    peerLog =
+        index ->
+            cluster
+                .streamEntriesAfter(index)
+                .map(entry ->
+                    entry.index() == lastIndex
+                        ? new CommittedEntry(lastIndex, new byte[1], null)
+                        : entry);
     Path files = rebuildSnapshot(cluster.getCommittedEntries().size() - 1L);
 
     assertThat(DatabaseMerge.readState(files)).isEqualTo(DatabaseMerge.readState(local));

@@ -11,9 +11,12 @@ import dev.piton.consensus.recovery.PeerState;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.storage.ReplicaFiles;
 import dev.piton.model.PitonException;
+import dev.piton.store.replication.CommitProof;
 import dev.piton.store.replication.LoggedWrites;
+import dev.piton.store.replication.SnapshotRebuild;
 import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.DatabaseMerge;
+import dev.piton.store.storage.ObjectExchange;
 import dev.piton.store.storage.StorageVerifier;
 import dev.piton.store.storage.WriteRetention;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,14 +131,26 @@ final class Witness implements AutoCloseable {
 
     @Override
     public byte[] readRecord(byte[] key, LogReader entries) throws IOException {
+      if (ObjectExchange.isRequest(key)) {
+        List<Path> databases =
+            Stream.concat(Stream.of(databaseDirectory), replicaFiles.findSnapshot().stream())
+                .toList();
+        return ObjectExchange.handleRequest(
+            key, SnapshotRebuild.listObjectSources(databases, entries));
+      }
       try {
-        return readRecord(databaseDirectory, key);
+        return readRecord(databaseDirectory, key, entries);
       } catch (IOException | PitonException e) {
-        return readRecord(replicaFiles.findSnapshot().orElseThrow(() -> new IOException(e)), key);
+        return readRecord(
+            replicaFiles.findSnapshot().orElseThrow(() -> new IOException(e)), key, entries);
       }
     }
 
-    private static byte[] readRecord(Path files, byte[] key) throws IOException {
+    private static byte[] readRecord(Path files, byte[] key, LogReader entries) throws IOException {
+      if (CommitProof.isRequest(key)) {
+        return CommitProof.handleRequest(
+            key, entries, DatabaseMerge.readState(files).appliedIndex());
+      }
       return DatabaseMerge.isRequest(key)
           ? DatabaseMerge.handleRequest(files, key)
           : CheckpointFiles.readRecord(files, key);

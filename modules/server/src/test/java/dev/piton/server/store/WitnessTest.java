@@ -16,11 +16,14 @@ import dev.piton.model.Digest;
 import dev.piton.model.PitonException;
 import dev.piton.store.Store;
 import dev.piton.store.StoreOptions;
+import dev.piton.store.storage.DatabaseMerge;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -153,6 +156,18 @@ class WitnessTest {
     return new ReplicaFiles(createOptions(index).dataDirectory()).findSnapshot().orElseThrow();
   }
 
+  private void deleteFile(int index, Path file) throws IOException {
+    Files.deleteIfExists(findSnapshot(index).resolve(file.getFileName()));
+    Files.delete(file);
+  }
+
+  /** Leaves the database as after a crash that followed the snapshot. */
+  private void resetDatabaseToSnapshot(int index) throws IOException {
+    Path database = StoreSettings.getDatabaseDirectory(getStateDirectory(index));
+    FileOperations.deleteRecursively(database);
+    DatabaseMerge.openCopy(findSnapshot(index), database).close();
+  }
+
   private static void invertBytes(Path file, int offset, int length) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     IntStream.range(offset, offset + length).forEach(position -> bytes[position] ^= (byte) 0xff);
@@ -196,31 +211,39 @@ class WitnessTest {
         "same value",
         "same logged value",
         "key",
+        "same key",
+        "same truncated file",
+        "same missing file",
         "sector",
         "file header",
         "value and database",
         "missing file",
         "table",
+        "table of the tip",
+        "tables at different indexes",
         "manifest"
       })
   void witnessesRepairTheSnapshotThatTheOnlyIntactStoreNeeds(String damage) throws IOException {
     cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
     List<byte[]> contents = IntStream.range(0, 2).mapToObj(WitnessTest::createContent).toList();
     byte[] sharedContent = Arrays.copyOf(createContent(4), 256);
+    runStores(stores -> uploadBlob(stores, sharedContent)); // Its blob file has no later object.
     try (Store first = openStore(0);
         Store second = openStore(1)) {
       List<Store> stores = List.of(first, second);
       try (Store lagging = openStore(2)) {
         awaitReads(List.of(first, second, lagging));
-        uploadBlob(List.of(first, second, lagging), sharedContent);
-        awaitReads(List.of(lagging));
       }
       for (byte[] content : contents) { // In separate files, so that no damage spans both.
         uploadBlob(stores, content);
         IntStream.range(0, 2).forEach(_ -> awaitSnapshots(stores));
       }
       awaitSnapshots(stores);
+      uploadBlob(stores, new byte[1]); // Too small for another snapshot.
       awaitReads(stores);
+    }
+    if (damage.equals("tables at different indexes")) {
+      resetDatabaseToSnapshot(0);
     }
     if (damage.equals("same logged value")) {
       FileOperations.deleteRecursively(getStateDirectory(2).resolve("database"));
@@ -230,6 +253,20 @@ class WitnessTest {
         case "value" -> damageBlobFile(index, contents.get(index), 0, 1);
         case "same value", "same logged value" -> damageBlobFile(index, sharedContent, 0, 1);
         case "key" -> damageBlobFile(index, contents.get(index), 5, 1);
+        case "same key" -> damageBlobFile(index, contents.get(0), 5, 1);
+        case "same truncated file" -> {
+          Path file = findBlobFile(index, contents.get(0));
+          try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(channel.size() - 1);
+          }
+        }
+        case "same missing file" -> deleteFile(index, findBlobFile(index, sharedContent));
+        case "table of the tip" -> {
+          if (index == 0) {
+            damageTables(index, "default");
+          }
+          deleteFile(index, findBlobFile(index, contents.get(index)));
+        }
         case "sector" -> damageBlobFile(index, contents.get(index), 90, 512);
         case "file header" -> {
           for (Path file : listDatabaseFiles(index, ".blob")) {
@@ -244,11 +281,11 @@ class WitnessTest {
         case "missing file" -> {
           for (Path file :
               index == 0 ? List.of(findBlobFile(0, contents.get(1))) : listTables(1, "lookups")) {
-            Files.deleteIfExists(findSnapshot(index).resolve(file.getFileName()));
-            Files.delete(file);
+            deleteFile(index, file);
           }
         }
-        case "table" -> damageTables(index, index == 0 ? "lookups" : "objects");
+        case "table", "tables at different indexes" ->
+            damageTables(index, index == 0 ? "lookups" : "objects");
         default -> Files.writeString(findSnapshot(index).resolve("CURRENT"), "damaged");
       }
       ReplicaFiles.renewChecksums(findSnapshot(index)); // As if the damage had preceded the save.

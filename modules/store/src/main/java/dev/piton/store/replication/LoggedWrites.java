@@ -2,19 +2,25 @@ package dev.piton.store.replication;
 
 import dev.piton.api.DraftUpdate;
 import dev.piton.consensus.CommittedEntry;
+import dev.piton.consensus.LogReader;
 import dev.piton.model.Digest;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import dev.piton.model.StoredObject;
+import dev.piton.store.storage.ObjectExchange.ObjectSource;
 import dev.piton.store.storage.WriteRetention;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Examines the writes in log entries without applying them. */
 public final class LoggedWrites {
+  private static final Logger LOG = LoggerFactory.getLogger(LoggedWrites.class);
+
   private LoggedWrites() {}
 
   /**
@@ -49,6 +55,21 @@ public final class LoggedWrites {
         .findFirst()
         .orElseThrow(() -> new IOException("the log lacks " + id.describe()))
         .encoded();
+  }
+
+  /** Returns a source on the entries of {@code log} after {@code index}. */
+  static ObjectSource createSource(LogReader log, long index) {
+    return (ids, sink) -> {
+      try {
+        var _ =
+            log.streamEntriesAfter(index)
+                .flatMap(entry -> streamObjects(StoreCommand.decode(entry.data())))
+                .filter(object -> ids.contains(object.id()))
+                .allMatch(sink);
+      } catch (UncheckedIOException e) {
+        LOG.debug("cannot read objects from the log", e);
+      }
+    };
   }
 
   private static boolean isInSnapshot(StoreCommand command, WriteRetention snapshot) {

@@ -7,6 +7,8 @@ import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.CheckpointFiles.RecordSource;
 import dev.piton.store.storage.DatabaseMerge;
 import dev.piton.store.storage.DatabaseMerge.State;
+import dev.piton.store.storage.ObjectExchange;
+import dev.piton.store.storage.ObjectExchange.ObjectSource;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.StorageVerifier;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +45,7 @@ public record SnapshotRebuild(
       try {
         FileOperations.deleteRecursively(workDirectory);
         Files.createDirectories(workDirectory);
-        Path files = runAttempt(attempt);
+        Path files = runAttempt(attempt, listObjectSources(sources, log));
         CheckpointFiles.verifyDirectory(files, lastDataIndex);
         return files;
       } catch (IOException | RuntimeException e) {
@@ -50,6 +53,14 @@ public record SnapshotRebuild(
       }
     }
     throw new IOException("the readable databases do not complete each other");
+  }
+
+  /** Returns every copy of a damaged store's objects: its {@code databases}, and its log. */
+  public static List<ObjectSource> listObjectSources(List<Path> databases, LogReader log) {
+    return Stream.concat(
+            databases.stream().map(ObjectExchange::createSource),
+            Stream.of(LoggedWrites.createSource(log, 0)))
+        .toList();
   }
 
   private List<Attempt> listAttempts(List<Path> sources, long lastDataIndex) throws IOException {
@@ -62,7 +73,7 @@ public record SnapshotRebuild(
         if (index >= lastDataIndex) {
           peerStates.stream()
               .map(State::appliedIndex)
-              .filter(target -> target == index || (target > index && target <= commitIndex))
+              .filter(target -> target >= index)
               .forEach(target -> attempts.add(new Attempt(source, index, target)));
           localAttempts.add(new Attempt(source, index, index));
         }
@@ -74,12 +85,17 @@ public record SnapshotRebuild(
     return attempts.stream().distinct().toList();
   }
 
-  private Path runAttempt(Attempt attempt) throws IOException {
+  private Path runAttempt(Attempt attempt, List<ObjectSource> localSources) throws IOException {
     checkFreeSpace(attempt.source());
+    if (attempt.targetIndex() > Math.max(attempt.sourceIndex(), commitIndex)
+        && !CommitProof.isCommitted(log, attempt.sourceIndex(), attempt.targetIndex(), peers)) {
+      throw new IOException(
+          "no peer has applied the same entries after commitIndex=" + commitIndex);
+    }
     Path source =
         attempt.targetIndex() > attempt.sourceIndex() ? replayLog(attempt) : attempt.source();
     Path merged = workDirectory.resolve("merged");
-    DatabaseMerge.mergeDatabases(source, peers, merged);
+    DatabaseMerge.mergeDatabases(source, peers, localSources, merged);
     // As after a crash, the records of an entry may precede its applied index.
     long problemCount =
         StorageVerifier.verifyCheckpoint(merged, false, new LoggingListener()).problemCount();
@@ -113,6 +129,9 @@ public record SnapshotRebuild(
       log.streamEntriesAfter(attempt.sourceIndex())
           .takeWhile(entry -> entry.index() <= attempt.targetIndex())
           .forEach(entry -> machine.applyEntries(List.of(entry)));
+      if (machine.getAppliedIndex() != attempt.targetIndex()) {
+        throw new IOException("the log has no entry with index=" + attempt.targetIndex());
+      }
     }
     return StorageVerifier.getCheckpointDirectory(replayed);
   }

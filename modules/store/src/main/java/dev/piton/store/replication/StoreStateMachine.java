@@ -13,14 +13,17 @@ import dev.piton.consensus.ReplicatedStateMachine;
 import dev.piton.consensus.StateHistory;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
 import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
+import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.CheckpointFiles;
 import dev.piton.store.storage.DatabaseMerge;
 import dev.piton.store.storage.DerivedTrees;
+import dev.piton.store.storage.ObjectExchange;
 import dev.piton.store.storage.StateComparison;
 import dev.piton.store.storage.Storage;
 import dev.piton.store.storage.WriteBuffer;
@@ -30,8 +33,10 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,15 +135,33 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   /** A store that needs a snapshot cannot apply the entries that a crash left only in its log. */
   @Override
   public byte[] readRecord(byte[] key, LogReader log) throws IOException {
+    long appliedIndex = getAppliedIndex();
+    if (ObjectExchange.isRequest(key)) {
+      return ObjectExchange.handleRequest(
+          key, List.of(this::readObjects, LoggedWrites.createSource(log, appliedIndex)));
+    }
     if (DatabaseMerge.isRequest(key)) {
       throw new IOException("only a witness has a constant state to merge with");
     }
     ObjectId id = ObjectId.fromKey(key, 0);
-    long appliedIndex = getAppliedIndex();
     try {
       return storage.getObjects().readObject(id).encoded();
     } catch (PitonException _) {
       return LoggedWrites.readObject(id, log.streamEntriesAfter(appliedIndex));
+    }
+  }
+
+  private void readObjects(Set<ObjectId> ids, Predicate<StoredObject> sink) {
+    for (ObjectId id : ids) {
+      try {
+        if (!sink.test(storage.getObjects().readObject(id))) {
+          return;
+        }
+      } catch (PitonException e) {
+        if (e.getCode() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -148,6 +149,23 @@ final class Database implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  /** Returns false if {@code key} has a value, or cannot be read. That reports no failure. */
+  boolean isAbsent(Column column, byte[] key) {
+    return runRead(rocks -> {
+      try {
+        return rocks.get(getHandle(column), key) == null;
+      } catch (RocksDBException _) {
+        return false;
+      }
+    });
+  }
+
+  List<LiveFileMetaData> listTables(Column column) {
+    return runOperation(RocksDB::getLiveFilesMetaData).stream()
+        .filter(file -> Arrays.equals(file.columnFamilyName(), column.getFamilyName()))
+        .toList();
   }
 
   Path getRetainedDirectory() {

@@ -4,7 +4,10 @@ import dev.piton.api.Deadline;
 import dev.piton.api.Tip;
 import dev.piton.model.Decoder;
 import dev.piton.model.Encoder;
+import dev.piton.model.ObjectId;
+import dev.piton.model.StoredObject;
 import dev.piton.store.storage.CheckpointFiles.RecordSource;
+import dev.piton.store.storage.ObjectExchange.ObjectSource;
 import dev.piton.store.storage.RecordStreams.KeyValue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,19 +16,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.rocksdb.RocksDBException;
 
 /**
  * Copies a damaged database record by record, and takes what is unreadable from the databases of
- * peers in the same {@link State}. Its requests are keys of a {@link RecordSource} that start with
- * a zero byte, which no object's key does.
+ * peers in the same {@link State}. An object whose key is readable may come from any store. Its
+ * requests are keys of a {@link RecordSource} that start with a zero byte, which no object's key
+ * does.
  */
 public final class DatabaseMerge {
   private static final int STATE_REQUEST = 1;
   private static final int PAGE_REQUEST = 2;
   private static final int PAGE_BYTES = 4 << 20;
+
+  private static final int MAX_LOST_OBJECT_COUNT = 4096;
 
   /** A peer does not respond while it restarts its log. */
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(10);
@@ -50,9 +58,43 @@ public final class DatabaseMerge {
     }
   }
 
-  /** Consecutive records. It is empty and not the last if its first record is unreadable. */
+  /**
+   * Consecutive records. It is empty and not the last if its first key is unreadable. A lost object
+   * has an empty value.
+   */
   private record Page(List<KeyValue> records, boolean isLast) {
-    static Page read(Database database, Column column, byte[] firstKey) {
+    static Page read(Database database, ObjectSalvage salvage, Column column, byte[] firstKey) {
+      Page page = scanRecords(database, column, firstKey);
+      return page.isReadable() || column != Column.OBJECTS
+          ? page
+          : salvageObjects(salvage, firstKey);
+    }
+
+    private static Page salvageObjects(ObjectSalvage salvage, byte[] firstKey) {
+      List<KeyValue> records = new ArrayList<>();
+      int sizeBytes = 0;
+      try {
+        for (byte[] key = salvage.findNextKey(firstKey);
+            key != null;
+            key = salvage.findNextKey(Keys.getSuccessor(key))) {
+          if (sizeBytes >= PAGE_BYTES || records.size() >= MAX_LOST_OBJECT_COUNT) {
+            return new Page(records, false);
+          }
+          byte[] value =
+              salvage
+                  .findObject(ObjectId.fromKey(key, 0))
+                  .map(StoredObject::encoded)
+                  .orElse(new byte[0]);
+          records.add(new KeyValue(key, value));
+          sizeBytes += key.length + value.length;
+        }
+        return new Page(records, true);
+      } catch (RocksDBException _) {
+        return new Page(records, false);
+      }
+    }
+
+    private static Page scanRecords(Database database, Column column, byte[] firstKey) {
       return database.scanColumn(
           column,
           iterator -> {
@@ -93,12 +135,22 @@ public final class DatabaseMerge {
   }
 
   private final Database source;
+  private final ObjectSalvage salvage;
+  private final List<ObjectSource> localSources;
   private final State state;
   private final RecordSource peers;
   private final WriteBuffer buffer;
+  private final Set<ObjectId> lostIds = new LinkedHashSet<>();
   private boolean hasPeerRecords;
 
-  private DatabaseMerge(Database source, RecordSource peers, Database target) {
+  private DatabaseMerge(
+      Database source,
+      ObjectSalvage salvage,
+      List<ObjectSource> localSources,
+      RecordSource peers,
+      Database target) {
+    this.salvage = salvage;
+    this.localSources = localSources;
     this.source = source;
     this.state = State.read(source);
     this.peers = peers;
@@ -123,7 +175,8 @@ public final class DatabaseMerge {
 
   /** Responds to a peer's request from the RocksDB files in {@code files}. */
   public static byte[] handleRequest(Path files, byte[] request) throws IOException {
-    try (Database database = Database.openDamaged(files, true)) {
+    try (Database database = Database.openDamaged(files, true);
+        ObjectSalvage salvage = new ObjectSalvage(database, files)) {
       State state = State.read(database);
       Decoder input = new Decoder(Arrays.copyOfRange(request, 1, request.length));
       int type = input.readByte();
@@ -134,7 +187,7 @@ public final class DatabaseMerge {
         throw new IOException("the database cannot serve the request in state=" + state);
       }
       Column column = Column.valueOf(input.readString());
-      return Encoder.encodeAll(Page.read(database, column, input.readBytes())::writeTo);
+      return Encoder.encodeAll(Page.read(database, salvage, column, input.readBytes())::writeTo);
     }
   }
 
@@ -146,15 +199,22 @@ public final class DatabaseMerge {
     return Storage.open(Database.openDamaged(databaseDirectory, false));
   }
 
-  /** Writes the merge of {@code files} and {@code peers} as the state of a new {@link Storage}. */
-  public static void mergeDatabases(Path files, RecordSource peers, Path databaseDirectory)
+  /**
+   * Writes the merge of {@code files} and {@code peers} as the state of a new {@link Storage}.
+   *
+   * @param localSources have the objects that no peer can read
+   */
+  public static void mergeDatabases(
+      Path files, RecordSource peers, List<ObjectSource> localSources, Path databaseDirectory)
       throws IOException {
     try (Database source = Database.openDamaged(files, true);
+        ObjectSalvage salvage = new ObjectSalvage(source, files);
         Database target = new Database(databaseDirectory, _ -> {})) {
-      DatabaseMerge merge = new DatabaseMerge(source, peers, target);
+      DatabaseMerge merge = new DatabaseMerge(source, salvage, localSources, peers, target);
       for (Column column : REPLICATED_COLUMNS) {
         merge.copyColumn(column);
       }
+      merge.restoreLostObjects();
       merge.copyPeerBacklog();
       merge.buffer.writeRecords();
       target.flushWrites();
@@ -164,10 +224,8 @@ public final class DatabaseMerge {
   private void copyColumn(Column column) throws IOException {
     byte[] firstKey = {};
     while (true) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new IOException("the store is stopping");
-      }
-      Page page = Page.read(source, column, firstKey);
+      checkInterrupt();
+      Page page = Page.read(source, salvage, column, firstKey);
       if (!page.isReadable()) {
         String range = "column=" + column + " from key=" + HexFormat.of().formatHex(firstKey);
         page =
@@ -181,9 +239,40 @@ public final class DatabaseMerge {
       if (page.isLast()) {
         return;
       }
-      byte[] lastKey = page.records().getLast().key();
-      firstKey = Arrays.copyOf(lastKey, lastKey.length + 1);
+      if (lostIds.size() >= MAX_LOST_OBJECT_COUNT) {
+        restoreLostObjects();
+      }
+      firstKey = Keys.getSuccessor(page.records().getLast().key());
     }
+  }
+
+  private static void checkInterrupt() throws IOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new IOException("the store is stopping");
+    }
+  }
+
+  private void restoreLostObjects() throws IOException {
+    while (!lostIds.isEmpty()) {
+      checkInterrupt();
+      List<StoredObject> objects = pollPeers(this::findLostObjects);
+      if (objects.isEmpty()) {
+        throw new IOException(
+            "no store can read lost_count=%d objects, such as %s"
+                .formatted(lostIds.size(), lostIds.iterator().next().describe()));
+      }
+      for (StoredObject object : objects) {
+        if (lostIds.remove(object.id())) {
+          buffer.addRecord(Column.OBJECTS, object.id().toKey(), object.encoded());
+          buffer.spillIfLarge();
+        }
+      }
+    }
+  }
+
+  private List<StoredObject> findLostObjects() throws IOException {
+    List<StoredObject> objects = ObjectExchange.fetchObjects(lostIds, peers);
+    return objects.isEmpty() ? ObjectExchange.readObjects(lostIds, localSources) : objects;
   }
 
   /** A peer's records lack the history of its backlog, which the merged database then indexes. */
@@ -200,8 +289,12 @@ public final class DatabaseMerge {
 
   private void addRecords(Column column, List<KeyValue> records) {
     for (KeyValue record : records) {
-      buffer.addRecord(column, record.key(), record.value());
-      buffer.spillIfLarge();
+      if (column == Column.OBJECTS && record.value().length == 0) {
+        lostIds.add(ObjectId.fromKey(record.key(), 0));
+      } else {
+        buffer.addRecord(column, record.key(), record.value());
+        buffer.spillIfLarge();
+      }
     }
   }
 
@@ -209,15 +302,25 @@ public final class DatabaseMerge {
     Encoder request = new Encoder().writeByte(0).writeByte(PAGE_REQUEST);
     state.writeTo(request);
     request.writeString(column.name()).writeBytes(firstKey);
-    Deadline deadline = Deadline.after(PEER_TIMEOUT);
-    List<byte[]> responses = peers.findValues(request.toByteArray());
-    while (responses.isEmpty() && !deadline.isExpired()) {
-      Deadline.after(PEER_TIMEOUT.dividedBy(20)).sleepUntilExpired();
-      responses = peers.findValues(request.toByteArray());
-    }
-    return responses.stream()
+    return pollPeers(() -> peers.findValues(request.toByteArray())).stream()
         .map(response -> Decoder.decodeAll(response, Page::readFrom))
         .filter(Page::isReadable)
         .max(Comparator.comparingInt(page -> page.records().size()));
+  }
+
+  /** Repeats {@code call} while its result is empty, for at most {@link #PEER_TIMEOUT}. */
+  private static <T> List<T> pollPeers(PeerCall<T> call) throws IOException {
+    Deadline deadline = Deadline.after(PEER_TIMEOUT);
+    List<T> results = call.fetchResults();
+    while (results.isEmpty() && !deadline.isExpired()) {
+      Deadline.after(PEER_TIMEOUT.dividedBy(20)).sleepUntilExpired();
+      results = call.fetchResults();
+    }
+    return results;
+  }
+
+  @FunctionalInterface
+  private interface PeerCall<T> {
+    List<T> fetchResults() throws IOException;
   }
 }

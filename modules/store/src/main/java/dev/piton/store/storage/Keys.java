@@ -40,6 +40,11 @@ final class Keys {
 
   private Keys() {}
 
+  /** Returns the least key that is greater than {@code key}. */
+  static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
   static byte[] encodeSequence(long sequence) {
     return encodeNumber(SEQUENCE_PREFIX, sequence);
   }
