@@ -52,9 +52,11 @@ changeset that names it, and had one thread on the script's 4 cores. It now hash
 | One hash, two threads | 15 s | About 21 MiB/s, unfinished | Fails |
 | The same without that JVM option | 9 s | 6 s | Ready after 25 s |
 
-**Still open** with that option: the rest is the decryption of one TLS connection. Several connections were not tried, since they would take bandwidth from the log's connection in every download,
-for a gain only on such a JVM. The script is unchanged.
+The rest was the decryption of one TLS connection. Without C2, AES-GCM encrypted 26 MiB/s and ChaCha20-Poly1305 86 MiB/s, in one run of 64 MiB each. A store whose JVM has
+`TieredStopAtLevel` below 4 therefore prefers ChaCha20 for Raft connections. The accepting store's order decides, and every release supports both. With C2 nothing changes.
 
-An independent tester of the store fixes (a model) found that its trigger does not always fire: two stores that applied the same uploads can have equal files, which
-a download probably links, so it once passed on 0.2.0. A version that restarts the follower after 8 MiB, requires the refused download in the log and omits the JVM option
-passed here and failed on 0.2.0. It has not been checked by a second reader, and so has not replaced the script.
+An independent tester of the store fixes (a model) found that the script's trigger did not always fire: two stores that applied the same uploads can have equal files, which
+a download links. It was changed to restart the follower after 8 MiB, and to require the refused download in the log. A second tester (a model) accepted that, and
+rejected a version without the JVM option as less strict. With the option and the new trigger, 0.5.0 missed the 70 s, and this fix met them at a load average of 80.
+
+**Test of that.** `MutualTlsTest.prefersAesOnlyWithC2`. No test measures the 70 s, which depend on the machine.

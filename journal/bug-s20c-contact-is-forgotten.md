@@ -24,4 +24,5 @@ silent connection to the Raft port delays such a start by up to 7.5 s. One marke
 A cluster was reduced to one store, and restarted while a removed store still ran. The log said to delete another removed store from every configuration, which the
 operator had done: it was the running one's configuration that listed it. The warning now names the stores whose configurations list it, and says to stop removed stores. The
 second warning put the case of an old node directory first without a condition, and advised `raft.lost_stores` also to an empty store, where that has no effect. Both are corrected.
-`PossibleVotersTest.namesTheStoreWhoseConfigurationListsAnAwaitedOne` covers the names.
+`PossibleVotersTest.namesTheStoreWhoseConfigurationListsAnAwaitedOne` covers the names. `MembershipTest.gateNamesThePeerWhoseConfigurationListsAnAwaitedStore` and
+`storeThatAwaitsItsContactsAdvisesWhatEndsTheWait` read the warnings of running replicas, and fail with the earlier ones.

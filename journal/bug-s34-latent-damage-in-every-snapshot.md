@@ -29,12 +29,30 @@ passes the checks of `piton verify`. The witness's own database is never changed
 **Failed attempt.** Without the header's repair, 5 of 14 runs of the sector case failed: one damaged header hid a whole file, which had the other witness's damaged object.
 A tester of this fix (a model) found that a witness served nothing if its database lacked a file or did not open. It now tolerates a missing file, and falls back to its snapshot.
 
-**Still open.** A range must be readable on one witness: an iterator does not name the key at which it fails, so the lagging store cannot be asked for it. A witness also needs its
-tip and applied index to be readable, and the entries that it applies must not read its damage. `known-bugs/stores/returning_store_stops_main_with_damaged_keys.py`
-now damages the same key on both witnesses; with different keys, as before, it passes. `witnesses_with_missing_files_stop_main.py`, from that
-tester, also still fails with one lost blob file on each witness. Its cause was not found.
-
 **Cost.** A rebuild needs free space for the database and a quarter more, and copies and verifies all of it while the witness does not vote. Blame and
 the reference index are derived again. No new message type; witnesses of 0.4.0 reject the new requests.
 
 **Test.** The cases of `WitnessTest.witnessesRepairTheSnapshotThatTheOnlyIntactStoreNeeds`, and `SnapshotRebuildTest`.
+
+## Lost blob files, and the same record on both
+
+**How it showed.** Main stayed down with a flipped bit in the same object's key on both witnesses. With one lost blob file on each, the tester's script failed only sometimes.
+
+**Cause.** A range had to be readable on one witness, at the same log index, since an iterator does not name the key at which it fails. RocksDB also rejects an intact value
+for damage in its record's header or its file's footer, so a truncated file was lost whole.
+
+The script of the lost files failed in 1 of 4 runs on 0.5.0. In that run both snapshots had been rebuilt, and its 60 s ended during the download: it disables C2, which is
+[S14](bug-s14-recovery-does-not-fit.md). Its log also showed a second way to fail. A leading witness found its damage before it had committed an entry of its term. It
+then cannot learn the commit index, and so does not replay its log to a peer that is ahead.
+
+**Fix.** `ObjectSalvage` reads the keys from the tables, and each value from its offset in the blob file. The id verifies it. `ObjectExchange` fetches the remaining objects in batches from any store's
+database, snapshot or log, at any index. A witness also replays entries beyond its commit index if a peer has applied the same ones (`CommitProof`).
+
+**Cost.** Two request types within `READ_RECORD`. A peer of 0.4.0 or 0.5.0 serves one object a request, and gives no proof.
+
+**Test.** The cases `same key`, `same truncated file`, `same missing file` and `table of the tip` of `WitnessTest` timed out before. `SnapshotRebuildTest` has seeded damage, and
+`appliesEntriesAfterTheCommitIndexThatThePeerHasApplied` fails without the proof. Both scripts pass.
+
+**Still open.** `known-bugs/stores/witnesses_with_damaged_tables_stop_main.py` damages the tables of `lookups` on both witnesses. The idempotency key of a land that the lagging store
+missed is then in no readable place: the logs have been compacted, and a changeset does not contain it. A main without it would land a retry twice, so no repair exists.
+The same holds for an object that the lagging store missed and every witness has lost.

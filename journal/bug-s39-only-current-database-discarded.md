@@ -11,4 +11,5 @@ fix of O21 extended that to a store with damaged markers.
 
 **Cost.** That wait needs an operator, even if the witness could have sent its snapshot.
 
-**Test.** `DiscardRuleTest.laggingPeerAndWitnessDoNotReplaceACurrentDatabase` covers the rule.
+**Test.** `DiscardRuleTest.laggingPeerAndWitnessDoNotReplaceACurrentDatabase` covers the rule. `NodeLifecycleTest.storeWithADamagedLogKeepsTheOnlyCurrentDatabase`
+runs the case of the log on real processes, and fails without the fix. The case of the markers was checked only with the tester's script.

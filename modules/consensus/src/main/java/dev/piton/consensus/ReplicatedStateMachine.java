@@ -44,6 +44,12 @@ public interface ReplicatedStateMachine extends SnapshotVerifier {
     throw new IOException("the state machine serves no records");
   }
 
+  /**
+   * Called at start if the log is new, or was last run by a release before 0.3.0. After a crash, it
+   * is called again unless it had returned.
+   */
+  default void prepareFirstStart() throws IOException {}
+
   /** Applies committed entries. Indexes ascend, with gaps where Raft has entries of its own. */
   void applyEntries(List<CommittedEntry> entries) throws IOException;
 

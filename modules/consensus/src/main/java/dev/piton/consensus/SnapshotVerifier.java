@@ -22,6 +22,11 @@ public interface SnapshotVerifier {
    */
   default void verifySnapshot(Path directory, long lastDataIndex) throws IOException {}
 
+  /** Returns whether a load needs space for the file {@code name}, instead of linking it. */
+  default boolean isCopiedByLoad(String name) {
+    return false;
+  }
+
   /**
    * Runs before the downloaded and verified snapshot in {@code directory} replaces the state and
    * {@code log}.

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A list of lines. Reusing the instance after a restart models persistent state. Thread-safe. */
 final class ListStateMachine implements ReplicatedStateMachine {
@@ -17,6 +18,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
 
   final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   final List<Object> attachments = new CopyOnWriteArrayList<>();
+  final AtomicInteger firstStartCount = new AtomicInteger();
   volatile long leaderTerm;
   volatile int loadCount;
 
@@ -49,6 +51,11 @@ final class ListStateMachine implements ReplicatedStateMachine {
         && Files.readString(file).equals(DAMAGED_CONTENT)) {
       throw new CorruptLogException("file=" + file + " is damaged");
     }
+  }
+
+  @Override
+  public void prepareFirstStart() {
+    firstStartCount.incrementAndGet();
   }
 
   synchronized void loseLastValue() {

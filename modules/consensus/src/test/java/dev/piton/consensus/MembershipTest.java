@@ -220,6 +220,46 @@ class MembershipTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, list them in raft.lost_stores", "true, restore a backup"})
+  void storeThatAwaitsItsContactsAdvisesWhatEndsTheWait(boolean isEmpty, String advice)
+      throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 1);
+        var warnings = new GateWarnings()) {
+      RaftTestNode first = restoreImageOfOnlyVoter(cluster);
+      if (isEmpty) {
+        first.wipeDisk();
+      }
+      List<RaftTestNode> peers = cluster.listOthers(first);
+      cluster.nodes.forEach(
+          source -> peers.forEach(peer -> cluster.getLink(source, peer).stalled = true));
+
+      cluster.startNode(first);
+
+      assertThat(warnings.waitForWarning("is configured alone"))
+          .containsSubsequence("If the cluster has them", "If they were removed", advice);
+    }
+  }
+
+  @Test
+  void gateNamesThePeerWhoseConfigurationListsAnAwaitedStore() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 2);
+        var warnings = new GateWarnings()) {
+      cluster.startAll();
+      cluster.commitValue("value");
+      RaftTestNode restarted = cluster.nodes.get(0);
+      List<String> configuredIds = List.of("store-0", "store-1", "removed");
+      cluster.addNode("removed", configuredIds);
+      cluster.configureStores(cluster.nodes.get(1), configuredIds);
+
+      cluster.stopNode(restarted);
+      cluster.startNode(restarted);
+
+      assertThat(warnings.waitForWarning("stores=[removed]"))
+          .contains("are configured on stores=[store-1]", "stop every removed store");
+    }
+  }
+
   @Test
   void storeThatIsConfiguredAloneAwaitsASlowHandshake() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 3)) {

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Replicas in this process, with real disks and TLS, connected through one {@link Link} a pair. */
-final class RaftTestCluster implements AutoCloseable {
+public final class RaftTestCluster implements AutoCloseable {
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
@@ -52,7 +52,7 @@ final class RaftTestCluster implements AutoCloseable {
     }
   }
 
-  static TlsOptions createTlsOptions(Path directory) throws IOException {
+  public static TlsOptions createTlsOptions(Path directory) throws IOException {
     Files.createDirectories(directory);
     var authority = CertificateAuthority.create(directory.resolve("authority.p12"), "raft");
     var options =

@@ -8,7 +8,6 @@ import dev.piton.store.replication.LogClient;
 import dev.piton.store.replication.StoreCommand;
 import dev.piton.store.storage.ChangeRules;
 import dev.piton.store.storage.DraftIndexWriter;
-import dev.piton.store.storage.MainTable;
 import dev.piton.store.storage.Storage;
 import java.time.Duration;
 import java.util.List;
@@ -26,14 +25,12 @@ final class StaleDraftRepair implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private final ChangeRules rules;
-  private final MainTable main;
   private final LogClient logClient;
   private final Thread thread =
       Thread.ofPlatform().name("piton-draft-repair").daemon().unstarted(this::runLoop);
 
   StaleDraftRepair(Storage storage, LogClient logClient) {
     this.rules = new ChangeRules(storage);
-    this.main = storage.getMain();
     this.logClient = logClient;
     thread.start();
   }
@@ -61,7 +58,7 @@ final class StaleDraftRepair implements AutoCloseable {
         .gather(Gatherers.windowFixed(DraftIndexWriter.MAX_SUPERSEDED_COUNT))
         .forEach(this::supersedeDrafts);
     // Records the upgrade for a later leader that cannot reach every voter.
-    if (logClient.getHistoryId().equals(HistoryId.LEGACY) && !main.hasChangeRules()) {
+    if (logClient.getHistoryId().equals(HistoryId.LEGACY) && !logClient.hasChangeRules()) {
       supersedeDrafts(List.of());
     }
   }

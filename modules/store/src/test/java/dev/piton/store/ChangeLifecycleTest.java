@@ -28,6 +28,7 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.read.Snapshot;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -195,6 +196,29 @@ class ChangeLifecycleTest extends ClusterTestBase {
         .map(entry -> (int) entry[1])
         .containsSubsequence(2, 6)
         .allMatch(type -> type <= 8);
+  }
+
+  /** The record of the later types is from a backup that release 0.2.0 has restored. */
+  @Test
+  void silentVoterCountsAsEarlierUntilTheUpgradedLogHasALaterType() throws IOException {
+    upgradeFromRelease2();
+    cluster.setLastVoterRelease(0);
+    cluster.getMachine(0).prepareFirstStart();
+    cluster.stopStore(0);
+    cluster.startStore(0);
+    Store leader = cluster.getStore(0);
+    int entryCount = cluster.getCommittedEntries().size();
+
+    landDraft(leader, leader.createDraft(ADMIN, createChange(GENESIS, writeText("g", "1"))));
+    assertThat(cluster.getCommittedEntries().stream().skip(entryCount))
+        .isNotEmpty()
+        .allMatch(entry -> entry[1] <= 8);
+
+    cluster.setLastVoterRelease(ReplicatedLog.CURRENT_RELEASE);
+    waitUntil(() -> cluster.getCommittedEntries().getLast()[1] == 13);
+    cluster.setLastVoterRelease(0);
+    leader.createDraft(ADMIN, createChange(GENESIS, writeText("h", "1")));
+    assertThat((int) cluster.getCommittedEntries().getLast()[1]).isGreaterThan(8);
   }
 
   @Test

@@ -85,6 +85,9 @@ public final class Replica implements ReplicatedLog {
       throws IOException {
     RaftNodeOptions.setLibraryDefaults();
     SuspendSignal.initializeLibrary();
+    if (ReplicaStorage.isFirstStart(options.dataDirectory())) {
+      machine.prepareFirstStart();
+    }
     var lifecycle = new Lifecycle();
     var storage = new ReplicaStorage(options, RaftEntry::decode, lifecycle::reportFatalError);
     Replica replica;

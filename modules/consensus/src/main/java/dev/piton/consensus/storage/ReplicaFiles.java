@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Finds files in a replica's data directory by their names alone, so it works on a damaged one. */
 public record ReplicaFiles(Path directory) {
@@ -77,7 +78,7 @@ public record ReplicaFiles(Path directory) {
   }
 
   /**
-   * Returns the segments that may have entries after {@code index}, and the file with their salt.
+   * Returns the segments that may have entries after {@code index}, and the files with their salt.
    */
   public List<Path> listLogFilesAfter(long index) throws IOException {
     List<Path> files = new ArrayList<>();
@@ -87,7 +88,10 @@ public record ReplicaFiles(Path directory) {
         break;
       }
     }
-    Optional.of(directory.resolve("identity")).filter(Files::exists).ifPresent(files::add);
+    Stream.of("identity", ReplicaStorage.IDENTITY_COPY_NAME)
+        .map(directory::resolve)
+        .filter(Files::exists)
+        .forEach(files::add);
     return files;
   }
 

@@ -14,15 +14,18 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica's data directory: its identity, term, log and snapshots. Thread-safe. */
 public final class ReplicaStorage implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
   private static final int FORMAT_VERSION = 2;
   private static final long MAX_SEGMENT_BYTES = 32 << 20;
   private static final String INCOMPLETE_MARKER_NAME = "incomplete";
 
   /** The log is unreadable without the salt in its identity, so that is stored twice. */
-  private static final String IDENTITY_COPY_NAME = "identity-copy";
+  static final String IDENTITY_COPY_NAME = "identity-copy";
 
   public final TermStorage term;
   public final SegmentedLog log;
@@ -55,7 +58,11 @@ public final class ReplicaStorage implements AutoCloseable {
         new SegmentedLog(logDirectory, segmentBytes, salt, decoder, failureHandler).close();
         salt = writeIdentity(directory, options.nodeId());
       }
-      copyIdentity(directory.resolve("identity"), directory.resolve(IDENTITY_COPY_NAME));
+      renewCopy(directory.resolve("identity"), IDENTITY_COPY_NAME);
+      StoredSnapshot snapshot = snapshots.peekLatest();
+      if (snapshot != null) {
+        renewManifestCopy(snapshot);
+      }
       log = new SegmentedLog(logDirectory, segmentBytes, salt, decoder, failureHandler);
     } catch (IOException e) {
       lockFile.close();
@@ -79,7 +86,19 @@ public final class ReplicaStorage implements AutoCloseable {
     return channel;
   }
 
-  private static void copyIdentity(Path source, Path target) throws IOException {
+  /** A store with a full disk must start to free space. */
+  private static void renewManifestCopy(StoredSnapshot snapshot) {
+    try {
+      renewCopy(
+          snapshot.directory.resolve(StoredSnapshot.MANIFEST_NAME),
+          StoredSnapshot.MANIFEST_COPY_NAME);
+    } catch (IOException e) {
+      LOG.warn("cannot copy the manifest in directory={}: {}", snapshot.directory, e.toString());
+    }
+  }
+
+  private static void renewCopy(Path source, String copyName) throws IOException {
+    Path target = source.resolveSibling(copyName);
     byte[] content = ChecksummedFile.read(source);
     if (!isIntact(target) || Files.mismatch(source, target) >= 0) {
       ChecksummedFile.write(target, content);
@@ -211,6 +230,14 @@ public final class ReplicaStorage implements AutoCloseable {
   public static boolean isComplete(Path directory) {
     return Files.exists(directory.resolve("identity"))
         && Files.notExists(directory.resolve(INCOMPLETE_MARKER_NAME));
+  }
+
+  /** Returns whether {@code directory} is new, or has format version 1. */
+  public static boolean isFirstStart(Path directory) throws IOException {
+    Path file = directory.resolve("identity");
+    return Files.notExists(file)
+        ? Files.notExists(directory.resolve("log"))
+        : RecordCodec.openInput(ChecksummedFile.read(file)).readInt() == 1;
   }
 
   /** Records that this replica has caught up as a voter. */

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,9 +33,15 @@ import java.util.stream.Stream;
 public final class SnapshotDownload {
   private static final int MAX_CHUNKS_IN_FLIGHT = 4;
 
+  /** For the manifest and the directories. Each file also gets a block, for its last bytes. */
+  private static final int MARGIN_BYTES = 1 << 20;
+
+  private static final int BLOCK_BYTES = 4096;
+
   private final SnapshotStore store;
   private final long snapshotIndex;
   private final Function<byte[], CompletableFuture<byte[]>> leader;
+  private final LongSupplier freeBytes;
   private final CompletableFuture<byte[]> cancellation = new CompletableFuture<>();
   private volatile CompletableFuture<byte[]> awaitedResponse = cancellation;
 
@@ -43,6 +50,15 @@ public final class SnapshotDownload {
    */
   public SnapshotDownload(
       SnapshotStore store, long snapshotIndex, Function<byte[], CompletableFuture<byte[]>> leader) {
+    this(store, snapshotIndex, leader, store.downloadDirectory.toFile()::getUsableSpace);
+  }
+
+  SnapshotDownload(
+      SnapshotStore store,
+      long snapshotIndex,
+      Function<byte[], CompletableFuture<byte[]>> leader,
+      LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     this.store = store;
     this.snapshotIndex = snapshotIndex;
     this.leader = leader;
@@ -112,14 +128,15 @@ public final class SnapshotDownload {
   /** Fails before the disk fills, so that the replica keeps running while its owner frees space. */
   private void checkFreeSpace(List<SnapshotFile> files, Set<SnapshotFile> localFiles)
       throws IOException {
-    long missingBytes = 0;
+    long missingBytes = MARGIN_BYTES;
     for (SnapshotFile file : files) {
       missingBytes +=
           localFiles.contains(file) || Files.exists(resolveComplete(file))
               ? 0
-              : file.sizeBytes() - resolvePartial(file).toFile().length();
+              : file.sizeBytes() + BLOCK_BYTES - resolvePartial(file).toFile().length();
+      missingBytes += store.getVerifier().isCopiedByLoad(file.name()) ? file.sizeBytes() : 0;
     }
-    if (Files.getFileStore(store.downloadDirectory).getUsableSpace() < missingBytes) {
+    if (freeBytes.getAsLong() < missingBytes) {
       store.oversizedBytes = files.stream().mapToLong(SnapshotFile::sizeBytes).sum();
       throw refuseSnapshot(
           new IOException("the disk has no space for missingBytes=" + missingBytes));

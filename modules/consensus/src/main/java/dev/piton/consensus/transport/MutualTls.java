@@ -95,6 +95,7 @@ public final class MutualTls {
     tlsSocket.setUseClientMode(clientMode);
     tlsSocket.setNeedClientAuth(true);
     tlsSocket.setEnabledProtocols(new String[] {"TLSv1.3"});
+    tlsSocket.setEnabledCipherSuites(CipherSuites.sortSuites(tlsSocket.getEnabledCipherSuites()));
     tlsSocket.startHandshake();
     return tlsSocket;
   }

@@ -29,6 +29,7 @@ class StateCopyTest {
       writeSegment(firstIndex);
     }
     writeFile("store/raft/identity", 1);
+    writeFile("store/raft/identity-copy", 1);
     writeFile("store/database/retained/entry", 1);
     Files.createLink(directory.resolve("store/raft/link"), writeFile("store/database/a", 100));
     Files.createLink(directory.resolve("outside"), writeFile("store/database/b", 1000));
@@ -41,7 +42,7 @@ class StateCopyTest {
     assertThat(directory.toFile().list()).containsExactlyInAnyOrder("outside", "unapplied");
     assertThat(directory.resolve("unapplied/1").toFile().list())
         .containsExactlyInAnyOrder(
-            "identity", "entry", "%019d".formatted(11), "%019d".formatted(21));
+            "identity", "identity-copy", "entry", "%019d".formatted(11), "%019d".formatted(21));
   }
 
   @Test

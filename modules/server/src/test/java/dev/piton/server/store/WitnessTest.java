@@ -327,6 +327,17 @@ class WitnessTest {
         .anySatisfy(file -> assertThat(file).binaryContent().containsSequence(content));
   }
 
+  @Test
+  void startRenewsADamagedCopyOfTheManifest() throws IOException {
+    cluster = LocalCluster.create(directory.resolve("c"), ClusterShape.of(3, 0, 0, 1, 0));
+    runStores(WitnessTest::awaitSnapshots);
+    Path copy = Files.writeString(findSnapshot(0).resolveSibling("manifest-copy"), "damaged");
+
+    openStore(0).close();
+
+    assertThat(copy).hasSameBinaryContentAs(copy.resolveSibling("manifest"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"identity", "term", "incarnations", "manifest", "manifest(-copy)?"})
   void logBesideADamagedFileRunsOrIsKnownToBeAhead(String fileName) throws Exception {

@@ -123,6 +123,11 @@ public final class LogClient {
     return ignoredIds.containsAll(log.listVotersBeforeRelease(CHANGE_RULES_RELEASE));
   }
 
+  /** Returns whether the state shows that every voter has been upgraded to those entry types. */
+  public boolean hasChangeRules() {
+    return machine.hasChangeRules();
+  }
+
   private List<String> listSilentVoters() {
     return log.listVotersBeforeRelease(1);
   }

@@ -118,6 +118,11 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public boolean isCopiedByLoad(String name) {
+    return !CheckpointFiles.isDataFile(name);
+  }
+
+  @Override
   public void prepareReplacement(Path directory, long lastDataIndex, LogReader log)
       throws IOException {
     // Read first, so that an entry that is applied meanwhile counts as unapplied.
@@ -178,11 +183,17 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
   }
 
   boolean hasDraftUpdates() {
-    return storage.getMain().hasDraftUpdates() || hasChangeRules();
+    return storage.getMain().hasDraftUpdates() || storage.getMain().hasChangeRules();
   }
 
+  /** Returns whether this log is known to have an entry under {@link ChangeRules}. */
   boolean hasChangeRules() {
-    return storage.getMain().hasChangeRules();
+    return !storage.getUnconfirmedRules().isMarked() && storage.getMain().hasChangeRules();
+  }
+
+  @Override
+  public void prepareFirstStart() throws IOException {
+    storage.getUnconfirmedRules().createMarker();
   }
 
   /** Returns the applied index at a moment when every record through that entry is visible. */
@@ -225,6 +236,9 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
             : new Proposal(StoreCommand.decode(committed.data()), null);
     if (historyId.isNone() && !(proposal.getEntry() instanceof StoreCommand.BeginHistory)) {
       historyId = HistoryId.LEGACY;
+    }
+    if (proposal.getEntry().usesChangeRules()) {
+      storage.getUnconfirmedRules().deleteMarker();
     }
     boolean isRejected =
         proposal.getEntry() instanceof StoreCommand.Advance advance && landsAbandonedDraft(advance);

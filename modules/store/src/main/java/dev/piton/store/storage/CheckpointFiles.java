@@ -290,7 +290,7 @@ public final class CheckpointFiles {
         .toList();
   }
 
-  static boolean isDataFile(String name) {
+  public static boolean isDataFile(String name) {
     return name.endsWith(".sst") || name.endsWith(".blob");
   }
 

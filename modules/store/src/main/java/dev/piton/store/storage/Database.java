@@ -168,6 +168,10 @@ final class Database implements AutoCloseable {
         .toList();
   }
 
+  Path getUnconfirmedRulesMarker() {
+    return directory.getUnconfirmedRulesMarker();
+  }
+
   Path getRetainedDirectory() {
     return directory.getRetained();
   }

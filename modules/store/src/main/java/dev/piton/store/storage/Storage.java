@@ -29,6 +29,7 @@ public final class Storage implements AutoCloseable {
   private final BlameTable blame;
   private final UploadTable uploads;
   private final ReferenceIndex references;
+  private final UnconfirmedRules unconfirmedRules;
   private final PeriodicFlush periodicFlush;
   private final ExecutorService writerThreads =
       Executors.newFixedThreadPool(
@@ -48,6 +49,7 @@ public final class Storage implements AutoCloseable {
     this.blame = new BlameTable(database);
     this.uploads = new UploadTable(database, objects);
     this.references = new ReferenceIndex(database, main, objects);
+    this.unconfirmedRules = new UnconfirmedRules(database.getUnconfirmedRulesMarker());
     this.periodicFlush = new PeriodicFlush(database);
   }
 
@@ -106,6 +108,10 @@ public final class Storage implements AutoCloseable {
 
   public ReferenceIndex getReferences() {
     return references;
+  }
+
+  public UnconfirmedRules getUnconfirmedRules() {
+    return unconfirmedRules;
   }
 
   Database getDatabase() {

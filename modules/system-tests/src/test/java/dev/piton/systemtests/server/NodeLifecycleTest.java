@@ -128,6 +128,37 @@ class NodeLifecycleTest {
         .allSatisfy(store -> assertThat(cluster.getApi(store).readTip()).isEqualTo(tip));
   }
 
+  /** The peers' gates await the store with the damaged log, so the lagging one stays behind. */
+  @Test
+  void storeWithADamagedLogKeepsTheOnlyCurrentDatabase() throws IOException {
+    List<TestNode> stores = cluster.getNodes("store");
+    TestNode holder = stores.get(0);
+    TestNode witness = stores.get(1);
+    cluster.getApi().landFiles("first", Map.of("first", "content"));
+    waitForCompleteLogs();
+    cluster.stopNode(stores.get(2), Signal.TERM);
+    cluster.findLeader();
+    String tip = cluster.getApi().landFiles("second", Map.of("second", "content"));
+    assertThat(cluster.getApi(holder).readTip()).isEqualTo(tip);
+    List.of(holder, witness).forEach(store -> cluster.stopNode(store, Signal.TERM));
+    Files.writeString(findFile(witness, "CURRENT"), "damaged");
+    Path segment = holder.dataDirectory().resolve("store/raft/log/0000000000000000001");
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[7] ^= 1;
+    Files.write(segment, bytes);
+
+    cluster.startNode(stores.get(2));
+    Polling.waitUntil(
+        "the status of the lagging store",
+        () ->
+            cluster.getApi(stores.get(2)).sendRequest("GET", "/v1/status", new byte[0]).statusCode()
+                == 200);
+    List.of(witness, holder).forEach(cluster::startNode);
+
+    Polling.waitUntil("main", () -> cluster.getApi(holder).readTip().equals(tip));
+    assertThat(holder.dataDirectory().resolve("damaged/1").toFile().list()).containsExactly("raft");
+  }
+
   private void waitForCompleteLogs() {
     Polling.waitUntil(
         "complete logs",
