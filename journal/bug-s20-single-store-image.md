@@ -34,3 +34,11 @@ The two halves differ. For an image, no local rule helps: the restart of an only
 lengthens the partition that the fork needs. For an empty disk, the argument assumes that a first start is unattended too. A command that an operator runs once to begin a
 history, and that leaves nothing in the node directory, would close that half and S23. It was not added: it is a new step in every deployment, and one that a provisioning script repeats
 on a replaced machine has the same bug.
+
+## An empty disk on the same machine
+
+That argument also assumed that a store writes only its data directory. The [marker of S23](bug-s23-empty-store-new-history.md#second-fix-a-marker-outside-the-data-directory) closes this variant: an empty
+store that has had a log waits for its peers for any time, whatever `node.toml` lists (`LogMarkerTest.emptiedStoreThatIsConfiguredAloneAwaitsItsPeers`).
+
+Two variants remain, each with exactly the files and input of a start that must open. A new machine with the first node directory has those of a first start, by
+[the same proof](bug-s23-empty-store-new-history.md#what-remains-has-no-fix). An image of the whole machine has those of a restart, since it rolls back any marker with the log.

@@ -15,13 +15,11 @@ store that such a cache has contacted is not ready and serves nothing, so it beg
 
 A history from an earlier release has a fixed id, so an upgrade writes no entry and is protected all the same.
 
-A client that addresses an empty store directly, before any cache with the old history has, still sees a new cluster. The store's files and input are then those
-of a first start, as in [S20](bug-s20-single-store-image.md#a-third-reading), so only a manual step in every first start could prevent it. Waiting for a cache cannot: a cluster needs none, and a
-replaced one has no history either. Central caches contact the stores several times a second.
+Central caches contact the stores several times a second. Until one has, only the second fix protects a client that addresses a store directly.
 
 Rejected:
 
-- A record beside the store's keys. The unit cannot write there, and a replaced machine has none.
+- Only a record beside the store's keys, since a replaced machine has none.
 - Sending the cache's newest tip for the store to find on main. Every tier would have to resolve it, and it misses drafts and objects that were read by id.
 - Committing the id at the first election. A start without the volume would then create a history before any cache could object.
 
@@ -36,3 +34,41 @@ cluster's data and damaged its draft index.
 ## Test
 
 `HistoryIdentityTest.emptiedStoreServesNothingUntilItsDiskReturns`, `HistoryIdTest`.
+
+## Second fix: a marker outside the data directory
+
+An earlier argument held that an emptied store has the files of a first start. That is so only if the store writes nothing outside its data directory.
+
+A store now creates `started-epochs/EPOCH` beside its keys, after it has synced its first log entry and before it acknowledges it. An interrupted first start
+therefore has no marker, or also a log. An upgraded or restored store creates it at its start. Probe responses carry it, and the recovery gate stays closed while no responder has a log
+and one has the marker. So one surviving node directory protects the cluster. The stores then elect nobody and write no entry, so a disk that returns is the most recent log.
+
+The marker has a directory of its own, which `deploy` creates empty. The unit can then make it writable without the keys and `node.toml`, and another `cp -r` of the node directory keeps it.
+
+**Cost.** A deliberate reset must also empty that directory. One byte in a probe response, which earlier releases ignore, and one synced file in each epoch. An existing unit must be
+replaced; until then the store logs a warning. The unit passes `systemd-analyze verify`, but was not run under systemd.
+
+**Tests.** `LogMarkerTest`, `HistoryIdentityTest.emptiedStoreWithItsNodeDirectoryServesNothingWithoutCaches`. `emptiedStoreServesNothingUntilItsDiskReturns` now deletes the marker,
+so that it still covers the caches' check.
+
+## What remains has no fix
+
+Let every store lose all that it has written, and get its node directory from the deployment again. Let no cache have contacted them yet.
+
+1. In run A the cluster has never run. The operator deploys at time 0, installs the node directories at time T, and a client reads main. The documented first start needs no further step and has
+   no time limit, so the read must succeed.
+2. In run B the operator deploys at time 0, the cluster acknowledges a land, its machines are lost, and the same directories are installed at time T. The read must fail.
+3. From T on, each store has the same files, clock and messages in both runs. So it responds alike, and one run is wrong.
+
+A store that can write only its data directory is in run B whenever it loses that. Each candidate for a difference fails a premise, or leaves run B as it is:
+
+| Candidate | Why not |
+|---|---|
+| A permit that the first start consumes | It is consumed on the lost machine. The deployment's copy still has it |
+| A later `deploy` withdraws the permit | Run B needs no second `deploy`. And a second `deploy` before the first start, to correct an address or after an interruption, would block run A |
+| `deploy` withdraws it once it can reach a running store | Run B needs no second `deploy`, which otherwise needs no network |
+| A permit that expires | It blocks run A for a late T, and run B remains for an early one |
+| The stores wait for a cache | A cluster needs none, and a replaced one has no history either |
+| A command that begins the history | It is a new step in run A, and a provisioning script that has it repeats it in run B |
+
+`known-bugs/node_leads/emptied_store_without_caches_serves_empty_main.py` shows run B.

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""The only store restarts with an empty data directory, and no cache contacts it.
+"""The only store's machine is replaced, and no cache contacts the new one.
 
 Promises: P8 and P11.
-Trigger: a store without caches acknowledges a land, and restarts without its data. A client reads main from it.
+Trigger: a store without caches acknowledges a land, and restarts without its data and with its node directory as it was
+deployed. A client reads main from it.
 Expected: an explicit error.
 Actual: it serves the empty main. Its files and its input are those of a first start.
 
-With --control, the store restarts with its data.
+With --control, the store loses only its data directory, and serves nothing.
 """
 
 import shutil
@@ -21,8 +22,9 @@ def check_main(cluster: StoreCluster, is_control: bool) -> str:
     cluster.start_stores(1)
     landed = cluster.land_file("store-0", "file", "text\n")
     cluster.stop_node("store-0")
+    shutil.rmtree(cluster.get_data_directory("store-0"))
     if not is_control:
-        shutil.rmtree(cluster.get_data_directory("store-0"))
+        cluster.delete_started_epochs("store-0")
     cluster.start_node("store-0")
     response = cluster.send_until_final("store-0", "GET", "/v1/main")
     if response.status == 200 and response.parse_json()["changeset"] != landed["changeset"]:

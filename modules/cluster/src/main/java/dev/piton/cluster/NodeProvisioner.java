@@ -60,6 +60,8 @@ final class NodeProvisioner {
     writeIfChanged(keys.tokenKeys(), tokenKeys);
     issueIfNeeded(nodeAuthority, keys.keyStore(), identity, address);
     if (identity.role() == Role.STORE) {
+      // The unit can make only an existing directory writable.
+      Files.createDirectories(keys.getStartedEpochsDirectory());
       issueIfNeeded(raftAuthority, directory.getRaftKeyStore(), identity, address);
       if (!raftAuthority.isOnlyTrustedIn(directory.getRaftTrustStore())) {
         raftAuthority.writeTrustStore(directory.getRaftTrustStore());

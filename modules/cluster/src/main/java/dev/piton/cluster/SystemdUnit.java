@@ -1,5 +1,6 @@
 package dev.piton.cluster;
 
+import dev.piton.config.Role;
 import java.nio.file.Path;
 
 /** Formats a node's service unit. {@link TopologyFile} admits no path that needs escaping. */
@@ -14,8 +15,7 @@ final class SystemdUnit {
   }
 
   static String format(TopologyFile file, NodeSpec node) {
-    Path configFile =
-        new NodeDirectory(file.configDirectory().resolve(node.name())).getConfigFile();
+    var directory = new NodeDirectory(file.configDirectory().resolve(node.name()));
     return """
     [Unit]
     Description=Piton %s node %s
@@ -42,13 +42,19 @@ final class SystemdUnit {
             node.name(),
             file.user(),
             file.installDirectory().resolve("bin/piton"),
-            configFile,
-            formatNodeDirectives(node));
+            directory.getConfigFile(),
+            formatNodeDirectives(node, directory));
   }
 
-  private static String formatNodeDirectives(NodeSpec node) {
+  private static String formatNodeDirectives(NodeSpec node, NodeDirectory directory) {
     StringBuilder text = new StringBuilder();
     text.append(formatWritable("StateDirectory", STATE_ROOT, node.dataDirectory()));
+    if (node.role() == Role.STORE) {
+      // With "-", the unit also starts if a copy has omitted the empty directory.
+      text.append("ReadWritePaths=\"-")
+          .append(directory.getKeyFiles().getStartedEpochsDirectory())
+          .append("\"\n");
+    }
     Path socket = node.listeners().socket();
     if (socket != null && socket.getParent() != null) {
       text.append(formatWritable("RuntimeDirectory", RUNTIME_ROOT, socket.getParent()));

@@ -58,7 +58,9 @@ class DeploymentTest {
         .containsExactly(URI.create("https://10.0.0.1:7443"));
     assertThat(getNodePath("store-0").resolve("piton-store-0.service"))
         .content()
-        .contains("serve --config \"/etc/piton/store-0/node.toml\"", "-Xmx2048m");
+        .contains("serve --config \"/etc/piton/store-0/node.toml\"", "-Xmx2048m")
+        .contains("ReadWritePaths=\"-/etc/piton/store-0/started-epochs\"\n");
+    assertThat(readConfig("store-0").keys().getStartedEpochsDirectory()).isEmptyDirectory();
   }
 
   @Test

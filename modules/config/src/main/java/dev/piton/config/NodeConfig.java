@@ -47,7 +47,12 @@ public record NodeConfig(
    * @param caCertificate PEM: the authority that signs node certificates
    * @param tokenKeys JSON Web Key Set: the public keys that verify tokens
    */
-  public record KeyFiles(Path keyStore, Path caCertificate, Path tokenKeys) {}
+  public record KeyFiles(Path keyStore, Path caCertificate, Path tokenKeys) {
+    /** Has a file for each epoch in which a store had a log. It outlasts the data directory. */
+    public Path getStartedEpochsDirectory() {
+      return keyStore.resolveSibling("started-epochs");
+    }
+  }
 
   /**
    * A store's consensus settings.

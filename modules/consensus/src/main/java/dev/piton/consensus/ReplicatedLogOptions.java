@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one replica.
@@ -18,6 +19,8 @@ import java.util.Set;
  *     gate does not wait for
  * @param electionTimeout the time without a heartbeat after which a follower suspects the leader
  * @param snapshotThresholdBytes the bytes of entries that trigger a snapshot and a log compaction
+ * @param logMarkerFile outside {@code dataDirectory}; created with the first entry. If it exists on
+ *     any store, stores without a log start no new cluster
  */
 public record ReplicatedLogOptions(
     Path dataDirectory,
@@ -27,7 +30,8 @@ public record ReplicatedLogOptions(
     TlsOptions tls,
     Set<String> lostPeerIds,
     Duration electionTimeout,
-    long snapshotThresholdBytes) {
+    long snapshotThresholdBytes,
+    @Nullable Path logMarkerFile) {
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofMillis(500);
   public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 128L << 20;
 
@@ -57,7 +61,7 @@ public record ReplicatedLogOptions(
     }
   }
 
-  /** Returns options with the default timeout and threshold, and no lost peers. */
+  /** Returns options with the default timeout and threshold, no lost peers and no marker. */
   public static ReplicatedLogOptions of(
       Path dataDirectory,
       String nodeId,
@@ -72,6 +76,7 @@ public record ReplicatedLogOptions(
         tls,
         Set.of(),
         DEFAULT_ELECTION_TIMEOUT,
-        DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
+        DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
+        null);
   }
 }

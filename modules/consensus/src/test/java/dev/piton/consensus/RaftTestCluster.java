@@ -116,7 +116,8 @@ public final class RaftTestCluster implements AutoCloseable {
         node.tls,
         node.lostPeerIds,
         ELECTION_TIMEOUT,
-        snapshotThresholdBytes);
+        snapshotThresholdBytes,
+        node.getLogMarkerFile());
   }
 
   void startNode(RaftTestNode node) throws IOException {

@@ -39,6 +39,10 @@ final class RaftTestNode {
     return log.getStatus().role();
   }
 
+  Path getLogMarkerFile() {
+    return directory.resolveSibling(directory.getFileName() + "-markers").resolve("epoch");
+  }
+
   void wipeDisk() throws IOException {
     machine = new ListStateMachine();
     try (Stream<Path> paths = Files.walk(directory)) {

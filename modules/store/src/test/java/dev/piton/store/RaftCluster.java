@@ -109,7 +109,8 @@ final class RaftCluster implements AutoCloseable {
                 KeyStores.PASSWORD),
             Set.of(),
             ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
-            snapshotThresholdBytes);
+            snapshotThresholdBytes,
+            null);
     StoreOptions options =
         new StoreOptions(
             directory.resolve(nodeId).resolve("database"), nodeId, 0, fatalErrors::add);

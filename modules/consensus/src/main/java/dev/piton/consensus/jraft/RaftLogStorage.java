@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.piton.consensus.jraft.workaround.CompactionBarrier;
+import dev.piton.consensus.storage.LogMarker;
 import dev.piton.consensus.storage.SegmentedLog;
 import dev.piton.consensus.storage.StoredEntry;
 import java.util.List;
@@ -13,7 +14,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** SOFAJRaft's log storage on a {@link SegmentedLog} of {@link RaftEntry}. */
-record RaftLogStorage(SegmentedLog log, ReadStalls readStalls, CompactionBarrier compactionBarrier)
+record RaftLogStorage(
+    SegmentedLog log, LogMarker marker, ReadStalls readStalls, CompactionBarrier compactionBarrier)
     implements LogStorage {
   @Override
   public boolean init(LogStorageOptions options) {
@@ -55,12 +57,16 @@ record RaftLogStorage(SegmentedLog log, ReadStalls readStalls, CompactionBarrier
 
   @Override
   public boolean appendEntry(LogEntry entry) {
-    return log.appendEntry(new RaftEntry(entry));
+    return appendEntries(List.of(entry)) == 1;
   }
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    return log.appendEntries(entries.stream().map(RaftEntry::new).toList());
+    int appendedCount = log.appendEntries(entries.stream().map(RaftEntry::new).toList());
+    if (appendedCount > 0) {
+      marker.writeOnce();
+    }
+    return appendedCount;
   }
 
   @Override

@@ -28,6 +28,7 @@ final class Prober {
   private final DivergenceDetector divergence;
   private final Set<String> unreachablePeerIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> releases = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> logMarkers = new ConcurrentHashMap<>();
   private volatile boolean starting = true;
 
   Prober(
@@ -35,12 +36,14 @@ final class Prober {
       TransportClient client,
       PeerClocks clocks,
       LossDeclarations declarations,
-      DivergenceDetector divergence) {
+      DivergenceDetector divergence,
+      boolean hasLogMarker) {
     this.nodeId = nodeId;
     this.declarations = declarations;
     this.clocks = clocks;
     this.divergence = divergence;
     this.client = client;
+    logMarkers.put(nodeId, hasLogMarker);
   }
 
   /**
@@ -79,6 +82,11 @@ final class Prober {
   /** Returns the release in the last response of {@code peerId}, or 0 if it has not responded. */
   int getRelease(String peerId) {
     return releases.getOrDefault(peerId, 0);
+  }
+
+  /** Returns whether {@code storeId}, which may be this one, last reported a log marker. */
+  boolean hasLogMarker(String storeId) {
+    return logMarkers.getOrDefault(storeId, false);
   }
 
   /**
@@ -124,6 +132,7 @@ final class Prober {
       output.write(state.encode());
       client.getIncarnations().writeTo(output);
       declarations.writeTo(output);
+      output.writeBoolean(hasLogMarker(nodeId));
     });
   }
 
@@ -135,6 +144,8 @@ final class Prober {
         client.getIncarnations().mergeFrom(input);
       }
       declarations.recordContact(peerId, input);
+      // A response of a release before 0.6.0 ends here.
+      logMarkers.put(peerId, input.available() > 0 && input.readBoolean());
       return state;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

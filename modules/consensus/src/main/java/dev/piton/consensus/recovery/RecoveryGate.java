@@ -3,6 +3,7 @@ package dev.piton.consensus.recovery;
 import dev.piton.consensus.ReplicatedLog;
 import dev.piton.consensus.ReplicatedLogOptions;
 import dev.piton.consensus.Voter;
+import dev.piton.consensus.storage.LogMarker;
 import dev.piton.consensus.storage.LogPosition;
 import dev.piton.consensus.transport.Incarnations;
 import dev.piton.consensus.transport.TransportClient;
@@ -74,6 +75,7 @@ public final class RecoveryGate {
   private final CountDownLatch stopSignal = new CountDownLatch(1);
 
   private boolean loggedIncompleteVoters;
+  private boolean loggedLostLogs;
   private volatile @Nullable LogPosition bound;
   private volatile boolean open;
   private volatile List<String> awaitedPeerIds = List.of();
@@ -82,7 +84,8 @@ public final class RecoveryGate {
       ReplicatedLogOptions options,
       GatedReplica replica,
       TransportClient client,
-      DivergenceDetector divergence)
+      DivergenceDetector divergence,
+      LogMarker marker)
       throws IOException {
     this.options = options;
     this.initialVoterIds = options.voters().stream().map(Voter::nodeId).toList();
@@ -93,7 +96,9 @@ public final class RecoveryGate {
     this.declarations =
         new LossDeclarations(options.dataDirectory().resolve("lost-stores"), options.lostPeerIds());
     this.contacts = new Contacts(options.dataDirectory().resolve("contacted"), client);
-    this.prober = new Prober(options.nodeId(), client, clocks, declarations, divergence);
+    this.prober =
+        new Prober(
+            options.nodeId(), client, clocks, declarations, divergence, marker.existedAtStart());
   }
 
   /** Returns whether the replica may process Raft messages: the probing phase is over. */
@@ -330,7 +335,27 @@ public final class RecoveryGate {
       }
     }
     awaitedPeerIds = missingPeerIds;
-    return sufficient;
+    return sufficient && !checkAllLogsLost(round);
+  }
+
+  /** Returns whether opening would start a second history: no store has a log, but one had. */
+  private boolean checkAllLogsLost(ProbeRound round) {
+    List<String> markedIds =
+        round.states().keySet().stream().filter(prober::hasLogMarker).sorted().toList();
+    if (markedIds.isEmpty() || round.getHighestPosition().index() > 0) {
+      return false;
+    }
+    if (!loggedLostLogs) {
+      loggedLostLogs = true;
+      LOG.error(
+          "stores={} have had a log in this epoch, but every known store is empty. Start them with"
+              + " their data directories and current node directories, or restore a backup. To"
+              + " start an empty main instead, stop every node, empty its data directory, and delete"
+              + " each store's file={}",
+          markedIds,
+          options.logMarkerFile());
+    }
+    return true;
   }
 
   private void probeVoters(boolean includeUnfenced) {

@@ -39,7 +39,8 @@ public final class StoreSettings {
         new TlsOptions(raft.keyStore(), raft.trustStore(), KeyStores.PASSWORD),
         Set.copyOf(raft.lostStores()),
         ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
-        ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES);
+        ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
+        config.keys().getStartedEpochsDirectory().resolve(config.epoch()));
   }
 
   static Path getLogDirectory(Path stateDirectory) {

@@ -63,7 +63,8 @@ class WitnessTest {
         base.tls(),
         Set.of(),
         base.electionTimeout(),
-        BLOB_BYTES);
+        BLOB_BYTES,
+        null); // Without a marker, emptied stores can create a second history.
   }
 
   private Store openStore(int index) throws IOException {

@@ -33,6 +33,7 @@ class HistoryIdentityTest {
       // Only the host's record remains, so the new caches must pass it upstream.
       cluster.runClusterCommand("down");
       Files.move(store.dataDirectory(), disk);
+      deleteStartedEpochs(cluster, store);
       for (String role : List.of("central", "region")) {
         FileOperations.deleteRecursively(cluster.getNodes(role).getFirst().dataDirectory());
       }
@@ -65,6 +66,28 @@ class HistoryIdentityTest {
       Files.move(disk, store.dataDirectory());
       cluster.runClusterCommand("up");
       assertThat(cluster.getApi().readTip()).isEqualTo(tip);
+    }
+  }
+
+  @Test
+  void emptiedStoreWithItsNodeDirectoryServesNothingWithoutCaches() throws IOException {
+    try (TestCluster cluster = startCluster(1)) {
+      TestNode store = cluster.getNodes("store").getFirst();
+      cluster.stopNode(cluster.getNodes("central").getFirst(), Signal.KILL);
+      String tip = cluster.getApi(store).landFiles("first", Map.of("a", "first"));
+      cluster.stopNode(store, Signal.KILL);
+      Path disk = Files.move(store.dataDirectory(), cluster.allocatePath());
+      cluster.startNode(store);
+
+      cluster.waitForLogMessage(store, "every known store is empty");
+      expectStatus(cluster.getApi(store), "/v1/main", 503);
+
+      cluster.stopNode(store, Signal.KILL);
+      FileOperations.deleteRecursively(store.dataDirectory());
+      Files.move(disk, store.dataDirectory());
+      cluster.startNode(store);
+      cluster.waitUntilReady(store);
+      assertThat(cluster.getApi(store).readTip()).isEqualTo(tip);
     }
   }
 
@@ -104,6 +127,12 @@ class HistoryIdentityTest {
 
   private static TestCluster startCluster(int storeCount) {
     return TestCluster.start("--stores", storeCount, "--regions", 1, "--hosts", 1);
+  }
+
+  /** A replaced machine has the node directory as it was deployed. */
+  private static void deleteStartedEpochs(TestCluster cluster, TestNode store) throws IOException {
+    Path configFile = LocalCluster.open(cluster.getDirectory()).getNode(store.name()).configFile();
+    FileOperations.deleteRecursively(configFile.resolveSibling("started-epochs"));
   }
 
   private static void restoreStores(TestCluster cluster, Path backup) throws IOException {
