@@ -38,6 +38,11 @@ So a checkout can be atomic, or leave a concurrent build's files intact, but not
 build's files: the next command restores a tracked file, and nothing restores an ignored one. Symlinks from the substitute to the kept entries
 would protect writes inside a kept directory, but not `x.o` beside `x.c`. A checkout whose `D` holds no kept file exchanges `D` as usual.
 
+**Two premises of both arguments.** A file's type is part of the changeset. Otherwise each changed entry could first become a symlink through one shared
+link, which one call then switches. But a kill would leave symlinks in place of files, and dangling ones for additions and deletions, which `tar`, `find` and an
+image build take as they are: that is neither changeset. And a kill can end every process of the job, as that of a container does. A helper process that
+completes the work would die with it.
+
 **Possible, but not done.** If `D` holds the working directory and every kept file is outside `D`, a substitute of `D` alone would do; substitutes
 exist only for a root. Copying a directory's group, access control list or other attributes needs new operations in the launcher, by
 which a host could change who may read a job's files. Without links, a substitute would be a full copy. There is also none for a read-only `DIR`, a

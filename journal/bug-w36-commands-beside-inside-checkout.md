@@ -24,5 +24,6 @@ commands passed without the fix, so the tests block a command and move its direc
 for these commands, also without the daemon.
 
 **Test.** `CallerContextTest.commandUsesThePathThatTheLauncherFound`, `jvmStartsAlthoughAnExchangeDeletesItsWorkingDirectory` and
-`commandInADisplacedDirectoryActsOnItsWorkspace`. The two
+`commandInADisplacedDirectoryActsOnItsWorkspace`. With a JVM that never starts in `/`, all three cases of the second test fail; with the first condition for that start, its two
+later cases do. `jvmFindsASocketThroughItsWorkingDirectory` fails without the exception for `PITON_URL`. The two
 windows inside the launcher, `realpath` and the mount check, have no point at which a test can block it; only the tester's script covers them.
