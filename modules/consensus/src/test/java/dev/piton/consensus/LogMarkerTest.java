@@ -60,14 +60,13 @@ class LogMarkerTest {
       RaftTestNode alone = cluster.listOthers(cluster.startAll()).getFirst();
       cluster.commitValue("value");
       readValues(alone);
-      cluster.stopNode(alone);
+      cluster.nodes.forEach(cluster::stopNode);
       alone.wipeDisk();
       alone.voterIds = List.of(alone.id);
-      cluster.isolateNode(alone);
       cluster.startNode(alone);
       assertGatesStayClosed(List.of(alone));
 
-      cluster.healPartitions();
+      cluster.startAll();
       assertThat(readValues(alone)).containsExactly("value");
     }
   }

@@ -1,5 +1,8 @@
 package dev.piton.systemtests.harness;
 
+import dev.piton.cluster.LocalCluster;
+import dev.piton.io.FileOperations;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,6 +97,12 @@ public final class TestCluster implements AutoCloseable {
 
   public Path getDirectory() {
     return directory;
+  }
+
+  /** Gives a stopped store the node directory of a new machine, so that it can start empty. */
+  public void deleteStartedEpochs(TestNode store) throws IOException {
+    FileOperations.deleteRecursively(
+        LocalCluster.open(directory).readConfig(store.name()).keys().getStartedEpochsDirectory());
   }
 
   public String getToken() {

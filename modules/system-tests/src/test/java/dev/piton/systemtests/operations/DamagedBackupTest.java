@@ -50,6 +50,7 @@ class DamagedBackupTest {
       cluster.stopNode(cluster.getNodes("central").getFirst(), Signal.KILL);
       cluster.stopNode(store, Signal.KILL);
       FileOperations.deleteRecursively(store.dataDirectory());
+      cluster.deleteStartedEpochs(store);
       cluster.startNode(store);
       cluster.waitUntilReady(store);
       assertRejected(cluster, store, backup, "main lacks changeset=");

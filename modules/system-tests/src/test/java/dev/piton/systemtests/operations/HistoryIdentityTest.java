@@ -33,7 +33,7 @@ class HistoryIdentityTest {
       // Only the host's record remains, so the new caches must pass it upstream.
       cluster.runClusterCommand("down");
       Files.move(store.dataDirectory(), disk);
-      deleteStartedEpochs(cluster, store);
+      cluster.deleteStartedEpochs(store);
       for (String role : List.of("central", "region")) {
         FileOperations.deleteRecursively(cluster.getNodes(role).getFirst().dataDirectory());
       }
@@ -127,12 +127,6 @@ class HistoryIdentityTest {
 
   private static TestCluster startCluster(int storeCount) {
     return TestCluster.start("--stores", storeCount, "--regions", 1, "--hosts", 1);
-  }
-
-  /** A replaced machine has the node directory as it was deployed. */
-  private static void deleteStartedEpochs(TestCluster cluster, TestNode store) throws IOException {
-    Path configFile = LocalCluster.open(cluster.getDirectory()).getNode(store.name()).configFile();
-    FileOperations.deleteRecursively(configFile.resolveSibling("started-epochs"));
   }
 
   private static void restoreStores(TestCluster cluster, Path backup) throws IOException {
