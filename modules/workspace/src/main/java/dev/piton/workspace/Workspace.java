@@ -315,6 +315,7 @@ public final class Workspace implements AutoCloseable {
     PendingRebase rebase = findPendingRebase();
     if (rebase != null) {
       unresolvedPaths.addAll(rebase.conflictPaths());
+      unresolvedPaths.addAll(rebase.displacedPaths());
     }
     try (LocalFiles files = openLocalFiles()) {
       lastStatus =

@@ -3,6 +3,7 @@ package dev.piton.workspace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.FileEdit;
 import dev.piton.api.Revision;
 import dev.piton.api.query.PageRequest;
 import dev.piton.model.ChangesetId;
@@ -20,6 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Merges whose result depends on what is on disk, or on the checked-out paths. */
 class LocalMergeTest extends WorkspaceFixture {
@@ -117,7 +120,7 @@ class LocalMergeTest extends WorkspaceFixture {
     writeFile("d", LINES);
     commitChanges();
     repository.replaceFiles(Map.of("e/keep", "file:keep", "d/x", "file:main"));
-    assertThat(rebaseStack().conflictPaths()).map(Object::toString).containsExactly("d");
+    assertThat(rebaseStack().conflictPaths()).map(Object::toString).containsExactly("d", "d/x");
     Files.move(getRoot().resolve("d"), getRoot().resolve("e/d"));
 
     finishRebase();
@@ -125,6 +128,45 @@ class LocalMergeTest extends WorkspaceFixture {
     assertThat(listChanges()).isEmpty();
     assertThat(readFiles())
         .isEqualTo(Map.of("e/keep", "file:keep", "d/x", "file:main", "e/d", FILE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a/d, a/d/x", "a/d/x, a/d"})
+  void rebaseNamesTheFilesOfMainThatItsPreviewDisplaces(String draftPath, String mainPath)
+      throws IOException {
+    checkOut(Map.of("a/keep", "file:keep", "a/deleted", "file:deleted"));
+    writeFile(draftPath, "draft");
+    deleteFile("a/deleted");
+    commitChanges();
+    repository.landFiles(FileEdit.writeText(mainPath, "main"));
+
+    assertThat(rebaseStack().conflictPaths()).map(Object::toString).containsExactly("a/d", "a/d/x");
+    assertThat(runCommand(Workspace::getStatus).unresolvedPaths())
+        .map(Object::toString)
+        .containsExactly("a/d", "a/d/x");
+
+    finishRebase();
+    assertThat(readFiles()).isEqualTo(Map.of("a/keep", "file:keep", draftPath, "file:draft"));
+    assertThat(runCommand(Workspace::getStatus).unresolvedPaths()).isEmpty();
+  }
+
+  @Test
+  void resolutionDoesNotConfirmAConflictOfItsOwnUpdate() throws IOException {
+    checkOut(Map.of("keep", "file:keep"));
+    writeFile("d", "draft");
+    commitChanges();
+    repository.landFiles(FileEdit.writeText("d/x", "main\0"));
+    rebaseStack();
+    deleteFile("d");
+    writeFile("d/x", "local\0");
+
+    assertThatThrownBy(this::finishRebase).hasMessageContainingAll("d/x", "nothing else");
+
+    assertThat(runCommand(Workspace::getStatus).unresolvedPaths())
+        .map(Object::toString)
+        .containsExactly("d/x");
+    land(RESOLVED);
+    assertThat(readMainFiles()).isEqualTo(Map.of("keep", "file:keep", "d/x", "file:local\0"));
   }
 
   @Test

@@ -14,10 +14,12 @@ import dev.piton.model.GitCommitId;
 import dev.piton.model.PathSelection;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.merge.PathValues;
 import dev.piton.query.read.Snapshot;
 import dev.piton.workspace.Workspace;
+import dev.piton.workspace.checkout.Differences;
 import dev.piton.workspace.files.SystemCallException;
 import dev.piton.workspace.scan.LocalChange;
 import dev.piton.workspace.scan.ScanResult;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -107,7 +110,9 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
                 draft,
                 conflict.getOnto(),
                 conflict.getConflicts().stream().map(Rebases::toPreviewEdit).toList());
-    workspace.writePendingRebase(new PendingRebase(draft, conflict.getOnto(), preview, paths));
+    List<RepositoryPath> displacedPaths = listDisplacedPaths(conflict, preview);
+    workspace.writePendingRebase(
+        new PendingRebase(draft, conflict.getOnto(), preview, paths, displacedPaths));
     PathSelection selection = PathSelection.of(workspace.getState().paths());
     UpdateResult result =
         workspace.update(
@@ -120,10 +125,47 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
         result.base(),
         result.changedFileCount(),
         result.mergedPaths(),
-        Stream.concat(paths.stream(), result.conflictPaths().stream())
+        Stream.of(paths, displacedPaths, result.conflictPaths())
+            .flatMap(List::stream)
             .sorted()
             .distinct()
             .toList());
+  }
+
+  /** The server names only the draft's side of a conflict between a file and a directory. */
+  private List<RepositoryPath> listDisplacedPaths(ConflictException conflict, ChangesetId preview) {
+    List<RepositoryPath> paths =
+        conflict.getConflicts().stream()
+            .filter(entry -> entry.merged() != null)
+            .map(ConflictException.Conflict::path)
+            .toList();
+    if (paths.isEmpty()) {
+      return List.of();
+    }
+    Repository repository = workspace.getRepository();
+    PathValues onto =
+        new PathValues(repository, repository.readChangeset(conflict.getOnto()).root());
+    onto.loadPaths(paths);
+    Set<RepositoryPath> collisions = new TreeSet<>();
+    for (RepositoryPath path : paths) {
+      if (onto.getDirectory(path) != null) {
+        collisions.add(path);
+      }
+      for (RepositoryPath above = path.getParent(); !above.isRoot(); above = above.getParent()) {
+        if (onto.getFile(above) != null) {
+          collisions.add(above);
+        }
+      }
+    }
+    if (collisions.isEmpty()) {
+      return List.of();
+    }
+    return Differences.listDifferences(
+            repository, conflict.getOnto(), preview, List.copyOf(collisions), Integer.MAX_VALUE)
+        .stream()
+        .filter(difference -> difference.newValue() == null)
+        .map(TreeDiff.Difference::path)
+        .toList();
   }
 
   private static FileEdit toPreviewEdit(ConflictException.Conflict conflict) {
@@ -179,8 +221,17 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
             rebase.onto(),
             List.copyOf(resolutions.values()),
             request.requireUnchanged());
-    workspace.update(new UpdateRequest(new Revision.Id(result), List.of(), true, paths::contains));
+    UpdateResult update =
+        workspace.update(
+            new UpdateRequest(new Revision.Id(result), List.of(), true, paths::contains));
     workspace.writePendingRebase(null);
+    // The request's confirmation precedes these conflicts, so it does not cover them.
+    if (!update.conflictPaths().isEmpty()) {
+      throw new PitonException(
+          ErrorCode.CONFLICT,
+          "the rebase was completed as %s, with which local changes conflict at %s; nothing else was committed or landed. Review them, and repeat the command"
+              .formatted(result, WorkspaceException.describePaths(update.conflictPaths())));
+    }
     return true;
   }
 

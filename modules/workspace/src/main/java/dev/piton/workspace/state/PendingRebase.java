@@ -14,9 +14,15 @@ import org.jspecify.annotations.Nullable;
  * moves, and counts only while the base is {@code preview}, so it begins and ends with that move.
  *
  * @param preview the rebased draft in which each conflicting file has its merged version
+ * @param displacedPaths the files of {@code onto} that the preview lacks because a conflicting file
+ *     is above or below them. Keeping that file deletes them
  */
 public record PendingRebase(
-    ChangesetId draft, ChangesetId onto, ChangesetId preview, List<RepositoryPath> conflictPaths) {
+    ChangesetId draft,
+    ChangesetId onto,
+    ChangesetId preview,
+    List<RepositoryPath> conflictPaths,
+    List<RepositoryPath> displacedPaths) {
   private static final String FILE_NAME = "rebase";
 
   public static @Nullable PendingRebase findRebase(LockedWorkspace workspace, Base base) {
@@ -33,7 +39,8 @@ public record PendingRebase(
                       decoder.readChangesetId(),
                       decoder.readChangesetId(),
                       decoder.readChangesetId(),
-                      decoder.readList(Decoder::readPath)));
+                      decoder.readList(Decoder::readPath),
+                      decoder.hasRemaining() ? decoder.readList(Decoder::readPath) : List.of()));
       return rebase.preview.equals(base.changeset()) ? rebase : null;
     } catch (CorruptDataException e) {
       throw workspace.createDamageError(FILE_NAME, e);
@@ -46,14 +53,16 @@ public record PendingRebase(
       workspace.getMetadata().removeFile(FILE_NAME);
       return;
     }
-    Directories.replaceFile(
-        workspace.getMetadata(),
-        FILE_NAME,
+    Encoder encoder =
         new Encoder()
             .writeDigest(rebase.draft.digest())
             .writeDigest(rebase.onto.digest())
             .writeDigest(rebase.preview.digest())
-            .writeList(rebase.conflictPaths, (path, output) -> output.writePath(path))
-            .toByteArray());
+            .writeList(rebase.conflictPaths, (path, output) -> output.writePath(path));
+    // Releases before 0.6.0 read only a record without this list.
+    if (!rebase.displacedPaths.isEmpty()) {
+      encoder.writeList(rebase.displacedPaths, (path, output) -> output.writePath(path));
+    }
+    Directories.replaceFile(workspace.getMetadata(), FILE_NAME, encoder.toByteArray());
   }
 }
