@@ -19,6 +19,7 @@ import threading
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 
 EXIT_CONFLICT, EXIT_UNAVAILABLE, EXIT_UNKNOWN = 3, 4, 5
 
@@ -93,26 +94,35 @@ def check_draft(draft, projects, options):
         return run_sandboxed(options.command, directory, options.share) == 0
 
 
-def is_requested(change: str, own_subject: str) -> bool:
-    """A change that has landed is requested again only by another subject's rebase onto a base that contains the land."""
+def is_requested(change: str, base: str, own_subject: str) -> bool:
+    """A change that has landed in `base` is requested again only by its author's rebase onto a base that contains the land."""
     landed = run_piton("drafts", "--change", change, "--state", "landed")["drafts"]
-    if not landed:
+    sequences = [read_sequence(draft["landed_as"]) for draft in landed]
+    land_sequence = max((each for each in sequences if each <= read_sequence(base)), default=None)
+    if land_sequence is None:
         return True
-    land_sequence = max(read_sequence(draft["landed_as"]) for draft in landed)
-    return any(
-        draft["subject"] != own_subject and read_sequence(run_piton("drafts", "--paths", draft["changeset"])["base"]) >= land_sequence
-        for state in ("open", "superseded")
-        for draft in run_piton("drafts", "--change", change, "--state", state)["drafts"]
+    drafts = [draft for state in ("open", "superseded") for draft in run_piton("drafts", "--change", change, "--state", state)["drafts"]]
+    author = min([*landed, *drafts], key=parse_time)["subject"]
+    return author != own_subject and any(
+        draft["subject"] == author and read_sequence(read_base(draft["changeset"])) >= land_sequence for draft in drafts
     )
+
+
+def parse_time(entry: dict[str, str]) -> datetime:
+    return datetime.fromisoformat(entry["time"].replace("Z", "+00:00"))
 
 
 def read_sequence(changeset: str) -> int:
     return run_piton("show", "--rev", changeset)["sequence"]
 
 
+def read_base(draft: str) -> str:
+    return run_piton("drafts", "--paths", draft)["base"]
+
+
 def list_stack_changes(draft: str, projects: list[str]) -> dict[str, str]:
     """Returns each draft's change. A rebase leaves its stack open, but another worker may have superseded a draft of it since."""
-    base = run_piton("drafts", "--paths", draft)["base"]
+    base = read_base(draft)
     entries: dict[str, dict[str, str]] = {}
     changes = {}
     for state in ("open", "superseded"):
@@ -161,7 +171,8 @@ def land_change(change, options):
         projects = list_projects(draft)
         changes = {draft: change} | list_stack_changes(draft, projects)
         # The rebase of a stack applies a reverted lower draft again, and opens its change.
-        if not all(is_requested(each, options.subject) for each in set(changes.values())):
+        base = read_base(draft)
+        if not all(is_requested(each, base, options.subject) for each in set(changes.values())):
             return "reverted"
         if not check_draft(draft, projects, options):
             return "failed"

@@ -23,6 +23,9 @@ printed. No fix is possible, since these two cases have the same output, files, 
 Only the first process's parent sees the difference. No process can write a file and exit in one step, and the daemon is not the parent. Keeping the
 record, or refusing the repeated command, gives the second case the wrong result, which is D9.
 
+A second process that learns the exit status, such as a tracer, would only move the interval. It records the status after the exit, and a kill of the
+process group or the container ends it too. An absent status then follows both an exit with 0 and a kill.
+
 The later edits need not land silently, though: the state names the last land's command, so the second run warns and names the first changeset.
 
 Three testers (models) saw a second changeset under load and kills, and inferred this cause.

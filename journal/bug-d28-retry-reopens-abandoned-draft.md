@@ -19,6 +19,7 @@ In the daemon, the command first waits for the launcher to acknowledge its outpu
 
 One case has no fix. A revert succeeds, a second run fails before its first request, the user abandons the printed draft, and a third run starts
 on another machine. That run has the inputs and the server state of D24's new request, so it lists a draft.
+`known-bugs/drafts/revert_on_other_machine_follows_abandon.py` shows it.
 
 **Failed and rejected attempts.** Refusing every revert after an abandon brings D24 back. A receipt was first rejected because it can be lost like
 the response, which overlooked that its loss is safe. A receipt in the draft index would never expire, but needs a new type of log entry.

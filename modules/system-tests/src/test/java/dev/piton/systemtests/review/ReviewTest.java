@@ -225,6 +225,9 @@ class ReviewTest {
     agent.postJson("/v1/rebase", Map.of("draft", lower, "onto", 0));
 
     assertThat(runQueue(1, "true")).endsWith(" reverted\n");
+    // Nor is the rebase of another queue.
+    api.landFiles("Move main", Map.of("docs/stack", "2"));
+    api.postJson("/v1/rebase", Map.of("draft", lower));
     assertThat(runQueue(2, "true").lines()).allMatch(line -> line.endsWith(" reverted"));
     agent.postJson("/v1/rebase", Map.of("draft", lower));
     agent.postJson("/v1/drafts/abandon", Map.of("draft", upper));
@@ -249,21 +252,24 @@ class ReviewTest {
                 Map.of("draft", draft, "onto", onto, "resolutions", List.of(resolution))))
         .hasMessageContaining("changes nothing");
 
+    assertThat(evaluateIsRequested(draft, api.readTip())).isEqualTo("False\n");
+  }
+
+  private static String evaluateIsRequested(String change, String base) {
     String program =
-        "import runpy, sys; print(runpy.run_path(sys.argv[1])['is_requested'](sys.argv[2], 'queue'))";
-    assertThat(
-            TestCommand.of(
-                    Path.of("python3"),
-                    "-c",
-                    program,
-                    Distribution.getCheckout().resolve("examples/merge_queue.py"),
-                    draft)
-                .withVariables(CLUSTER.getClientVariables())
-                .withVariable(
-                    "PATH", Distribution.getExecutable().getParent() + ":" + System.getenv("PATH"))
-                .runSuccessfully()
-                .getStdout())
-        .isEqualTo("False\n");
+        "import runpy, sys; print(runpy.run_path(sys.argv[1])['is_requested'](*sys.argv[2:], 'queue'))";
+    return TestCommand.of(
+            Path.of("python3"),
+            "-c",
+            program,
+            Distribution.getCheckout().resolve("examples/merge_queue.py"),
+            change,
+            base)
+        .withVariables(CLUSTER.getClientVariables())
+        .withVariable(
+            "PATH", Distribution.getExecutable().getParent() + ":" + System.getenv("PATH"))
+        .runSuccessfully()
+        .getStdout();
   }
 
   @ParameterizedTest
@@ -330,6 +336,15 @@ class ReviewTest {
             });
 
     assertThat(outcome).contains(" refused ", "is closed");
+  }
+
+  @Test
+  void queueDoesNotTakeALandAfterItsRebaseForARevertedOne() {
+    String base = api.readTip();
+    String draft = createDraft("lib/overtaken/file");
+    api.postJson("/v1/land", Map.of("draft", draft, "idempotency_key", draft));
+
+    assertThat(evaluateIsRequested(draft, base)).isEqualTo("True\n");
   }
 
   /**
