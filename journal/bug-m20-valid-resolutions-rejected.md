@@ -19,7 +19,10 @@ In `known-bugs/known_core/lower_draft_without_free_path_is_rejected.py`, the fil
 keep its new `f`, main's `tools/run` and the untouched `notes`, since it can land alone. It must also keep the file, which has an edit of main. Four
 files need a fourth path, and neither side nor the request names one. Joining the two drafts would lose one's author and message.
 
-**Rejected:** Leaving the file out of that draft would delete main's file if the draft landed alone. Trying the file's paths of later drafts
+The 400 names the draft. Since [M41](bug-m41-lower-draft-duplicates-moved-file.md) it also covers a file that only the stack has, and a conflict of content that only
+a blocked resolution of two files decides. `StackRebasePropertyTest.checkRefusal` requires one of these causes of each refusal.
+
+**Rejected:** A generated name, as Git's `tools~draft`, would reach main if the draft landed alone. Leaving the file out of that draft would delete main's file if the draft landed alone. Trying the file's paths of later drafts
 fixed only one of the three stacks.
 
 **Cost:** None.

@@ -1,27 +1,31 @@
-# M41. A lower draft of a resolved stack duplicates a file that main moved
+# M41. A lower draft of a resolved stack has a file twice, or lacks it
 
-**Found by:** 148,000 further seeds of `StackRebasePropertyTest`, of which 12 failed. As many with edits of lines alone all passed.
+**Found by:** 148,000 further seeds of `StackRebasePropertyTest`, and then three additions to that test: a check of duplicates after `add_add` conflicts, a check
+that each draft keeps its own lines, and a workload in which renames replace files and resolutions move them.
 
-**Symptom:** Main moved a file to a path at which a lower draft added another, which an upper draft deleted. After the resolution, the lower
-draft had main's file at both paths, and at the new one with a later draft's edits.
+**Symptom:** After a resolution, a lower draft that landed alone was wrong in one of these ways:
 
-**Cause:** The resolution was written whole as that of the two files' collision. It is a version of main's file alone, which then found its
-path taken and went back to the old one.
-
-**Fix:** A file that the top draft lacks leaves such a path to the file whose version the resolution is.
-
-| Seeds | Defect |
+| The lower draft | Trigger |
 |---|---|
-| 3 | This bug. The oracle failed on them for the next reason, and had no check of duplicates |
-| 1 | The oracle: its trees omit a file that conflicts, so it missed that the lower draft's new file collides with it |
-| 8 | The oracle: it identifies reported files by their blobs. A file that both sides deleted in the end has none, if another conflict has its path |
+| Had a file at two paths | An upper draft moved it to the path of an `add_add` conflict, or a resolution moved it without `copy_from` |
+| Lacked a file that it had added or edited | The file conflicted there, and collided with another at the top, or had no free path |
+| Lacked a file of main | The resolution moved that file to a new path, which appeared only with the other file's first conflict |
 
-**Rejected:** Forbidding duplicates after an `add_add` conflict too. Its resolution may join two files and takes effect at the first collision, which can
-precede the move of one of them. That file is then kept beside it, since the alternative loses lines.
+**Cause:** The resolution of a path that two files share may hold the lines of either. It was written at the first collision at that path, whichever
+files collided, and each file was then placed on its own.
 
-**Cost:** None.
+**Fix:** The files that share resolutions form a group, with the new files that hold them. A draft has all of a group's resolutions and no other copy of its
+files, or none of them (`ResolvedStack.putAsInTopDraft`). The rename detector assigns a new file without `copy_from` to its conflict.
 
-**Tests:** `StackRebasePropertyTest.twoConflictsShareAPath`, and `checkNoDuplicates` for every seed.
+**Failed attempts:** Applying the resolution only where the same two files collide left lower drafts without their edits, in 67 of 15,000 seeds. Applying it at
+each file's first conflict moved an upper draft's rename down even where main's file could stay.
 
-**Still open:** After an `add_add` conflict, the lower draft has the moved file at both paths
-(`known-bugs/rebases/lower_draft_duplicates_file_after_add_add.py`).
+**Cost:** A lower draft that has no path for a file of its own is a 400, as [M20](bug-m20-valid-resolutions-rejected.md) is for a file of main. It had
+silently passed the file to a later draft. That is about 1 in 2,000 conflicting stacks of the test on 11 paths, and 1 in 300 if renames replace files.
+
+**The oracle:** A file that both sides lack in the end has no blob in the conflict at its path, so the test cannot tell that it was reported. It is no longer exempt: it must
+equal the model up to one draft, and be absent from there on. `listBlockedIds` completes the model, whose trees omit conflicting files, and exempts nothing.
+
+**Tests:** `StackRebasePropertyTest`, and in `StackResolutionTest` `lowerDraftDoesNotRepeatAFileThatAnUpperOneMovesToItsConflict`,
+`lowerDraftKeepsItsEditOfAFileThatAnUpperOneMovesToAConflict`, `lowerDraftKeepsAFileOfMainThatTheResolutionMoves` and
+`lowerDraftWithoutAnyPathForItsNewFileIsResolvedSeparately`.

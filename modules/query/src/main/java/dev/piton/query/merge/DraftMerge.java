@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ours the tree onto which the draft was merged
  * @param cleanFiles the result without the deferred files, whose paths it leaves empty
+ * @param arrivals the files of {@code cleanFiles} that this draft adds or moves, by their new path
  */
 record DraftMerge(
     PathValues ours,
     Map<RepositoryPath, MergedFile> cleanFiles,
+    Map<RepositoryPath, TrackedFile> arrivals,
     Map<TrackedFile, DeferredState> deferredStates) {
   /**
    * A deferred file as of this draft.
@@ -55,6 +57,7 @@ record DraftMerge(
 
   static DraftMerge of(MergeResult result, DeferredFiles deferred) {
     Map<RepositoryPath, MergedFile> cleanFiles = new HashMap<>();
+    Map<RepositoryPath, TrackedFile> arrivals = new HashMap<>();
     Map<TrackedFile, DeferredState> states = new LinkedHashMap<>();
     for (TrackedFile file : result.getTrackedFiles()) {
       List<Output> outputs = result.listOutputs(file);
@@ -67,9 +70,15 @@ record DraftMerge(
             new DeferredState(
                 file.base, file.theirs, outputs, deferred.hasConflicted(file), file.copyFrom));
       } else {
-        outputs.forEach(output -> cleanFiles.put(output.getPath(), output.merged()));
+        for (Output output : outputs) {
+          cleanFiles.put(output.getPath(), output.merged());
+          if (!output.isShared()
+              && (file.ours == null || !file.ours.path().equals(output.getPath()))) {
+            arrivals.put(output.getPath(), file);
+          }
+        }
       }
     }
-    return new DraftMerge(result.getOurs(), cleanFiles, states);
+    return new DraftMerge(result.getOurs(), cleanFiles, arrivals, states);
   }
 }

@@ -60,11 +60,13 @@ final class FileMerger {
             : isSameType ? ConflictReason.CONTENT : ConflictReason.MODE);
   }
 
-  /** Returns null unless all {@code values} can be merged by lines. */
+  /**
+   * Returns null unless all {@code values} can be merged by lines, and {@code merger} has a result.
+   */
   static @Nullable BlobRef mergeTexts(
       MergeContent content,
       List<@Nullable TreeValue> values,
-      Function<List<byte[]>, byte[]> merger) {
+      Function<List<byte[]>, byte @Nullable []> merger) {
     List<BlobRef> blobs = new ArrayList<>();
     for (TreeValue value : values) {
       if (!(value instanceof TreeValue.File file)

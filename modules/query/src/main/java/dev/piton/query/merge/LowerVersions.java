@@ -83,12 +83,23 @@ final class LowerVersions {
     return blob == null ? requireNonNull(ours) : new TreeValue.File(mergeMode(base, lower), blob);
   }
 
+  /** Returns whether {@link #mergePreferringOurs} discards an edit of the lower draft. */
+  boolean hasContentConflict() {
+    return !FileMerge.isSame(base, ours)
+        && !FileMerge.isSame(base, lower)
+        && !FileMerge.isSame(ours, lower)
+        && mergeTexts(
+                Arrays.asList(base, ours, lower),
+                texts -> TextMerge.mergeText(texts.get(0), texts.get(1), texts.get(2)))
+            == null;
+  }
+
   private FileMode mergeMode(@Nullable TreeValue mergeBase, @Nullable TreeValue theirs) {
     return FileMerger.mergeMode(mergeBase, requireNonNull(ours), requireNonNull(theirs));
   }
 
   private @Nullable BlobRef mergeTexts(
-      List<@Nullable TreeValue> values, Function<List<byte[]>, byte[]> merger) {
+      List<@Nullable TreeValue> values, Function<List<byte[]>, byte @Nullable []> merger) {
     return isBinary ? null : FileMerger.mergeTexts(content, values, merger);
   }
 }

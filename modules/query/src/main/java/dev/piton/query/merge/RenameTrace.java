@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Repository;
+import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
+import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
 import dev.piton.query.merge.Ancestry.Step;
 import dev.piton.query.read.Interruptions;
@@ -189,7 +191,9 @@ final class RenameTrace {
     records.deletedPaths().forEach(files::remove);
     Long counterpart = counterparts.get(step.position());
     if (counterpart != null) {
-      startFiles(findNewPaths(step, records), counterpart);
+      Set<RepositoryPath> paths = findNewPaths(step, records);
+      startMovedFiles(paths, step, counterpart);
+      startFiles(paths, counterpart);
     }
     Map<RepositoryPath, List<RepositoryPath>> moved = new HashMap<>();
     records
@@ -223,6 +227,40 @@ final class RenameTrace {
             && records.findRenameSource(path) == null
             && !records.renames().containsKey(path));
     return paths;
+  }
+
+  /**
+   * Ends the backward trace of the files that the counterpart of {@code step} adds at another path.
+   * The resolution of a collision does so if it leaves the path to the file that was there.
+   */
+  private void startMovedFiles(Set<RepositoryPath> paths, Step step, long position) {
+    if (paths.isEmpty()) {
+      return;
+    }
+    Changeset counterpart = to.readStep(position).changeset();
+    PathValues ownTree = new PathValues(repository, step.changeset().root());
+    PathValues tree = new PathValues(repository, counterpart.root());
+    PathValues parent = new PathValues(repository, Delta.readParentRoot(repository, counterpart));
+    Stream.of(ownTree, tree, parent).forEach(each -> each.loadPaths(paths));
+    Set<RepositoryPath> sources = new HashSet<>(paths);
+    sources.removeIf(path ->
+        tree.getFile(path) == null
+            || !FileMerge.isSame(tree.getFile(path), parent.getFile(path))
+            || FileMerge.isSame(tree.getFile(path), ownTree.getFile(path)));
+    if (sources.isEmpty()) {
+      return;
+    }
+    List<Difference> differences =
+        new ArrayList<>(Delta.readChange(repository, counterpart).changes().values());
+    ownTree.loadPaths(differences.stream().map(Difference::path).toList());
+    differences.removeIf(
+        change -> change.oldValue() != null || ownTree.getFile(change.path()) != null);
+    sources.forEach(path -> differences.add(new Difference(path, ownTree.getFile(path), null)));
+    Map<RepositoryPath, RepositoryPath> targets =
+        RenameFinder.detectRenames(new ScratchContent(repository), differences, sources, Map.of())
+            .paths();
+    targets.forEach((source, target) ->
+        moveFile(source, target, starts.computeIfAbsent(position, _ -> new HashMap<>())));
   }
 
   /** Ends the backward trace of those {@code paths} that {@link #to} has at {@code position}. */

@@ -214,15 +214,19 @@ final class StackMerge {
     content.flushBatch();
     MergedTree topTree = new MergedTree(repository, result.getOurs(), result.getFiles());
     topTree.replaceFiles(resolved);
-    DraftMerge topMerge = pendingDrafts.getLast().merge;
-    ResolvedStack trees = new ResolvedStack(repository, content, topMerge, resolved);
+    ResolvedStack trees =
+        new ResolvedStack(
+            repository,
+            content,
+            pendingDrafts.stream().map(PendingDraft::merge).toList(),
+            resolved);
     MergedTree parent = new MergedTree(repository, pendingDrafts.getFirst().merge.ours(), Map.of());
     for (int index = 0; index < pendingDrafts.size(); index++) {
       PendingDraft draft = pendingDrafts.get(index);
       ResolvedStack.ResolvedDraft next =
           index == pendingDrafts.size() - 1
               ? trees.resolveTopDraft(topTree)
-              : trees.resolveLowerDraft(draft.merge);
+              : trees.resolveLowerDraft(index, draft.source.id());
       sink.recreateDraft(
           draft.source,
           next.tree(),

@@ -95,6 +95,21 @@ record ModelTree(Map<Integer, File> files) {
     return new ModelTree(result);
   }
 
+  /** Returns this tree after a file of {@code parent} is renamed over another, which it deletes. */
+  ModelTree overwriteFile(Random random, ModelTree parent) {
+    List<File> candidates = new ArrayList<>(files.values());
+    Collections.shuffle(candidates, random);
+    if (candidates.size() < 2 || !parent.files.containsKey(candidates.getFirst().id)) {
+      return this;
+    }
+    File file = candidates.getFirst();
+    File replaced = candidates.getLast();
+    Map<Integer, File> result = new TreeMap<>(files);
+    result.remove(replaced.id);
+    result.put(file.id, file.withPath(replaced.path));
+    return new ModelTree(result);
+  }
+
   /** Returns the files that share a path with another, or are above or below one. */
   Set<Integer> findCollisions() {
     return files.values().stream()

@@ -1,6 +1,7 @@
 package dev.piton.query.merge;
 
 import static dev.piton.api.FileEdit.writeText;
+import static dev.piton.query.Fixtures.copyFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,9 +10,11 @@ import dev.piton.api.Revision;
 import dev.piton.api.query.ConflictException;
 import dev.piton.api.query.PageRequest;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +22,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,16 +37,28 @@ import org.junit.jupiter.params.provider.ValueSource;
  * the result with {@link ModelTree}. {@code -Dpiton.stack.seedCount} selects more cases.
  */
 class StackRebasePropertyTest {
+  /** The operations of a scenario's changes. */
+  enum Workload {
+    LINES,
+    FILES,
+    /**
+     * As {@link #FILES}, and a draft's rename may replace a file, and a resolution may move one.
+     */
+    OVERWRITES
+  }
+
   @ParameterizedTest
-  @CsvSource({"false, 75", "true, 90"})
-  void everyRebasedDraftHasTheEditsOfBothSides(boolean editsOnlyLines, int maxConflictPercent) {
+  @CsvSource({"FILES, 75", "LINES, 90", "OVERWRITES, 75"})
+  void everyRebasedDraftHasTheEditsOfBothSides(Workload workload, int maxConflictPercent) {
     int seedCount = Integer.getInteger("piton.stack.seedCount", 2000);
     List<String> failures = new ArrayList<>();
     int conflictCount = 0;
+    int refusalCount = 0;
     for (int seed = 0; seed < seedCount; seed++) {
-      Scenario scenario = new Scenario(seed, editsOnlyLines);
+      Scenario scenario = new Scenario(seed, workload);
       try {
         conflictCount += scenario.checkRebase() ? 1 : 0;
+        refusalCount += scenario.isRefused ? 1 : 0;
       } catch (AssertionError | RuntimeException e) {
         failures.add("seed=" + seed + scenario.transcript + "\n" + e);
       }
@@ -49,13 +67,14 @@ class StackRebasePropertyTest {
         .as("shortest of %d failures", failures.size())
         .isEmpty();
     assertThat(conflictCount).isBetween(seedCount / 4, maxConflictPercent * seedCount / 100);
+    assertThat(refusalCount).isLessThanOrEqualTo(seedCount / 200);
   }
 
   /** In these cases, one resolution takes the only free path of another file in a lower draft. */
   @ParameterizedTest
   @ValueSource(ints = {26882, 69194, 75177})
   void fileStaysAtItsPathUntilTheResolvedOneIsFree(int seed) {
-    assertThat(new Scenario(seed, false).checkRebase()).isTrue();
+    assertThat(new Scenario(seed, Workload.FILES).checkRebase()).isTrue();
   }
 
   /**
@@ -65,7 +84,7 @@ class StackRebasePropertyTest {
   @ValueSource(
       ints = {36006, 37152, 39848, 51808, 59317, 69300, 71381, 81099, 88838, 91014, 103277, 132569})
   void twoConflictsShareAPath(int seed) {
-    assertThat(new Scenario(seed, false).checkRebase()).isTrue();
+    assertThat(new Scenario(seed, Workload.FILES).checkRebase()).isTrue();
   }
 
   private static final class Scenario extends MergeTestBase {
@@ -83,12 +102,13 @@ class StackRebasePropertyTest {
     /** The indexes in {@link #stackTrees} of the drafts that the rebase must apply. */
     private final List<Integer> appliedIndexes = new ArrayList<>();
 
-    private final boolean editsOnlyLines;
+    private final Workload workload;
     private final int sideChoice;
     private int uniqueNumber;
+    private boolean isRefused;
 
-    Scenario(int seed, boolean editsOnlyLines) {
-      this.editsOnlyLines = editsOnlyLines;
+    Scenario(int seed, Workload workload) {
+      this.workload = workload;
       random = new Random(seed * 0x9e3779b97f4a7c15L);
       sideChoice = 1 + random.nextInt(3);
     }
@@ -120,11 +140,16 @@ class StackRebasePropertyTest {
       } catch (ConflictException e) {
         conflicts = e.getConflicts();
         FileEdit[] resolutions =
-            conflicts.stream().map(this::resolveConflict).toArray(FileEdit[]::new);
+            conflicts.stream().flatMap(this::createResolutions).toArray(FileEdit[]::new);
         assertThat(mayConflict || !conflictIds.isEmpty() || !collidingIds.isEmpty())
             .as("the model has a conflict")
             .isTrue();
-        top = rebaseOnto(stackIds.getLast(), onto, resolutions);
+        try {
+          top = rebaseOnto(stackIds.getLast(), onto, resolutions);
+        } catch (PitonException refusal) {
+          checkRefusal(refusal, expectedTrees, conflicts, conflictIds);
+          return true;
+        }
         checkResolutions(top, resolutions);
         checkMainEditsAreVisible(top, conflicts);
       }
@@ -139,6 +164,7 @@ class StackRebasePropertyTest {
       for (ChangesetId draft = top; !draft.equals(onto); draft = getParent(draft)) {
         drafts.addFirst(draft);
       }
+      drafts.forEach(this::recordDraft);
       // A conflict also concerns main's file at its path, and the files that are in its way.
       for (ConflictException.Conflict conflict : conflicts) {
         ModelTree.File probe = new ModelTree.File(-1, conflict.path().toString(), List.of(), false);
@@ -152,45 +178,78 @@ class StackRebasePropertyTest {
             .forEach(file -> reportedIds.add(file.id()));
       }
       List<String> conflictPaths = conflicts.stream().map(each -> each.path().toString()).toList();
-      assertThat(conflictIds)
-          .filteredOn(id -> !isDeletedOnBothSides(id) || !conflictPaths.contains(findLastPath(id)))
-          .isSubsetOf(reportedIds);
       assertThat(drafts).hasSameSizeAs(appliedIndexes);
+      for (int id : listDeletedIds()) {
+        if (conflictPaths.contains(findLastPath(id))
+            && !reportedIds.contains(id)
+            && (mayConflict || conflictIds.contains(id) || collidingIds.contains(id))) {
+          checkDeletedFromFirstConflict(drafts, expectedTrees, id);
+          reportedIds.add(id);
+        }
+      }
+      assertThat(conflictIds).isSubsetOf(reportedIds);
       for (int index = 0; index < drafts.size(); index++) {
         checkMergedFiles(drafts.get(index), expectedTrees.get(index), reportedIds);
       }
       boolean hasOnlyContentConflicts =
           conflicts.stream().allMatch(conflict -> conflict.reason().equals("content"));
       checkPrefixes(drafts, hasOnlyContentConflicts);
-      // The resolution of two files at one path can precede the move of either to that path.
-      if (conflicts.stream().noneMatch(conflict -> conflict.reason().equals("add_add"))) {
-        checkNoDuplicates(drafts);
-      }
+      checkNoDuplicates(drafts);
       if (hasOnlyContentConflicts) {
         conflictIds.forEach(id -> checkMergedSlots(drafts, id));
       }
       return !conflicts.isEmpty();
     }
 
+    private void recordDraft(ChangesetId draft) {
+      transcript.append("\nresult");
+      new TreeMap<>(readFiles(draft))
+          .forEach((path, text) -> {
+            if (!path.startsWith(MARKER_PREFIX)) {
+              transcript.append(" " + path + "=" + parseIds(text).distinct().toList());
+            }
+          });
+    }
+
     /**
      * Returns the files at main's path of a file that conflicts. {@code tree} omits that file,
-     * although it is still there unless the stack has moved or deleted it.
+     * although it is still there unless the stack has deleted it, or alone has moved it.
      */
     private List<Integer> listBlockedIds(
         ModelTree tree, ModelTree theirs, Set<Integer> conflictIds) {
       return mainTrees.getLast().files().values().stream()
           .filter(file -> conflictIds.contains(file.id()) && theirs.files().containsKey(file.id()))
           .filter(file ->
-              findPath(theirs, file.id()).equals(findPath(stackTrees.getFirst(), file.id())))
+              findPath(theirs, file.id()).equals(findPath(stackTrees.getFirst(), file.id()))
+                  || !findPath(stackTrees.getFirst(), file.id()).equals(Optional.of(file.path())))
           .flatMap(file -> tree.files().values().stream().filter(file::collidesWith))
           .map(ModelTree.File::id)
           .toList();
     }
 
-    /** Such a file has no blob to report, if another file's conflict has the same path. */
-    private boolean isDeletedOnBothSides(int id) {
-      return Stream.of(mainTrees.getLast(), stackTrees.getLast())
-          .noneMatch(tree -> tree.files().containsKey(id));
+    /** Returns the stack's files that both sides lack in the end. No reported blob names them. */
+    private Set<Integer> listDeletedIds() {
+      return stackTrees.stream()
+          .flatMap(tree -> tree.files().keySet().stream())
+          .filter(id -> !mainTrees.getLast().files().containsKey(id))
+          .filter(id -> !stackTrees.getLast().files().containsKey(id))
+          .collect(Collectors.toSet());
+    }
+
+    /** The file is as in the model up to a draft, and absent from there on. */
+    private void checkDeletedFromFirstConflict(
+        List<ChangesetId> drafts, List<ModelTree> expectedTrees, int id) {
+      boolean isDeleted = false;
+      for (int index = 0; index < drafts.size(); index++) {
+        ModelTree.File file = expectedTrees.get(index).files().get(id);
+        Map<String, String> files = new HashMap<>(readFiles(drafts.get(index)));
+        files.values().removeIf(text -> parseIds(text).noneMatch(each -> each == id));
+        isDeleted |= file != null && files.isEmpty();
+        assertThat(files)
+            .as("file %d in draft %d", id, index)
+            .isEqualTo(
+                isDeleted || file == null ? Map.of() : Map.of(file.path(), file.formatText()));
+      }
     }
 
     private String findLastPath(int id) {
@@ -256,9 +315,13 @@ class StackRebasePropertyTest {
     private FileEdit[] createChange(String label, List<ModelTree> history) {
       ModelTree parent = history.getLast();
       ModelTree tree = parent;
+      boolean editsOnlyLines = workload == Workload.LINES;
       for (int count = 1 + random.nextInt(editsOnlyLines ? 8 : 3); count > 0; count--) {
         ModelTree next = tree.mutateTree(random, uniqueNumber++, editsOnlyLines);
         tree = next.findCollisions().isEmpty() && !takesOverIdentity(next, history) ? next : tree;
+      }
+      if (workload == Workload.OVERWRITES && label.equals("draft") && random.nextInt(3) == 0) {
+        tree = tree.overwriteFile(random, parent);
       }
       history.add(tree);
       transcript.append("\n").append(label).append(" ").append(tree.files().values());
@@ -280,6 +343,71 @@ class StackRebasePropertyTest {
           .flatMap(old -> old.files().values().stream())
           .anyMatch(file ->
               !tree.files().containsKey(file.id()) && tree.listPaths("").contains(file.path()));
+    }
+
+    /** May move the resolved file, or one of two that were added, to a new path. */
+    private Stream<FileEdit> createResolutions(ConflictException.Conflict conflict) {
+      FileEdit edit = resolveConflict(conflict);
+      if (workload != Workload.OVERWRITES
+          || !(edit instanceof FileEdit.Write write)
+          || random.nextInt(3) > 0) {
+        return Stream.of(edit);
+      }
+      String path = conflict.path().toString();
+      String text = new String(((FileEdit.Inline) write.content()).bytes(), UTF_8);
+      FileEdit remainder = new FileEdit.Delete(conflict.path());
+      if (conflict.base() == null && conflict.ours() != null && conflict.theirs() != null) {
+        boolean movesOurs = random.nextBoolean();
+        text = readBlob(movesOurs ? conflict.ours() : conflict.theirs());
+        remainder = writeText(path, readBlob(movesOurs ? conflict.theirs() : conflict.ours()));
+      }
+      String target = "resolved" + uniqueNumber++;
+      boolean isRecorded = random.nextBoolean();
+      transcript.append(
+          " to %s=%s%s"
+              .formatted(
+                  target, parseIds(text).distinct().toList(), isRecorded ? " with copy_from" : ""));
+      return Stream.of(
+          remainder, isRecorded ? copyFile(path, target, text) : writeText(target, text));
+    }
+
+    /**
+     * The refusal names a lower draft. That has other files at every path of a file, or a conflict
+     * that only the resolution of two files at one path decides.
+     */
+    private void checkRefusal(
+        PitonException refusal,
+        List<ModelTree> expectedTrees,
+        List<ConflictException.Conflict> conflicts,
+        Set<Integer> conflictIds) {
+      Matcher matcher =
+          Pattern.compile("holds another file in the lower draft=(\\w+);")
+              .matcher(String.valueOf(refusal.getMessage()));
+      if (!matcher.find()) {
+        throw refusal;
+      }
+      int index = stackIds.indexOf(ChangesetId.parse(matcher.group(1)));
+      assertThat(index).isIn(appliedIndexes).isNotEqualTo(appliedIndexes.getLast());
+      ModelTree main = mainTrees.getLast();
+      List<ModelTree.File> occupants =
+          Stream.of(expectedTrees.get(appliedIndexes.indexOf(index)), main)
+              .flatMap(tree -> tree.files().values().stream())
+              .toList();
+      boolean lacksPath =
+          Stream.of(stackTrees.get(index), main)
+              .flatMap(tree -> tree.files().keySet().stream())
+              .anyMatch(id ->
+                  Stream.concat(stackTrees.stream(), Stream.of(main))
+                      .flatMap(tree -> Stream.ofNullable(tree.files().get(id)))
+                      .allMatch(file -> occupants.stream().anyMatch(file::collidesWith)));
+      boolean needsSharedResolution =
+          conflicts.stream()
+              .filter(conflict -> conflict.reason().equals("add_add"))
+              .flatMap(conflict -> Stream.ofNullable(conflict.merged()))
+              .flatMap(blob -> parseIds(readBlob(blob)))
+              .anyMatch(conflictIds::contains);
+      assertThat(lacksPath || needsSharedResolution).as("%s", refusal).isTrue();
+      isRefused = true;
     }
 
     /** Takes the draft's lines, main's or both, or deletes the file. */
@@ -346,6 +474,7 @@ class StackRebasePropertyTest {
       Set<String> topLines = readLines(drafts.getLast());
       Set<String> mainLines = new HashSet<>(mainTrees.getLast().collectLines());
       mainLines.retainAll(topLines);
+      Set<String> stackLines = new HashSet<>();
       Set<String> editedSlots = new HashSet<>();
       for (int index = 0; index < drafts.size(); index++) {
         Set<String> oldLines = stackTrees.get(appliedIndexes.get(index) - 1).collectLines();
@@ -359,6 +488,16 @@ class StackRebasePropertyTest {
         newLines.stream()
             .filter(line -> !oldLines.contains(line))
             .forEach(line -> editedSlots.add(parseSlot(line)));
+        Set<String> draftLines = new HashSet<>(topLines);
+        draftLines.removeIf(oldLines::contains);
+        appliedIndexes
+            .subList(index, drafts.size())
+            .forEach(upper -> draftLines.retainAll(stackTrees.get(upper).collectLines()));
+        stackLines.addAll(draftLines);
+        assertThat(stackLines)
+            .as("the stack's lines that draft %d lacks", index)
+            .filteredOn(line -> !lines.contains(line))
+            .isEmpty();
         for (String line : topLines) {
           // A later edit of a slot that has conflicted moves down with the resolution.
           boolean mayMoveDown = !newLines.contains(line) && editedSlots.contains(parseSlot(line));

@@ -4,6 +4,7 @@ import static dev.piton.api.FileEdit.deleteFile;
 import static dev.piton.api.FileEdit.writeText;
 import static dev.piton.query.Fixtures.assertFailure;
 import static dev.piton.query.Fixtures.copyFile;
+import static dev.piton.query.Fixtures.createLines;
 import static dev.piton.query.Fixtures.writeBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -212,6 +213,91 @@ class StackResolutionTest extends MergeTestBase {
 
     assertThat(readFiles(getParent(top)))
         .isEqualTo(Map.of("tools/f", editText("2 lower"), "notes", "base\n"));
+  }
+
+  @Test
+  void lowerDraftDoesNotRepeatAFileThatAnUpperOneMovesToItsConflict() {
+    ChangesetId lower = createDraft(base, writeText("new", "lower\n"), writeText("lower", ""));
+    ChangesetId upper = createDraft(lower, deleteFile("f"), copyFile("f", "new", TEXT));
+    landFiles(writeText("new", "main\n"));
+
+    assertThat(readFiles(getParent(rebaseDraft(upper, writeText("new", "main\n" + TEXT)))))
+        .isEqualTo(Map.of("f", TEXT, "new", "main\n", "notes", "base\n", "lower", ""));
+  }
+
+  @Test
+  void lowerDraftKeepsItsEditOfAFileThatAnUpperOneMovesToAConflict() {
+    String text = editText("2 lower");
+    ChangesetId lower = createDraft(base, writeText("f", text), writeText("lower", ""));
+    ChangesetId upper =
+        createDraft(lower, deleteFile("f"), copyFile("f", "new", text), writeText("upper", ""));
+    landFiles(deleteFile("f"), writeText("new", "main\n"));
+
+    assertThat(readFiles(getParent(rebaseDraft(upper, writeText("new", "main\n" + text)))))
+        .isEqualTo(Map.of("new", "main\n" + text, "notes", "base\n", "lower", ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lowerDraftKeepsAFileOfMainThatTheResolutionMoves(boolean isRecorded) {
+    ChangesetId lower =
+        createDraft(
+            base,
+            deleteFile("notes"),
+            copyFile("notes", "f", "base\n"),
+            writeText("other", "other\n"));
+    ChangesetId upper = createDraft(lower, deleteFile("other"), copyFile("other", "f", "other\n"));
+    String text = editText("20 main");
+    landFiles(writeText("f", text));
+
+    ChangesetId top =
+        rebaseDraft(
+            upper,
+            writeText("f", "other\n"),
+            deleteFile("notes"),
+            isRecorded ? copyFile("f", "g", text) : writeText("g", text));
+
+    assertThat(readFiles(getParent(top)).values()).containsOnlyOnce(text, "other\n");
+  }
+
+  @Test
+  void lowerDraftWithoutAnyPathForItsNewFileIsResolvedSeparately() {
+    ChangesetId lower = createDraft(base, writeText("new", "lower\n"));
+    ChangesetId upper = createDraft(lower, deleteFile("new"), copyFile("new", "notes", "lower\n"));
+    landFiles(writeText("new", "main\n"));
+
+    assertFailure(
+        ErrorCode.INVALID_REQUEST,
+        "the lower draft=" + lower,
+        () -> rebaseDraft(upper, writeText("notes", "lower\n")));
+    ChangesetId resolved =
+        rebaseDraft(lower, writeText("new", "main\n"), copyFile("new", "g", "lower\n"));
+    assertThat(
+            readFiles(rebaseOnto(upper, resolved, deleteFile("g"), writeText("notes", "lower\n"))))
+        .isEqualTo(Map.of("f", TEXT, "new", "main\n", "notes", "lower\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upperDraftFollowsTheFileThatTheResolutionOfALowerOneMoved(boolean movesMainFile) {
+    String text = createLines("lower", 30);
+    ChangesetId lower = createDraft(base, writeText("new", text));
+    ChangesetId upper = createDraft(lower, deleteFile("new"), copyFile("new", "next", text));
+    landFiles(writeText("new", "main\n"));
+    String mainPath = movesMainFile ? "g" : "new";
+    landDraft(
+        rebaseDraft(
+            lower,
+            writeText(mainPath, "main\n"),
+            writeText(movesMainFile ? "new" : "g", text + "resolved\n")));
+
+    FileEdit[] resolutions =
+        movesMainFile
+            ? new FileEdit[0]
+            : new FileEdit[] {deleteFile("g"), writeText("next", text + "resolved\n")};
+    assertThat(readFiles(rebaseDraft(upper, resolutions)))
+        .isEqualTo(
+            Map.of("f", TEXT, "notes", "base\n", mainPath, "main\n", "next", text + "resolved\n"));
   }
 
   /** In the lower draft, main's f is at none of f, tools and notes unless it replaces a file. */
