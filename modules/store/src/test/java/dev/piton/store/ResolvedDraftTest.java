@@ -232,9 +232,10 @@ class ResolvedDraftTest extends ClusterTestBase {
     landDraft(store, rebased);
     ChangesetId onto = landOnTip(store, writeText("f", "draft"), deleteFile("g"));
 
-    assertThatThrownBy(() -> rebaseDraft(ADMIN, amended, onto))
-        .hasMessageContaining("rebase draft=" + rebased);
-    assertThat(listPaths(rebaseDraft(ADMIN, rebased, onto))).containsExactly("f", "g");
+    for (ChangesetId draft : List.of(amended, rebased)) {
+      assertThat(store.readChangeset(rebaseDraft(ADMIN, draft, onto)).root())
+          .isEqualTo(store.readChangeset(amended).root());
+    }
   }
 
   /** Each version keeps, edits, deletes or moves each of four files, and may add others. */

@@ -1,19 +1,23 @@
 package dev.piton.query.merge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
+import dev.piton.model.FileMode;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
+import dev.piton.model.TreeValue;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -23,10 +27,11 @@ import java.util.stream.Collectors;
  * @param base the draft's parent with the edits of the older version
  */
 record Amendment(Ancestry base, Delta delta) {
-  /**
-   * The base lacks each file in which {@code older} conflicts with {@code parent}, so that the
-   * draft's version of it conflicts too.
-   */
+  /** Differs from both sides, so that a file with it as its base conflicts unless they agree. */
+  private static final String UNKNOWN_BASE_TEXT =
+      "The landed version of this file conflicts with the draft's parent.\n";
+
+  /** Each file in which {@code older} conflicts with {@code parent} has an unknown base. */
   static Amendment stageAmendment(
       DraftContent content,
       StackMerge.DraftSink sink,
@@ -35,16 +40,28 @@ record Amendment(Ancestry base, Delta delta) {
       Changeset older) {
     Repository repository = parent.repository();
     MergeResult result =
-        TreeMerge.mergeDelta(
-            content,
-            Delta.readChange(repository, older),
-            Ancestry.readAncestry(repository, requireNonNull(older.parent())),
-            parent);
+        new TreeMerge(
+                content,
+                Delta.readChange(repository, older),
+                RenameFinder.between(
+                    Ancestry.readAncestry(repository, requireNonNull(older.parent())), parent),
+                parent.getTop().changeset().root(),
+                new DeferredFiles())
+            .mergeTreesIgnoringDirectoryRenames();
     DeferredFiles conflicts = new DeferredFiles();
     conflicts.addFiles(result);
     DraftMerge merge = DraftMerge.of(result, conflicts);
+    Map<RepositoryPath, MergedFile> files = new HashMap<>(merge.cleanFiles());
+    for (TrackedFile file : conflicts.getFiles()) {
+      if (file.ours != null) {
+        TreeValue value =
+            new TreeValue.File(
+                FileMode.FILE, content.storeContent(UNKNOWN_BASE_TEXT.getBytes(UTF_8)));
+        files.put(file.ours.path(), MergedFile.of(file.ours.path(), value, null));
+      }
+    }
     Map<RepositoryPath, FileEdit> edits =
-        new MergedTree(repository, merge.ours(), merge.cleanFiles()).listEdits();
+        new MergedTree(repository, merge.ours(), files).listEdits();
     Delta own = Delta.readChange(repository, draft);
     if (edits.isEmpty()) {
       return new Amendment(parent, own);
@@ -61,38 +78,67 @@ record Amendment(Ancestry base, Delta delta) {
     oldTree.loadPaths(paths);
     newTree.loadPaths(paths);
     paths.removeIf(path -> FileMerge.isSame(oldTree.getFile(path), newTree.getFile(path)));
-    // The draft's records refer to its parent, so they hold only where the base has the same file.
-    Predicate<RepositoryPath> isSameFile =
-        path ->
-            !edits.containsKey(path)
-                || (edits.get(path) instanceof FileEdit.Write write
-                    && write.copyFrom() == null
-                    && merge.ours().getFile(path) != null);
+    Map<RepositoryPath, Optional<RepositoryPath>> basePaths = new HashMap<>();
+    for (TrackedFile file : result.getTrackedFiles()) {
+      if (file.ours != null && !conflicts.getFiles().contains(file)) {
+        basePaths.put(
+            file.ours.path(),
+            result.listOutputs(file).stream().map(MergeResult.Output::getPath).findFirst());
+      }
+    }
     return new Amendment(
         base,
         Delta.of(
             paths.stream()
                 .map(path -> new Difference(path, oldTree.getFile(path), newTree.getFile(path)))
                 .toList(),
-            selectRecords(own.records(), isSameFile, isSameFile.and(paths::contains))));
+            composeRecords(own.records(), basePaths, paths)));
   }
 
-  private static RecordedRenames selectRecords(
+  /**
+   * Returns the draft's {@code records}, which refer to its parent, as records from the base.
+   *
+   * @param basePaths the path in the base of each file of the parent that the older version touches
+   */
+  private static RecordedRenames composeRecords(
       RecordedRenames records,
-      Predicate<RepositoryPath> isSameFile,
-      Predicate<RepositoryPath> isChanged) {
-    Map<RepositoryPath, RepositoryPath> renames = new HashMap<>(records.renames());
-    renames
-        .entrySet()
-        .removeIf(each -> !isChanged.test(each.getKey()) || !isChanged.test(each.getValue()));
-    Map<RepositoryPath, RepositoryPath> sources = new HashMap<>(records.copySources());
-    sources
-        .entrySet()
-        .removeIf(each -> !isChanged.test(each.getKey()) || !isSameFile.test(each.getValue()));
+      Map<RepositoryPath, Optional<RepositoryPath>> basePaths,
+      Set<RepositoryPath> changedPaths) {
+    Function<RepositoryPath, Optional<RepositoryPath>> locator =
+        path -> basePaths.getOrDefault(path, Optional.of(path));
+    Map<RepositoryPath, RepositoryPath> draftPaths = new HashMap<>(records.renames());
+    for (RepositoryPath path : basePaths.keySet()) {
+      if (!records.deletedPaths().contains(path)
+          && !records.ambiguousPaths().contains(path)
+          && records.findRenameSource(path) == null) {
+        draftPaths.putIfAbsent(path, path);
+      }
+    }
+    Map<RepositoryPath, RepositoryPath> renames = new HashMap<>();
+    Map<RepositoryPath, RepositoryPath> sources = new HashMap<>();
+    records
+        .copySources()
+        .forEach((target, source) ->
+            locator
+                .apply(source)
+                .filter(path -> !path.equals(target) && changedPaths.contains(target))
+                .ifPresent(path -> sources.put(target, path)));
+    draftPaths.forEach((path, target) ->
+        locator
+            .apply(path)
+            .filter(source ->
+                !source.equals(target) && changedPaths.containsAll(List.of(source, target)))
+            .ifPresent(source -> {
+              renames.put(source, target);
+              sources.put(target, source);
+            }));
     return new RecordedRenames(
         renames,
         sources,
-        records.deletedPaths().stream().filter(isChanged).collect(Collectors.toSet()),
-        records.ambiguousPaths().stream().filter(isChanged).collect(Collectors.toSet()));
+        records.deletedPaths().stream().filter(changedPaths::contains).collect(Collectors.toSet()),
+        records.ambiguousPaths().stream()
+            .flatMap(path -> locator.apply(path).stream())
+            .filter(changedPaths::contains)
+            .collect(Collectors.toSet()));
   }
 }

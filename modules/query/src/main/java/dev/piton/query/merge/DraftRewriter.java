@@ -44,7 +44,8 @@ public final class DraftRewriter {
   public boolean isReverted(Caller caller, ChangesetId draft) {
     Ancestry stack = Ancestry.readAncestry(repository, draft);
     Ancestry main = Ancestry.readAncestry(repository, repository.readMain().changeset());
-    return !LandedDrafts.listMissingDrafts(stack, main, Counterparts.readPositions(stack, main))
+    return !LandedDrafts.selectDrafts(stack, main, Counterparts.readStatuses(stack, main))
+        .drafts()
         .isEmpty();
   }
 

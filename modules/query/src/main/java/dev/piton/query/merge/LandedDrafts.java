@@ -1,12 +1,10 @@
 package dev.piton.query.merge;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.DraftStatus;
 import dev.piton.model.ChangesetId;
-import dev.piton.model.ErrorCode;
 import dev.piton.model.FileChange;
-import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
 import dev.piton.model.TreeValue;
@@ -25,9 +23,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the drafts of a stack that {@code onto} contains: it has a draft of the same change, and
- * the latest one was not reverted as a whole. If only a part was, that is a later edit, which
- * applying the draft again would discard. Not thread-safe.
+ * Finds the drafts of a stack that {@code onto} contains: it has a draft of the same change that
+ * was not reverted as a whole. If only a part was, that is a later edit, which applying the draft
+ * again would discard. Not thread-safe.
  */
 final class LandedDrafts {
   /**
@@ -78,49 +76,79 @@ final class LandedDrafts {
   }
 
   /**
-   * Returns the drafts that a rebase must apply, lowest first.
+   * What a rebase applies.
    *
-   * @param counterparts the result of {@link Counterparts#findPositions}
+   * @param drafts lowest first
+   * @param counterparts as of {@link Counterparts#findPositions}, but an earlier land that remains
+   *     in {@code onto} replaces a reverted one
+   * @param amendedPositions the drafts that are an {@link Amendment} of their counterpart
    */
-  static List<Header> listMissingDrafts(
-      Ancestry stack, Ancestry onto, Map<Long, Long> counterparts) {
-    Set<Long> containedPositions = new HashSet<>(counterparts.keySet());
-    if (stack.findCommonPosition(onto) < onto.getTop().position()) {
-      containedPositions.removeAll(
-          new LandedDrafts(stack, onto, counterparts).findRevertedPositions());
-    }
-    return stack.listDrafts().stream()
-        .filter(draft -> !containedPositions.contains(draft.position()))
-        .map(draft -> new Header(draft.id(), draft.changeset()))
-        .toList();
+  record Selection(List<Header> drafts, Map<Long, Long> counterparts, Set<Long> amendedPositions) {}
+
+  static Selection selectDrafts(
+      Ancestry stack, Ancestry onto, Map<ChangesetId, DraftStatus> statuses) {
+    Map<Long, Long> counterparts = Counterparts.findPositions(stack, onto, statuses);
+    Set<Long> revertedPositions;
+    Map<Long, Long> earlierLands = new HashMap<>();
+    do {
+      counterparts.putAll(earlierLands);
+      earlierLands.clear();
+      revertedPositions = findRevertedPositions(stack, onto, counterparts);
+      for (long position : revertedPositions) {
+        DraftStatus status = statuses.get(stack.readStep(position).id());
+        Long earlier =
+            status == null ? null : findEarlierLand(stack, onto, counterparts, position, status);
+        if (earlier != null && !earlierLands.containsValue(earlier)) {
+          earlierLands.put(position, earlier);
+        }
+      }
+    } while (!earlierLands.isEmpty());
+    Map<Long, Long> contained = new HashMap<>(counterparts);
+    contained.keySet().removeAll(revertedPositions);
+    Set<Long> amendedPositions = Counterparts.findAmendedPositions(stack, onto, contained);
+    return new Selection(
+        stack.listDrafts().stream()
+            .filter(draft ->
+                !contained.containsKey(draft.position())
+                    || amendedPositions.contains(draft.position()))
+            .map(draft -> new Header(draft.id(), draft.changeset()))
+            .toList(),
+        counterparts,
+        amendedPositions);
   }
 
   /**
-   * Throws CONFLICT if {@code onto} still has an earlier land of the change, with other edits than
-   * its reverted land at {@code revertedPosition}. {@code draft} would repeat some of them.
+   * Returns the last land of the change at {@code position} that was in effect when its counterpart
+   * was added, or null. The revert of the counterpart returns to that land.
    */
-  static void checkNoEarlierLand(
-      Ancestry stack, Ancestry onto, Step draft, DraftStatus status, long revertedPosition) {
-    for (DraftStatus.Landing landing : status.landings()) {
-      if (landing.sequence() <= stack.stack().getBaseSequence()
-          || landing.sequence() >= Math.min(revertedPosition, onto.stack().getBaseSequence() + 1)) {
-        continue;
-      }
-      Step reverted = onto.readStep(revertedPosition);
-      Map<Long, Long> counterpart = Map.of(draft.position(), landing.sequence());
-      if (new LandedDrafts(stack, onto, counterpart).findRevertedPositions().isEmpty()
-          && !Counterparts.hasSameEdits(
-              onto.repository(),
-              reverted.changeset(),
-              onto.readStep(landing.sequence()).changeset())) {
-        throw new PitonException(
-            ErrorCode.CONFLICT,
-            "the change of draft=%s landed twice, and only the second land was reverted; rebase draft=%s instead, and any upper draft onto the result"
-                .formatted(
-                    draft.id(),
-                    requireNonNullElse(reverted.changeset().description().draft(), reverted.id())));
+  private static @Nullable Long findEarlierLand(
+      Ancestry stack,
+      Ancestry onto,
+      Map<Long, Long> counterparts,
+      long position,
+      DraftStatus status) {
+    long end = requireNonNull(counterparts.get(position)) - 1;
+    for (DraftStatus.Landing landing : status.landings().reversed()) {
+      long sequence = landing.sequence();
+      if (sequence > stack.stack().getBaseSequence()
+          && sequence <= Math.min(end, onto.stack().getBaseSequence())
+          && !counterparts.containsValue(sequence)) {
+        Map<Long, Long> earlier = new HashMap<>(counterparts);
+        earlier.values().removeIf(each -> each > end);
+        earlier.put(position, sequence);
+        if (!findRevertedPositions(stack, onto.truncateAt(end), earlier).contains(position)) {
+          return sequence;
+        }
       }
     }
+    return null;
+  }
+
+  private static Set<Long> findRevertedPositions(
+      Ancestry stack, Ancestry onto, Map<Long, Long> counterparts) {
+    return stack.findCommonPosition(onto) < onto.getTop().position()
+        ? new LandedDrafts(stack, onto, counterparts).findRevertedPositions()
+        : Set.of();
   }
 
   private Set<Long> findRevertedPositions() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.piton.api.Repository;
-import dev.piton.model.Changeset;
 import dev.piton.model.FileChange;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff.Difference;
@@ -191,9 +190,7 @@ final class RenameTrace {
     records.deletedPaths().forEach(files::remove);
     Long counterpart = counterparts.get(step.position());
     if (counterpart != null) {
-      Set<RepositoryPath> paths = findNewPaths(step, records);
-      startMovedFiles(paths, step, counterpart);
-      startFiles(paths, counterpart);
+      startNewFiles(step, records, counterpart);
     }
     Map<RepositoryPath, List<RepositoryPath>> moved = new HashMap<>();
     records
@@ -230,37 +227,89 @@ final class RenameTrace {
   }
 
   /**
-   * Ends the backward trace of the files that the counterpart of {@code step} adds at another path.
-   * The resolution of a collision does so if it leaves the path to the file that was there.
+   * Ends the backward trace of the files that {@code step} put at their paths, where its
+   * counterpart at {@code position} did so too. An earlier land of the change may have done that
+   * instead, or the path may hold a file of main.
    */
-  private void startMovedFiles(Set<RepositoryPath> paths, Step step, long position) {
+  private void startNewFiles(Step step, RecordedRenames records, long position) {
+    Set<RepositoryPath> paths = findNewPaths(step, records);
     if (paths.isEmpty()) {
       return;
     }
-    Changeset counterpart = to.readStep(position).changeset();
+    Step counterpart = to.readStep(position);
     PathValues ownTree = new PathValues(repository, step.changeset().root());
-    PathValues tree = new PathValues(repository, counterpart.root());
-    PathValues parent = new PathValues(repository, Delta.readParentRoot(repository, counterpart));
-    Stream.of(ownTree, tree, parent).forEach(each -> each.loadPaths(paths));
-    Set<RepositoryPath> sources = new HashSet<>(paths);
-    sources.removeIf(path ->
-        tree.getFile(path) == null
-            || !FileMerge.isSame(tree.getFile(path), parent.getFile(path))
-            || FileMerge.isSame(tree.getFile(path), ownTree.getFile(path)));
-    if (sources.isEmpty()) {
-      return;
+    PathValues tree = new PathValues(repository, counterpart.changeset().root());
+    ownTree.loadPaths(paths);
+    tree.loadPaths(paths);
+    Set<RepositoryPath> otherPaths = new HashSet<>(paths);
+    otherPaths.removeIf(path -> FileMerge.isSame(tree.getFile(path), ownTree.getFile(path)));
+    if (!otherPaths.isEmpty()) {
+      RecordedRenames counterpartRecords =
+          RecordedRenames.readRecords(repository, counterpart.changeset(), otherPaths);
+      for (RepositoryPath path : findNewPaths(counterpart, counterpartRecords)) {
+        RepositoryPath source = counterpartRecords.findRenameSource(path);
+        if (tree.getFile(path) != null
+            && (source == null || source.equals(records.findRenameSource(path)))) {
+          otherPaths.remove(path);
+        }
+      }
     }
-    List<Difference> differences =
-        new ArrayList<>(Delta.readChange(repository, counterpart).changes().values());
-    ownTree.loadPaths(differences.stream().map(Difference::path).toList());
+    paths.removeAll(otherPaths);
+    startFiles(paths, position);
+    if (!otherPaths.isEmpty()) {
+      startMovedFiles(otherPaths, ownTree, counterpart);
+      // A renamed file continues at its source.
+      otherPaths.removeIf(
+          path -> !files.containsKey(path) || records.findRenameSource(path) != null);
+      startAddedFiles(otherPaths, position);
+    }
+  }
+
+  /**
+   * Ends the backward trace of those {@code paths} of {@code ownTree} that {@code counterpart}
+   * leaves alone, and whose file it adds elsewhere. The resolution of a collision does so.
+   */
+  private void startMovedFiles(Set<RepositoryPath> paths, PathValues ownTree, Step counterpart) {
+    Delta delta = Delta.readChange(repository, counterpart.changeset());
+    Set<RepositoryPath> sources = new HashSet<>(paths);
+    sources.removeIf(path -> {
+      Difference change = delta.changes().get(path);
+      return change != null && !FileMerge.isSame(change.oldValue(), change.newValue());
+    });
+    List<Difference> differences = new ArrayList<>(delta.changes().values());
+    ownTree.loadPaths(delta.changes().keySet());
     differences.removeIf(
         change -> change.oldValue() != null || ownTree.getFile(change.path()) != null);
     sources.forEach(path -> differences.add(new Difference(path, ownTree.getFile(path), null)));
-    Map<RepositoryPath, RepositoryPath> targets =
-        RenameFinder.detectRenames(new ScratchContent(repository), differences, sources, Map.of())
-            .paths();
-    targets.forEach((source, target) ->
-        moveFile(source, target, starts.computeIfAbsent(position, _ -> new HashMap<>())));
+    RenameFinder.detectRenames(new ScratchContent(repository), differences, sources, Map.of())
+        .paths()
+        .forEach((source, target) ->
+            moveFile(
+                source,
+                target,
+                starts.computeIfAbsent(counterpart.position(), _ -> new HashMap<>())));
+  }
+
+  /**
+   * Ends the backward trace of {@code paths} at the first changeset of {@link #to} that writes
+   * each.
+   */
+  private void startAddedFiles(Set<RepositoryPath> paths, long through) {
+    Set<RepositoryPath> remaining = new HashSet<>(paths);
+    long after = from.findCommonPosition(to);
+    List<Step> steps;
+    do {
+      steps = to.readSteps(remaining, after, through, false, MIN_PAGE_CHANGESET_COUNT);
+      for (Step step : steps) {
+        Set<RepositoryPath> newPaths =
+            findNewPaths(
+                step, RecordedRenames.readRecords(repository, step.changeset(), remaining));
+        newPaths.retainAll(remaining);
+        startFiles(newPaths, step.position());
+        remaining.retainAll(files.keySet());
+        after = step.position();
+      }
+    } while (!steps.isEmpty());
   }
 
   /** Ends the backward trace of those {@code paths} that {@link #to} has at {@code position}. */

@@ -453,10 +453,12 @@ final class ResolvedStack {
     RepositoryPath result = path;
     for (DraftMerge merge : merges.subList(index + 1, upperIndex).reversed()) {
       TrackedFile file = merge.arrivals().get(result);
-      if (file != null && file.ours == null) {
-        return null;
+      if (file != null) {
+        if (file.ours == null) {
+          return null;
+        }
+        result = file.ours.path();
       }
-      result = file == null ? result : file.ours.path();
     }
     return result;
   }

@@ -22,7 +22,6 @@ import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.model.Text;
 import dev.piton.model.TreeValue;
-import dev.piton.query.merge.Ancestry.Step;
 import dev.piton.query.read.DraftStack;
 import dev.piton.query.read.LogEntries.Header;
 import java.util.ArrayList;
@@ -31,7 +30,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -211,27 +209,9 @@ final class StackRebase implements StackMerge.DraftSink {
 
   private ChangesetId stageStack(List<RepositoryPath> requiredPaths) {
     checkNotAbandoned();
-    Map<Long, Long> counterparts = Counterparts.findPositions(stack, ontoStack, statuses);
-    Set<ChangesetId> missingIds =
-        LandedDrafts.listMissingDrafts(stack, ontoStack, counterparts).stream()
-            .map(Header::id)
-            .collect(Collectors.toSet());
-    counterparts.forEach((position, ontoPosition) -> {
-      Step draft = stack.readStep(position);
-      DraftStatus status = statuses.get(draft.id());
-      if (status != null && missingIds.contains(draft.id())) {
-        LandedDrafts.checkNoEarlierLand(stack, ontoStack, draft, status, ontoPosition);
-      }
-    });
-    Set<Long> amendedPositions = Counterparts.findAmendedPositions(stack, ontoStack, counterparts);
-    amendedPositions.removeIf(position -> missingIds.contains(stack.readStep(position).id()));
-    amendedPositions.forEach(position -> amendments.add(stack.readStep(position).id()));
-    List<Header> drafts =
-        stack.listDrafts().stream()
-            .filter(draft ->
-                missingIds.contains(draft.id()) || amendedPositions.contains(draft.position()))
-            .map(draft -> new Header(draft.id(), draft.changeset()))
-            .toList();
+    LandedDrafts.Selection selection = LandedDrafts.selectDrafts(stack, ontoStack, statuses);
+    selection.amendedPositions().forEach(position -> amendments.add(stack.readStep(position).id()));
+    List<Header> drafts = selection.drafts();
     if (resolutions.isEmpty()
         && !drafts.isEmpty()
         && onto.equals(drafts.getFirst().changeset().parent())) {
@@ -242,7 +222,13 @@ final class StackRebase implements StackMerge.DraftSink {
       RequiredPaths.checkUnchanged(authorSubject, drafts, stack, ontoStack, statuses);
     }
     try {
-      new StackMerge(content, stack, ontoStack, counterparts, amendedPositions, this)
+      new StackMerge(
+              content,
+              stack,
+              ontoStack,
+              selection.counterparts(),
+              selection.amendedPositions(),
+              this)
           .mergeDrafts(drafts, resolutions, isPreview);
     } catch (ConflictException e) {
       checkSupersededDrafts();

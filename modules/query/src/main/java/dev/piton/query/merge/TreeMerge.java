@@ -93,15 +93,20 @@ public final class TreeMerge {
   }
 
   MergeResult mergeTrees() {
-    return mergeFiles(true);
+    return mergeFiles(true, true);
+  }
+
+  /** As {@link #mergeTrees}, but a file may be new in a directory that the other side moved. */
+  MergeResult mergeTreesIgnoringDirectoryRenames() {
+    return mergeFiles(true, false);
   }
 
   /** As {@link #mergeTrees}, but ignores {@code .gitattributes}. */
   MergeResult mergeTreesByLines() {
-    return mergeFiles(false);
+    return mergeFiles(false, true);
   }
 
-  private MergeResult mergeFiles(boolean readsAttributes) {
+  private MergeResult mergeFiles(boolean readsAttributes, boolean checksDirectories) {
     MergeMemory.getCurrent()
         .beginMerge(
             MergeMemory.estimateMergeBytes(
@@ -121,8 +126,10 @@ public final class TreeMerge {
     FileLocations theirRenames = findTheirRenames(ourLocations, directories);
 
     List<TrackedFile> files = trackFiles(ourLocations, theirRenames);
-    directories.checkTheirAdditions(ourLocations, files);
-    directories.checkOurAdditions(theirRenames, renameFinder, files);
+    if (checksDirectories) {
+      directories.checkTheirAdditions(ourLocations, files);
+      directories.checkOurAdditions(theirRenames, renameFinder, files);
+    }
     FilePlanner planner = new FilePlanner(files, ours);
     Map<FileMerge, MergedFile> cache = deferred.getMergeCache();
     cache.keySet().retainAll(new HashSet<>(planner.listMerges()));

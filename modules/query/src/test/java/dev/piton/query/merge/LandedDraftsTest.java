@@ -71,6 +71,41 @@ class LandedDraftsTest extends MergeTestBase {
   }
 
   @Test
+  void dropsAChangeWhoseSecondVersionAloneWasReverted() {
+    ChangesetId amended = amendDraft(lower, writeText("f", editText("2 amended")));
+    landDraft(lower);
+    landRevert(landDraft(rebaseDraft(amended)));
+
+    ChangesetId top = rebaseDraft(upper);
+
+    assertThat(getParent(top)).isEqualTo(readTip());
+    assertThat(readFiles(top)).isEqualTo(Map.of("f", editText("2 lower", "15 lower"), "upper", ""));
+  }
+
+  @Test
+  void appliesAChangeOfWhichBothVersionsWereReverted() {
+    ChangesetId amended = amendDraft(lower, writeText("f", editText("2 amended")));
+    ChangesetId first = landDraft(lower);
+    landRevert(landDraft(rebaseDraft(amended)));
+    landRevert(first);
+
+    assertThat(readFiles(rebaseDraft(amended))).isEqualTo(Map.of("f", editText("2 amended")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void amendmentConflictsInAFileThatItsLandedVersionResolved(boolean deletesFile) {
+    landFiles(writeText("f", editText("2 main")));
+    ChangesetId resolved = rebaseDraft(lower, writeText("f", editText("2 resolved")));
+    ChangesetId amended =
+        amendDraft(lower, deletesFile ? deleteFile("f") : writeText("f", editText("2 amended")));
+    landDraft(resolved);
+
+    assertThat(listConflicts(amended))
+        .containsExactly(deletesFile ? "f modify_delete" : "f content");
+  }
+
+  @Test
   void unionDoesNotMakeAnEditedLineCountAsReverted() {
     ChangesetId appended =
         createDraft(

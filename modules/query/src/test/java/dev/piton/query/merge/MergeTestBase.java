@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Change;
+import dev.piton.api.DraftUpdate;
 import dev.piton.api.FileEdit;
 import dev.piton.api.LandRequest;
 import dev.piton.api.LandResult;
@@ -57,6 +58,23 @@ abstract class MergeTestBase {
   ChangesetId createDraft(ChangesetId parent, FileEdit... files) {
     return repository.createDraft(
         ADMIN, Change.of(parent, AUTHOR, UUID.randomUUID().toString(), List.of(files)));
+  }
+
+  /** Replaces {@code draft} with a newer version, as the rerun of a failed commit does. */
+  ChangesetId amendDraft(ChangesetId draft, FileEdit... files) {
+    long startMillis = System.currentTimeMillis();
+    while (System.currentTimeMillis() <= startMillis) {
+      Thread.onSpinWait();
+    }
+    ChangesetId amended =
+        repository
+            .getDrafts()
+            .stageDraft(ADMIN, Change.of(getParent(draft), AUTHOR, "Amend", List.of(files)));
+    repository
+        .getDrafts()
+        .updateDrafts(
+            ADMIN, new DraftUpdate.Publish(List.of(new DraftUpdate.Replacement(draft, amended))));
+    return amended;
   }
 
   ChangesetId landDraft(ChangesetId draft) {

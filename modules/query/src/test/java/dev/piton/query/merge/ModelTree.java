@@ -110,6 +110,19 @@ record ModelTree(Map<Integer, File> files) {
     return new ModelTree(result);
   }
 
+  /** A new file that overwrites another, or has a deleted one's path, is that file to a merge. */
+  boolean takesOverIdentity(List<ModelTree> history) {
+    ModelTree parent = history.getLast();
+    if (files.values().stream()
+        .anyMatch(file ->
+            !parent.files.containsKey(file.id) && parent.listPaths("").contains(file.path))) {
+      return true;
+    }
+    return history.stream()
+        .flatMap(old -> old.files.values().stream())
+        .anyMatch(file -> !files.containsKey(file.id) && listPaths("").contains(file.path));
+  }
+
   /** Returns the files that share a path with another, or are above or below one. */
   Set<Integer> findCollisions() {
     return files.values().stream()

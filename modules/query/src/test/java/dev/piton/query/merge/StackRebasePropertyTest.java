@@ -74,7 +74,7 @@ class StackRebasePropertyTest {
   @ParameterizedTest
   @ValueSource(ints = {26882, 69194, 75177})
   void fileStaysAtItsPathUntilTheResolvedOneIsFree(int seed) {
-    assertThat(new Scenario(seed, Workload.FILES).checkRebase()).isTrue();
+    checkAcceptedResolution(seed);
   }
 
   /**
@@ -84,7 +84,13 @@ class StackRebasePropertyTest {
   @ValueSource(
       ints = {36006, 37152, 39848, 51808, 59317, 69300, 71381, 81099, 88838, 91014, 103277, 132569})
   void twoConflictsShareAPath(int seed) {
-    assertThat(new Scenario(seed, Workload.FILES).checkRebase()).isTrue();
+    checkAcceptedResolution(seed);
+  }
+
+  private static void checkAcceptedResolution(int seed) {
+    Scenario scenario = new Scenario(seed, Workload.FILES);
+    assertThat(scenario.checkRebase()).isTrue();
+    assertThat(scenario.isRefused).isFalse();
   }
 
   private static final class Scenario extends MergeTestBase {
@@ -318,7 +324,7 @@ class StackRebasePropertyTest {
       boolean editsOnlyLines = workload == Workload.LINES;
       for (int count = 1 + random.nextInt(editsOnlyLines ? 8 : 3); count > 0; count--) {
         ModelTree next = tree.mutateTree(random, uniqueNumber++, editsOnlyLines);
-        tree = next.findCollisions().isEmpty() && !takesOverIdentity(next, history) ? next : tree;
+        tree = next.findCollisions().isEmpty() && !next.takesOverIdentity(history) ? next : tree;
       }
       if (workload == Workload.OVERWRITES && label.equals("draft") && random.nextInt(3) == 0) {
         tree = tree.overwriteFile(random, parent);
@@ -328,21 +334,6 @@ class StackRebasePropertyTest {
       List<FileEdit> edits = tree.listEdits(parent);
       edits.add(writeText(MARKER_PREFIX + uniqueNumber++, ""));
       return edits.toArray(FileEdit[]::new);
-    }
-
-    /** A new file that overwrites another, or has a deleted one's path, is that file to a merge. */
-    private boolean takesOverIdentity(ModelTree tree, List<ModelTree> history) {
-      ModelTree parent = history.getLast();
-      if (tree.files().values().stream()
-          .anyMatch(file ->
-              !parent.files().containsKey(file.id())
-                  && parent.listPaths("").contains(file.path()))) {
-        return true;
-      }
-      return history.stream()
-          .flatMap(old -> old.files().values().stream())
-          .anyMatch(file ->
-              !tree.files().containsKey(file.id()) && tree.listPaths("").contains(file.path()));
     }
 
     /** May move the resolved file, or one of two that were added, to a new path. */

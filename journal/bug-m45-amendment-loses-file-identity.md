@@ -1,0 +1,15 @@
+# M45. The rebase of an amendment edits the wrong file, or drops a deletion
+
+**Found by:** The fixer of the merge engine (a model), with a new property test of two versions of a change, their lands and reverts.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Both versions renamed files, and the amendment overwrote one that main had moved, without a conflict | A record of the amendment was discarded if the older version had touched its path | The records of both versions are composed |
+| An upper draft moved or edited another file | Its trace continued at the same path of the change's latest land, although another land had put the file there, and main or that land had moved it since | The trace continues there only if that land put the same file there. Otherwise it follows the records |
+| A file was duplicated, restored, or kept although the amendment deleted it | The temporary base lacked each file that conflicted in it, even by `directory_rename`. That forces no conflict if the amendment lacks the file, or main has moved it | Directory renames are ignored in the base, and a conflicting file has a placeholder there |
+
+**Disproved:** An edit that main made before the older version landed is no part of that land. An amendment that withdraws it rightly leaves it.
+
+**Cost:** The trace reads a land's file list where a renamed or added file has other content than in the draft.
+
+**Tests:** `AmendmentPropertyTest` and `LandedDraftsTest.amendmentConflictsInAFileThatItsLandedVersionResolved`.
