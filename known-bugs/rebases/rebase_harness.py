@@ -17,7 +17,6 @@ from lead_harness import (  # noqa: E402
     WAIT_TIMEOUT_S,
     Cluster,
     check_precondition,
-    create_lines,
     land_draft,
     list_open_drafts,
     post_for_changeset,
@@ -73,4 +72,4 @@ def delay_queue_rebase(cluster: Cluster, subject: str) -> Iterator[None]:
 
 
 # Imported for the scripts.
-__all__ = ["create_lines", "land_draft", "list_open_drafts", "post_json", "require", "run_script"]
+__all__ = ["land_draft", "list_open_drafts", "post_json", "require", "run_script"]
