@@ -110,8 +110,7 @@ class AmendmentPropertyTest {
       ModelTree landedVersion = mergeChange(base, landBase, mainTrees.getLast());
       advanceMain();
       boolean hasSecond = false;
-      boolean landsSecond = random.nextBoolean();
-      if (landsSecond) {
+      if (random.nextBoolean()) {
         ModelTree previous = mainTrees.getLast();
         ChangesetId rebased = rebaseDraft(second);
         transcript.append("\nland second");
@@ -128,8 +127,7 @@ class AmendmentPropertyTest {
       }
       ModelTree expected = mainTrees.getLast();
       ChangesetId parent = readTip();
-      // A stack cannot restore an amendment whose rebase was reverted.
-      if (isOnSecond && !hasSecond && (random.nextBoolean() || landsSecond)) {
+      if (isOnSecond && !hasSecond && random.nextBoolean()) {
         transcript.append("\nrebase second");
         parent = rebaseDraft(second);
       }
