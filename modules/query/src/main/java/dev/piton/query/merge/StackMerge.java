@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Merges a stack draft by draft. A file that conflicts is deferred, so that every other file merges
@@ -35,7 +36,7 @@ final class StackMerge {
     /**
      * Reports the part of {@code source} that no resolution reviews.
      *
-     * @param reviewedPaths the paths of its files that conflict
+     * @param reviewedPaths the paths of its files that conflict, or that a resolution reuses
      * @param hasCleanEdits whether it changes a file that does not conflict
      */
     void recordMerge(Header source, Set<RepositoryPath> reviewedPaths, boolean hasCleanEdits);
@@ -93,6 +94,8 @@ final class StackMerge {
    * @param drafts those of the stack to apply, lowest first
    */
   void mergeDrafts(List<Header> drafts, List<FileEdit> edits, boolean allowsMarkers) {
+    Set<RepositoryPath> resolvedPaths =
+        edits.stream().map(FileEdit::path).collect(Collectors.toSet());
     Deque<Header> remaining = new ArrayDeque<>(drafts);
     for (Step step : stack.listDrafts()) {
       if (remaining.isEmpty() || !step.id().equals(remaining.getFirst().id())) {
@@ -103,7 +106,7 @@ final class StackMerge {
         continue;
       }
       MergeResult result =
-          mergeDraft(remaining.removeFirst(), step.position(), remaining.isEmpty());
+          mergeDraft(remaining.removeFirst(), step.position(), remaining.isEmpty(), resolvedPaths);
       if (remaining.isEmpty()) {
         List<TreeId> roots =
             List.of(
@@ -116,7 +119,8 @@ final class StackMerge {
     }
   }
 
-  private MergeResult mergeDraft(Header draft, long position, boolean isTop) {
+  private MergeResult mergeDraft(
+      Header draft, long position, boolean isTop, Set<RepositoryPath> resolvedPaths) {
     Ancestry parent = stack.truncateAt(position - 1);
     Amendment amendment =
         amendedPositions.contains(position)
@@ -154,10 +158,12 @@ final class StackMerge {
     DraftMerge merge = DraftMerge.of(result, deferred);
     MergedTree tree = new MergedTree(repository, merge.ours(), merge.cleanFiles());
     Map<RepositoryPath, FileEdit> edits = tree.listEdits();
-    sink.recordMerge(
-        draft,
-        deferred.selectConflictingPaths(delta.changes().keySet()),
-        !edits.keySet().stream().allMatch(deferred::hasOurFile));
+    Set<RepositoryPath> reviewedPaths = deferred.selectConflictingPaths(delta.changes().keySet());
+    // A resolution may put a file at a path that this draft frees.
+    delta.changes().keySet().stream()
+        .filter(path -> delta.isDeleted(path) && resolvedPaths.contains(path))
+        .forEach(reviewedPaths::add);
+    sink.recordMerge(draft, reviewedPaths, !edits.keySet().stream().allMatch(deferred::hasOurFile));
     long retainedBytes = edits.isEmpty() ? estimateEntryBytes(delta.changes().keySet()) : 0;
     if (deferred.getFiles().isEmpty()) {
       top = sink.recreateDraft(draft, tree, edits);

@@ -456,6 +456,22 @@ class StackResolutionTest extends MergeTestBase {
         .containsOnlyKeys("g", "old");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolutionAtAPathThatTheStackFreesCanBeRepeated(boolean isFreedLater) {
+    FileEdit edit = writeText("f", editText("2 draft"));
+    ChangesetId draft =
+        isFreedLater
+            ? createDraft(createDraft(base, edit), deleteFile("notes"))
+            : createDraft(base, edit, deleteFile("notes"));
+    landFiles(writeText("f", editText("2 main")));
+    FileEdit[] resolutions = {deleteFile("f"), copyFile("f", "notes", editText("2 both"))};
+    rebaseDraft(draft, resolutions);
+
+    assertThat(readFiles(rebaseDraft(draft, resolutions)))
+        .isEqualTo(Map.of("notes", editText("2 both")));
+  }
+
   @Test
   void renameOnBothSidesCanKeepTheOriginalPath() {
     ChangesetId draft = createDraft(base, deleteFile("f"), copyFile("f", "draft", TEXT));
