@@ -250,7 +250,10 @@ int run_on_host(char **arguments, const char *working_directory, bool has_jvm) {
   if (has_other_url && (!has_jvm || job.printed_size > 0)) result = fail_over(url, result);
   restore_signal_handlers();
   if (has_jvm && job.printed_size == 0 && (result == COMMAND_NOT_STARTED || (is_unavailable(result) && has_other_url))) {
-    if (job.is_checkout) restore_original_root();
+    if (job.is_checkout) {
+      restore_original_root();
+      setenv(PINNED_MAIN_VARIABLE, job.pinned_main, true);
+    }
     return COMMAND_NOT_STARTED;
   }
   if (result >= 0) return result;

@@ -17,6 +17,9 @@ enum { COMMAND_NOT_STARTED = -1 };
 /* In place of an exit code: the daemon exited after a checkout began to change its directory. */
 enum { PUBLICATION_INTERRUPTED = -4 };
 
+/* Passes the changeset that a checkout began to publish to the JVM or the daemon that repeats it. */
+#define PINNED_MAIN_VARIABLE "PITON_PINNED_MAIN"
+
 /* main.c */
 bool is_listed(const char *name, const char *const *names, size_t name_count);
 

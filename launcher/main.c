@@ -149,6 +149,7 @@ int main(int argument_count, char **arguments) {
   if (find_home(arguments[0], home)) strcpy(stpcpy(java_script, home), "/libexec/piton-java");
   bool has_jvm = is_part_of_distribution(java_script);
   open_closed_standard_streams();
+  unsetenv(PINNED_MAIN_VARIABLE);
   for (int index = 1; index < argument_count; index++) {
     if (!is_utf8(arguments[index])) {
       fprintf(stderr, "piton: argument %d is not UTF-8 text, or its file is not named in UTF-8\n", index);

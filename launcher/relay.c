@@ -103,6 +103,10 @@ static int relay_frames(int connection, int lost_exit_code) {
       break;
     } else if (frame.type == FRAME_PUBLISHING) {
       is_publishing = true;
+      if (value < BUFFER_SIZE) {
+        buffer[value] = '\0';
+        setenv(PINNED_MAIN_VARIABLE, buffer, true);
+      }
     } else if (frame.type == FRAME_ACKNOWLEDGE) {
       if (!received_signal) send_bytes(connection, "A", 1);
     } else if (frame.type == FRAME_STDERR) {

@@ -40,8 +40,8 @@ final class CommandSession {
       Invocation invocation = createInvocation(request);
       // On an interrupted thread, the write would close the channel before the command has cleaned
       // up.
-      invocation.setPublicationListener(
-          () -> CompletableFuture.runAsync(connection::sendPublishing, executor).join());
+      invocation.setPublicationListener(changeset ->
+          CompletableFuture.runAsync(() -> connection.sendPublishing(changeset), executor).join());
       exitCode = runner.runCommand(request.arguments(), invocation);
     } finally {
       markFinished();

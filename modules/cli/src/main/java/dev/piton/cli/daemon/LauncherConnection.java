@@ -1,5 +1,6 @@
 package dev.piton.cli.daemon;
 
+import dev.piton.model.ChangesetId;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -7,6 +8,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,7 +24,7 @@ import java.util.concurrent.LinkedBlockingQueue;
  * <ul>
  *   <li>{@code S}: the command starts. The value is the exit code if the connection is lost.
  *   <li>{@code P}: a checkout begins to change its directory, so the launcher repeats it if the
- *       connection is lost.
+ *       connection is lost. That many bytes of its changeset id follow.
  *   <li>{@code O}, {@code E}: that many bytes of standard output or standard error follow.
  *   <li>{@code A}: the launcher responds with one byte, once it has written the earlier frames.
  *   <li>{@code X}: the exit code.
@@ -86,9 +88,10 @@ final class LauncherConnection {
     sendFrame('S', lostExitCode, ByteBuffer.allocate(0));
   }
 
-  void sendPublishing() {
+  void sendPublishing(ChangesetId changeset) {
+    byte[] id = changeset.toString().getBytes(StandardCharsets.US_ASCII);
     try {
-      sendFrame('P', 0, ByteBuffer.allocate(0));
+      sendFrame('P', id.length, ByteBuffer.wrap(id));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -28,7 +28,7 @@ public interface HostedJob {
   /** Returns the job's view of {@code directory}, the only one that it lets the host change. */
   CheckoutTarget getTarget(Path directory);
 
-  /** Returns the tip that an earlier attempt of this command printed from, or null. */
+  /** Returns the tip that an earlier attempt of this command printed from or published, or null. */
   @Nullable ChangesetId findPinnedMain();
 
   void pinMain(ChangesetId tip);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ public final class Invocation implements AutoCloseable {
   private final @Nullable HostedJob job;
   private final Set<String> printedWarnings = ConcurrentHashMap.newKeySet();
   private ClientPool.@Nullable Lease lease;
-  private volatile Runnable publicationListener = () -> {};
+  private volatile Consumer<ChangesetId> publicationListener = _ -> {};
 
   /** {@code home} is the distribution's root. Both paths are absolute. */
   public Invocation(
@@ -144,13 +145,28 @@ public final class Invocation implements AutoCloseable {
         : CheckoutTarget.ofLocal(directory, getSystemCalls());
   }
 
-  public void setPublicationListener(Runnable listener) {
+  public void setPublicationListener(Consumer<ChangesetId> listener) {
     publicationListener = listener;
   }
 
-  /** Precedes a checkout's first change of its directory. */
-  public void reportPublication() {
-    publicationListener.run();
+  /**
+   * Precedes a checkout's first change of its directory. If the launcher then repeats the command,
+   * it names {@code changeset}: a later tip may lack a path, which must change nothing.
+   */
+  public void reportPublication(ChangesetId changeset) {
+    if (job != null) {
+      job.pinMain(changeset);
+    }
+    publicationListener.accept(changeset);
+  }
+
+  /** Replaces main with the changeset that an earlier attempt of this checkout began to publish. */
+  public Revision getCheckoutRevision(Revision revision) {
+    ChangesetId pinned =
+        job != null
+            ? job.findPinnedMain()
+            : getVariable("PITON_PINNED_MAIN").map(ChangesetId::parse).orElse(null);
+    return pinned != null && revision instanceof Revision.Main ? new Revision.Id(pinned) : revision;
   }
 
   public boolean isHosted() {

@@ -8,6 +8,7 @@ import dev.piton.cli.framework.JsonOption;
 import dev.piton.cli.framework.PathArguments;
 import dev.piton.cli.framework.ProgressReporter;
 import dev.piton.cli.framework.RevisionOption;
+import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
@@ -75,7 +76,7 @@ public final class CheckoutCommand implements JobCommand {
         new CheckoutRequest(
             directory,
             paths,
-            revision.getRevision(),
+            invocation.getCheckoutRevision(revision.getRevision()),
             isClean,
             keepsIgnored,
             invocation.getWorkingDirectory());
@@ -119,8 +120,8 @@ public final class CheckoutCommand implements JobCommand {
     }
 
     @Override
-    public void reportPublication() {
-      invocation.reportPublication();
+    public void reportPublication(ChangesetId changeset) {
+      invocation.reportPublication(changeset);
     }
 
     @Override

@@ -247,7 +247,7 @@ class CallerContextTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 0", "rm %, 1"})
+  @CsvSource({"true, 0", "rm %, 1", "sh land-deletion, 0"})
   void checkoutThatLosesItsDaemonAfterAChangeDoesNotExit4(String outage, int expectedExitCode) {
     Map<String, String> files = new HashMap<>();
     for (int index = 0; index < 2000; index++) {
@@ -259,7 +259,9 @@ class CallerContextTest {
     String script =
         """
         ln -s "${HOST#unix://}" %
-        export PITON_URL=unix://$PWD/%
+        export PITON_URL=unix://$PWD/% PITON=$0
+        echo 'export PITON_DAEMON=off; "$PITON" checkout other half0 half1 && cd other &&
+          rm -r half* && "$PITON" land -m Delete || touch ../failed' >land-deletion
         cd out
         for ((half = 1; ; half = 1 - half)); do
           "$0" checkout . half$half &
@@ -271,6 +273,7 @@ class CallerContextTest {
           wait $! || exit 100
         done
         env -C "$OLDPWD" $OUTAGE
+        [ ! -e "$OLDPWD/failed" ] || exit 102
         kill -KILL $DAEMON
         wait $!
         exit_code=$?

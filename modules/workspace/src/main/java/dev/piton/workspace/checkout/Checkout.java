@@ -247,7 +247,7 @@ public final class Checkout {
       Base base = download.fetchFiles(sink, progress);
       sink.writeCheckedOutState(base, download.getPaths());
       WorkspaceException.checkNotInterrupted();
-      progress.reportPublication();
+      progress.reportPublication(base.changeset());
       return base;
     }
   }

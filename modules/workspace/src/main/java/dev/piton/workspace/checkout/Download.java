@@ -59,7 +59,7 @@ public final class Download implements AutoCloseable {
     void reportProgress(long fileCount, long totalFileCount, long sizeBytes);
 
     /** The files are staged, and the directory has not changed yet. */
-    default void reportPublication() {}
+    default void reportPublication(ChangesetId changeset) {}
 
     /** A file that was written during the checkout was moved to {@code .piton/saved}. */
     default void reportSavedFile() {}

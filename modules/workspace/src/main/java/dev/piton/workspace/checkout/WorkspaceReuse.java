@@ -275,7 +275,7 @@ final class WorkspaceReuse {
     reservePublicationMemory();
     FileLinks.linkFiles(workspace.getRoot(), staging, linked);
     WorkspaceException.checkNotInterrupted();
-    progress.reportPublication();
+    progress.reportPublication(base.changeset());
     if (request.discardsLocalData()) {
       DiscardedFiles.recordFiles(workspace, staging, untracked.getRemovedFiles());
     } else {
