@@ -28,7 +28,9 @@ Two cases cannot be fenced:
   leader, and B's gate, which would await A, must not close. Clocks do not help, since a suspension has the same effect on them.
   A hypervisor's generation id can tell the two apart, but it is an input from outside that not every platform has.
 
-The rule is not in the Spin models.
+`REPLACEMENT` in `spec/recovery_gate.pml` lets the old process run on. With three voters it is safe in 0.7 to 24 million states, and without the registration a term gets two leaders.
+It assumes that probes reach the new process, and counts the replaced store among the minority that has lost data until its gate opens, even with a copy of the disk. Without that, Spin found two leaders
+after a second store lost its disk.
 
 **Cost.** One more round of probes and one sync on each peer at every start. A replacement at a new address waits while a peer still reaches
 the old process. One new file, and new optional fields in handshakes and probes.

@@ -16,7 +16,26 @@
  * memory: FIXED_CANDIDATES (only node N runs for term N), CAN_START(term) and
  * CAN_RESTART(node, count). Each of NO_GATE, NO_VOTE_FORFEIT, NO_RECOVERED_CHECK, NO_LEADER_CHECK,
  * NO_FENCE, NO_FIRST_BOUND and NO_SECOND_ROUND removes one rule.
+ *
+ * With REPLACEMENT and three voters, the first restart is that of node 0 on another machine, and its old process
+ * keeps running. Probes reach only the new one, and its first round also registers it.
+ * NO_REGISTRATION removes that rule.
  */
+
+#ifdef REPLACEMENT
+#define OLD VOTERS
+#define PROCESSES (VOTERS + 1)
+#define NAME(node) ((node) == OLD -> 0 : (node))
+#define IS_RUNNING (i != OLD || restart_count > 0)
+#define ACCEPTS_OLD(node) (restart_count > 0 && (node) != 0 && !(registered & BIT(node)))
+#define CAN_TALK(a, b) (((a) != OLD || ACCEPTS_OLD(b)) && ((b) != OLD || ACCEPTS_OLD(a)))
+#define CAN_RESTART(node, count) (node != OLD && (count > 0 || node == 0))
+#else
+#define PROCESSES VOTERS
+#define NAME(node) (node)
+#define IS_RUNNING true
+#define CAN_TALK(a, b) true
+#endif
 
 #ifndef CAN_START
 #define CAN_START(term) true
@@ -71,11 +90,15 @@ typedef Node {
   bool saw_leader;           /* of highest_term */
 };
 
-Node nodes[VOTERS];
+Node nodes[PROCESSES];
 byte leader_log[MAX_TERM + 1];  /* 0 while the term has had no leader */
 byte committed;                 /* entries committed in their own term, and so their prefixes */
 byte damaged;
 byte restart_count;
+#ifdef REPLACEMENT
+byte registered;                /* the peers that have synced the new process of node 0 */
+byte old_terms;                 /* the terms whose appends come from the old process */
+#endif
 hidden byte k;
 
 #define i _pid
@@ -99,7 +122,7 @@ hidden byte k;
 #endif
 
 #define IS_SUFFICIENT (self.answered == ALL || IS_MAJORITY(VOUCHING) && HAS_LEADER)
-#define HAS_UNSYNCED_ENTRY (self.role == leader && !(self.tally & BIT(i)))
+#define HAS_UNSYNCED_ENTRY (self.role == leader && !(self.tally & BIT(NAME(i))))
 
 inline check_leader_completeness() {
   for (k : 1 .. MAX_TERM) {
@@ -152,21 +175,33 @@ inline restart() {
 #endif
 }
 
+#ifdef REPLACEMENT
+/* Even a copy of the disk lacks what the old process does next. */
+inline keep_old_process() {
+  damaged = BIT(0);
+  nodes[OLD].term = self.term; nodes[OLD].voted = self.voted; nodes[OLD].log = self.log;
+  nodes[OLD].role = self.role; nodes[OLD].tally = self.tally
+}
+#endif
+
 inline take_node_step() {
   if
   :: d_step { /* Start an election. */
-       self.phase == open && self.term < MAX_TERM && CAN_RUN(i, self.term + 1) ->
-       self.term++; self.voted = true; self.role = candidate; self.tally = BIT(i)
+       IS_RUNNING && self.phase == open && self.term < MAX_TERM && CAN_RUN(i, self.term + 1) ->
+       self.term++; self.voted = true; self.role = candidate; self.tally = BIT(NAME(i))
      }
   :: d_step { /* Win it, and append an entry in memory. */
        self.role == candidate && IS_MAJORITY(self.tally) ->
        assert(leader_log[self.term] == 0);
        self.role = leader; self.tally = 0; self.log = self.log | BIT(self.term);
        leader_log[self.term] = self.log;
+#ifdef REPLACEMENT
+       old_terms = old_terms | (i == OLD || i == 0 && restart_count == 0 -> BIT(self.term) : 0);
+#endif
        check_leader_completeness()
      }
   :: d_step { /* Sync the entry. Followers can commit it before this step. */
-       HAS_UNSYNCED_ENTRY -> self.tally = self.tally | BIT(i)
+       HAS_UNSYNCED_ENTRY -> self.tally = self.tally | BIT(NAME(i))
      }
   :: d_step { /* Commit. */
        self.role == leader && IS_MAJORITY(self.tally) && !(committed & BIT(self.term)) ->
@@ -197,6 +232,12 @@ inline take_node_step() {
      }
   :: atomic { /* Restart. */
        restart_count < MAX_RESTARTS && CAN_RESTART(i, restart_count) ->
+#ifdef REPLACEMENT
+       if
+       :: restart_count == 0 -> d_step { keep_old_process() }
+       :: else
+       fi;
+#endif
        self.log = (HAS_UNSYNCED_ENTRY -> self.log & ~BIT(self.term) : self.log);
        if
        :: true /* The disk is intact. */
@@ -204,6 +245,9 @@ inline take_node_step() {
           /* Any older term, and any log that a leader of that term or an earlier one has sent. */
           damaged = damaged | BIT(i);
           self.voted = false;
+#ifdef REPLACEMENT
+          registered = registered & ~BIT(i);
+#endif
           do
           :: self.term > 0 -> self.term--
           :: break
@@ -223,22 +267,26 @@ inline take_node_step() {
 inline take_peer_step(j) {
   if
   :: d_step { /* Vote for the peer. */
-       peer.role == candidate && self.phase != probing && peer.log >= self.bound &&
-           peer.term > self.denied_term[j] && peer.log >= self.log &&
+       CAN_TALK(i, j) && peer.role == candidate && self.phase != probing && peer.log >= self.bound &&
+           peer.term > self.denied_term[NAME(j)] && peer.log >= self.log &&
            (peer.term > self.term || peer.term == self.term && !self.voted) ->
-       follow_term(peer.term); self.voted = true; peer.tally = peer.tally | BIT(i)
+       follow_term(peer.term); self.voted = true; peer.tally = peer.tally | BIT(NAME(i))
      }
   :: d_step { /* Learn the peer's term from any other message, as a step towards an election. */
-       self.phase != probing && peer.term > self.term && CAN_RUN(i, peer.term + 1) ->
+       CAN_TALK(i, j) && self.phase != probing && peer.term > self.term &&
+           CAN_RUN(i, peer.term + 1) ->
        follow_term(peer.term)
      }
   :: d_step { /* Probe the peer. */
-       self.phase == probing && !(self.answered & BIT(j)) &&
+       j < VOTERS && self.phase == probing && !(self.answered & BIT(j)) &&
            (self.responders == 0 || self.responders & BIT(j)) ->
        if
        :: self.responders != 0 -> fence_all_except(peer, self.responders)
        :: else
        fi;
+#if defined(REPLACEMENT) && !defined(NO_REGISTRATION)
+       registered = registered | (i == 0 -> BIT(j) : (j == 0 || registered & BIT(j) -> BIT(i) : 0));
+#endif
        self.answered = self.answered | BIT(j);
        self.recovered = self.recovered | (peer.phase == open -> BIT(j) : 0);
        self.saw_leader = (peer.term >= MAX(self.term, self.highest_term) && peer.role == leader ||
@@ -247,8 +295,8 @@ inline take_peer_step(j) {
        self.highest_log = MAX(self.highest_log, peer.log)
      }
   :: d_step { /* Probe a fenced peer. */
-       self.phase != probing && self.denied_term[j] == FENCED ->
-       self.denied_term[j] = LAST_OWN_TERM(j, peer.term)
+       j < VOTERS && self.phase != probing && self.denied_term[NAME(j)] == FENCED ->
+       self.denied_term[NAME(j)] = LAST_OWN_TERM(j, peer.term)
      }
   fi
 }
@@ -257,22 +305,28 @@ inline take_peer_step(j) {
 inline receive_append(j) {
   d_step {
     leader_log[j] != 0 && self.phase != probing && self.term <= j &&
+#ifdef REPLACEMENT
+        (old_terms & BIT(j) -> i != OLD && (restart_count == 0 || ACCEPTS_OLD(i)) : IS_RUNNING) &&
+#endif
         !(self.role == leader && self.term == j) ->
     follow_term(j); self.log = leader_log[j];
-    for (k : 0 .. VOTERS - 1) {
+    for (k : 0 .. PROCESSES - 1) {
       nodes[k].tally = nodes[k].tally |
-          (nodes[k].role == leader && nodes[k].term == j -> BIT(i) : 0)
+          (nodes[k].role == leader && nodes[k].term == j && CAN_TALK(i, k) -> BIT(NAME(i)) : 0)
     };
     skip
   }
 }
 
-active [VOTERS] proctype run_voter() {
+active [PROCESSES] proctype run_voter() {
   byte old_term;
   do
   :: take_node_step()
-  :: take_peer_step((_pid + 1) % VOTERS)
-  :: take_peer_step((_pid + 2) % VOTERS)
+  :: take_peer_step((_pid + 1) % PROCESSES)
+  :: take_peer_step((_pid + 2) % PROCESSES)
+#ifdef REPLACEMENT
+  :: take_peer_step((_pid + 3) % PROCESSES)
+#endif
 #if VOTERS == 5
   :: take_peer_step((_pid + 3) % VOTERS)
   :: take_peer_step((_pid + 4) % VOTERS)
