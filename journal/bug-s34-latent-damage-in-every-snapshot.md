@@ -46,7 +46,8 @@ The script of the lost files failed in 1 of 4 runs on 0.5.0. In that run both sn
 then cannot learn the commit index, and so does not replay its log to a peer that is ahead.
 
 **Fix.** `ObjectSalvage` reads the keys from the tables, and each value from its offset in the blob file. The id verifies it. `ObjectExchange` fetches the remaining objects in batches from any store's
-database, snapshot or log, at any index. A witness also replays entries beyond its commit index if a peer has applied the same ones (`CommitProof`).
+database, snapshot or log, at any index. A witness also replays entries beyond its commit index if a peer has applied the same ones (`CommitProof`). An unreadable
+path history is derived from main again.
 
 **Cost.** Two request types within `READ_RECORD`. A peer of 0.4.0 or 0.5.0 serves one object a request, and gives no proof.
 
@@ -56,3 +57,7 @@ database, snapshot or log, at any index. A witness also replays entries beyond i
 **Still open.** `known-bugs/stores/witnesses_with_damaged_tables_stop_main.py` damages the tables of `lookups` on both witnesses. The idempotency key of a land that the lagging store
 missed is then in no readable place: the logs have been compacted, and a changeset does not contain it. A main without it would land a retry twice, so no repair exists.
 The same holds for an object that the lagging store missed and every witness has lost.
+
+Two cases may still have a copy of each record, and are not repaired. In one, the damaged tables of the witnesses overlap in their keys but hold different writes. In the other, a witness
+cannot read its applied index, so its records cannot be matched with those of a peer whose table is damaged. A union of all readable records was considered and not built. The verification
+cannot detect a missing idempotency key or upload record, so nothing would prove that union complete, and a wrong guess would land a change twice.

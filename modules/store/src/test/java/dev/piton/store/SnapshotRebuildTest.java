@@ -149,7 +149,7 @@ class SnapshotRebuildTest extends ClusterTestBase {
   @Test
   void mergesDatabasesWithTablesThatCannotBeOpened() throws IOException {
     StorageVerifier.Summary expected = verifyFiles(peer);
-    damageTables(local, "history");
+    damageTables(local, "lookups");
     damageTables(peer, "drafts");
 
     assertThat(verifyFiles(rebuildSnapshot(Long.MAX_VALUE))).isEqualTo(expected);
@@ -200,6 +200,15 @@ class SnapshotRebuildTest extends ClusterTestBase {
   }
 
   @Test
+  void derivesAHistoryThatNoDatabaseCanRead() throws IOException {
+    StorageVerifier.Summary expected = verifyFiles(local);
+    damageTables(local, "history");
+    damageTables(peer, "history");
+
+    assertThat(verifyFiles(rebuildSnapshot(0))).isEqualTo(expected);
+  }
+
+  @Test
   void failsIfNoDatabaseHasARecord() throws IOException {
     flipBit(local, 3, 0);
     flipBit(peer, 3, 0);
@@ -211,7 +220,7 @@ class SnapshotRebuildTest extends ClusterTestBase {
   @Test
   void appliesEntriesAfterTheCommitIndexThatThePeerHasApplied() throws IOException {
     StorageVerifier.Summary expected = verifyFiles(peer);
-    damageTables(local, "history");
+    damageTables(local, "lookups");
     peerLog = cluster::streamEntriesAfter;
 
     assertThat(verifyFiles(rebuildSnapshot(0))).isEqualTo(expected);

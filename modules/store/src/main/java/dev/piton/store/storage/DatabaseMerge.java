@@ -142,6 +142,7 @@ public final class DatabaseMerge {
   private final WriteBuffer buffer;
   private final Set<ObjectId> lostIds = new LinkedHashSet<>();
   private boolean hasPeerRecords;
+  private boolean isHistoryIncomplete;
 
   private DatabaseMerge(
       Database source,
@@ -217,6 +218,11 @@ public final class DatabaseMerge {
       merge.restoreLostObjects();
       merge.copyPeerBacklog();
       merge.buffer.writeRecords();
+      if (merge.isHistoryIncomplete) {
+        new PathHistory(
+                target, new MainTable(target), new ObjectTable(target), new HistoryBacklog(target))
+            .rebuildIndex();
+      }
       target.flushWrites();
     }
   }
@@ -226,6 +232,10 @@ public final class DatabaseMerge {
     while (true) {
       checkInterrupt();
       Page page = Page.read(source, salvage, column, firstKey);
+      if (!page.isReadable() && column == Column.HISTORY) {
+        isHistoryIncomplete = true; // Main's changesets determine it.
+        return;
+      }
       if (!page.isReadable()) {
         String range = "column=" + column + " from key=" + HexFormat.of().formatHex(firstKey);
         page =

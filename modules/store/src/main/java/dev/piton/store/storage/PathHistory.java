@@ -50,6 +50,18 @@ public final class PathHistory {
         buffer, sequence, files, (key, value) -> buffer.addRecord(Column.LOOKUPS, key, value));
   }
 
+  /** Derives every record again, in a database that nothing else writes. */
+  void rebuildIndex() {
+    long tipSequence = main.readTip().sequence();
+    WriteBuffer buffer = new WriteBuffer(database);
+    for (long sequence = 1; sequence <= tipSequence; sequence++) {
+      FileList files = objects.readChangeset(main.readChangesetId(sequence)).files();
+      addRecords(buffer, sequence, files.iterateFiles(objects::readObject), (_, _) -> {});
+      buffer.spillIfLarge();
+    }
+    buffer.writeRecords();
+  }
+
   /** Indexes the backlog, beside later changesets. An interrupt stops it between two of them. */
   void indexBacklog() {
     boolean hasIndexed = true;
