@@ -7,6 +7,7 @@ import static dev.piton.consensus.RaftTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.consensus.ConsensusException.Reason;
+import dev.piton.consensus.recovery.PeerSurvey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -217,6 +218,27 @@ class MembershipTest {
       first.lostPeerIds = Set.of("store-1", "store-2");
       cluster.startNode(first);
       assertThat(cluster.waitForLeader()).isSameAs(first);
+    }
+  }
+
+  /** The peer never probes, as if it were paused after its handshake. */
+  @Test
+  void handshakeExpiresTheDeclarationOfAStoreThatIsConfiguredAlone() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 1)) {
+      RaftTestNode first = restoreImageOfOnlyVoter(cluster);
+      RaftTestNode peer = cluster.listOthers(first).getFirst();
+      cluster.nodes.forEach(cluster::stopNode);
+      first.lostPeerIds = Set.of("store-1", "store-2");
+      cluster.startNode(first);
+
+      PeerSurvey.readRecords(cluster.createOptions(peer), new byte[1]);
+
+      waitUntil(
+          "the end of the wait for contacts",
+          () ->
+              first.getRole() != LogStatus.Role.RECOVERING
+                  || !first.log.getStatus().awaitedPeerIds().isEmpty());
+      assertThat(first.log.getStatus().awaitedPeerIds()).containsExactly(peer.id);
     }
   }
 

@@ -134,6 +134,25 @@ class FailureTest {
   }
 
   @Test
+  void watchThatIsBlockedOnADiskEndsOnceItHasBeenSilentForItsTimeout() throws Exception {
+    Semaphore disk = new Semaphore(0);
+    repository.beforeMain = disk::acquireUninterruptibly;
+    try (Socket socket = server.openRawRequest("GET /v1/watch", "Piton-Timeout: 1000");
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          timer.scheduleWithFixedDelay(
+              () -> server.server.abortOverdueRequests(Duration.ofSeconds(5)),
+              0,
+              20,
+              TimeUnit.MILLISECONDS);
+
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    } finally {
+      disk.release();
+    }
+  }
+
+  @Test
   void fetchThatIsBlockedOnADiskEndsSoonAfterItsDeadline() throws Exception {
     byte[] body =
         FetchProtocol.Request.CODEC.encode(

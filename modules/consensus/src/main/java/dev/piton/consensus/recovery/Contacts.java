@@ -16,17 +16,26 @@ import java.util.List;
 final class Contacts {
   private final Path markerFile;
   private final TransportClient client;
+  private final LossDeclarations declarations;
   private boolean wasContacted;
 
-  Contacts(Path markerFile, TransportClient client) {
+  Contacts(Path markerFile, TransportClient client, LossDeclarations declarations) {
+    this.declarations = declarations;
     this.markerFile = markerFile;
     this.client = client;
     wasContacted = Files.exists(markerFile);
   }
 
-  /** Writes the marker if a peer has exchanged a handshake with this process. */
+  /**
+   * Writes the marker if a peer has exchanged a handshake with this process. That peer runs, so it
+   * is no longer lost, even if no probe follows.
+   */
   void recordContact() throws IOException {
-    if (!wasContacted && !client.listContactedNodeIds().isEmpty()) {
+    List<String> contactedIds = client.listContactedNodeIds();
+    for (String peerId : contactedIds) {
+      declarations.recordContact(peerId);
+    }
+    if (!wasContacted && !contactedIds.isEmpty()) {
       ChecksummedFile.write(markerFile, new byte[1]);
       wasContacted = true;
     }
@@ -44,7 +53,7 @@ final class Contacts {
     }
     return client.listKnownNodeIds().stream()
         .filter(id -> !round.states().containsKey(id))
-        .filter(id -> isLogEmpty || !round.lostPeerIds().contains(id))
+        .filter(id -> isLogEmpty || !declarations.getLostPeerIds().contains(id))
         .sorted()
         .toList();
   }

@@ -68,8 +68,16 @@ final class LossDeclarations {
 
   /** Durably records that {@code peerId} runs, and its declarations, if {@code input} has them. */
   void recordContact(String peerId, DataInputStream input) throws IOException {
-    List<String> peerKnown = readSet(input);
-    List<String> peerExpired = readSet(input);
+    recordContact(peerId, readSet(input), readSet(input));
+  }
+
+  /** Durably records that {@code peerId} runs. */
+  void recordContact(String peerId) throws IOException {
+    recordContact(peerId, List.of(), List.of());
+  }
+
+  private void recordContact(String peerId, List<String> peerKnown, List<String> peerExpired)
+      throws IOException {
     if (known.isEmpty() && peerKnown.isEmpty() && peerExpired.isEmpty()) {
       return;
     }

@@ -95,7 +95,8 @@ public final class RecoveryGate {
     this.clocks = new PeerClocks(options.nodeId());
     this.declarations =
         new LossDeclarations(options.dataDirectory().resolve("lost-stores"), options.lostPeerIds());
-    this.contacts = new Contacts(options.dataDirectory().resolve("contacted"), client);
+    this.contacts =
+        new Contacts(options.dataDirectory().resolve("contacted"), client, declarations);
     this.prober =
         new Prober(
             options.nodeId(), client, clocks, declarations, divergence, marker.existedAtStart());

@@ -301,15 +301,16 @@ public final class ApiHandler extends Handler.Abstract.NonBlocking {
     }
 
     boolean isOverdue(Duration diskStallTime) {
-      if (!delaysDrain || System.nanoTime() - startNanos <= timeout.toNanos()) {
+      if (System.nanoTime() - startNanos <= timeout.toNanos()) {
         return false;
+      }
+      boolean isIdle = System.nanoTime() - channel.getLastWriteNanos() > timeout.toNanos();
+      if (!delaysDrain) { // A stream has the timeout for each of its writes.
+        return isIdle && diskStallTime.compareTo(LONG_DISK_STALL) >= 0;
       }
       // A query, a backup and a verification work past their deadlines. So does a fetch that
       // writes.
-      boolean isIdleFetch =
-          route != null
-              && route.path().equals(FetchProtocol.PATH)
-              && System.nanoTime() - channel.getLastWriteNanos() > timeout.toNanos();
+      boolean isIdleFetch = route != null && route.path().equals(FetchProtocol.PATH) && isIdle;
       boolean hasStrictDeadline =
           getRequestClass() != RequestClass.QUERY
               && !(getRequestClass() == RequestClass.BULK && request.getMethod().equals("POST"));
