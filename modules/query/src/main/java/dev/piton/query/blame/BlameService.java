@@ -156,6 +156,7 @@ public final class BlameService {
     NavigableMap<Long, Write> versions = new TreeMap<>();
     // A saved map is never modified, since resumeDerivations reads it outside the gate.
     Optional.ofNullable(checkpoints.asMap().remove(target.path())).ifPresent(versions::putAll);
+    boolean isResumed = !versions.isEmpty();
     versions.put(target.getVersion().sequence(), target);
     boolean isLong = false;
     try {
@@ -176,6 +177,9 @@ public final class BlameService {
     } catch (PitonException e) {
       if (e.getCode().isTransient()) {
         saveCheckpoints(target.path(), versions);
+      } else if (isResumed) {
+        // The checkpoints may be those of an earlier file at this path.
+        return deriveState(target);
       }
       throw e;
     }

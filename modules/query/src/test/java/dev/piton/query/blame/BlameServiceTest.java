@@ -23,6 +23,7 @@ import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.FileMode;
 import dev.piton.model.Limits;
+import dev.piton.model.MemoryLimitException;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.Fixtures;
@@ -54,6 +55,9 @@ class BlameServiceTest {
   private final AtomicInteger writeCount = new AtomicInteger();
   private final InMemoryRepository repository = new InMemoryRepository();
   private final BlameService service = createService(repository);
+
+  /** The version whose derivation exceeds the heap. */
+  private long oversizedSequence = -1;
 
   @Test
   void followsRenamesCopiesAndModeChanges() {
@@ -164,6 +168,18 @@ class BlameServiceTest {
     assertThat(expandSequences(readWithDeadline(tip, 0))).containsExactly(1L, 600L);
     assertThat(service.resumeDerivations()).isFalse();
     assertThat(writeCount).hasValue(600);
+  }
+
+  @Test
+  void checkpointOfAnEarlierFileAtThePathDoesNotFailABlame() {
+    oversizedSequence = 1;
+    ChangesetId earlier = repository.landFiles(writeText("f", "earlier\n")).changeset();
+    repository.landFiles(deleteFile("f"));
+    repository.landFiles(writeText("f", "later\n"));
+    assertFailure(ErrorCode.UNAVAILABLE, "expired", () -> readWithDeadline(earlier, 0));
+
+    assertThat(readSequences("f")).containsExactly(3L);
+    assertFailure(ErrorCode.TOO_LARGE, "heap", () -> service.readBlame(earlier, FILE));
   }
 
   @Test
@@ -278,6 +294,8 @@ class BlameServiceTest {
 
           @Override
           public void writeRecord(RepositoryPath path, long sequence, byte[] record) {
+            MemoryLimitException.checkLimit(
+                "record size_bytes", sequence == oversizedSequence ? 1 : 0, 0);
             writeCount.incrementAndGet();
             records.put(new LandedFile(path, sequence), record);
           }
