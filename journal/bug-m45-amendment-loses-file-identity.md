@@ -5,8 +5,8 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | Both versions renamed files, and the amendment overwrote one that main had moved, without a conflict | A record of the amendment was discarded if the older version had touched its path | The records of both versions are composed |
-| An upper draft moved or edited another file | Its trace continued at the same path of the change's latest land, although another land had put the file there, and main or that land had moved it since | The trace continues there only if that land put the same file there. Otherwise it follows the records |
-| A file was duplicated, restored, or kept although the amendment deleted it | The temporary base lacked each file that conflicted in it, even by `directory_rename`. That forces no conflict if the amendment lacks the file, or main has moved it | Directory renames are ignored in the base, and a conflicting file has a placeholder there |
+| An upper draft moved or edited another file | Its trace continued at the same path of the change's latest land, although another land had put the file there, and main or that land had moved it since | The trace continues there only if that land has the same content there, or adds the file. Otherwise it follows the records |
+| A file was duplicated, restored, or kept although the amendment deleted it | The temporary base lacked each file that conflicted in it, even by `directory_rename`. That forces no conflict if the amendment lacks the file, or main has moved it | Directory renames are ignored in the base, a conflicting file has a placeholder there, and a new file replaces what is in its way |
 
 **Disproved:** An edit that main made before the older version landed is no part of that land. An amendment that withdraws it rightly leaves it.
 

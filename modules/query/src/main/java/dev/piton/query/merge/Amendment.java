@@ -60,8 +60,15 @@ record Amendment(Ancestry base, Delta delta) {
         files.put(file.ours.path(), MergedFile.of(file.ours.path(), value, null));
       }
     }
-    Map<RepositoryPath, FileEdit> edits =
-        new MergedTree(repository, merge.ours(), files).listEdits();
+    MergedTree tree = new MergedTree(repository, merge.ours(), files);
+    // The older version would have deleted what is in the way of its new file, had main not done
+    // so.
+    for (MergedFile file : result.listConflicts()) {
+      if (file.conflict() == ConflictReason.FILE_DIRECTORY && file.inputs().base() == null) {
+        tree.replaceFiles(Map.of(file.inputs().path(), file));
+      }
+    }
+    Map<RepositoryPath, FileEdit> edits = tree.listEdits();
     Delta own = Delta.readChange(repository, draft);
     if (edits.isEmpty()) {
       return new Amendment(parent, own);

@@ -247,9 +247,7 @@ final class RenameTrace {
       RecordedRenames counterpartRecords =
           RecordedRenames.readRecords(repository, counterpart.changeset(), otherPaths);
       for (RepositoryPath path : findNewPaths(counterpart, counterpartRecords)) {
-        RepositoryPath source = counterpartRecords.findRenameSource(path);
-        if (tree.getFile(path) != null
-            && (source == null || source.equals(records.findRenameSource(path)))) {
+        if (tree.getFile(path) != null && counterpartRecords.findRenameSource(path) == null) {
           otherPaths.remove(path);
         }
       }

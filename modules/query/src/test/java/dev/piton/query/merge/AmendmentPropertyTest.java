@@ -18,10 +18,12 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Lands and reverts two versions of a change between random changes of main, and compares each
- * rebase of a stack on either version with {@link ModelTree}. {@code -Dpiton.stack.seedCount}
+ * Lands, reverts and resolves two versions of a change between random changes of main, and compares
+ * each rebase of a stack on either version with {@link ModelTree}. {@code -Dpiton.stack.seedCount}
  * selects more cases.
  */
 class AmendmentPropertyTest {
@@ -44,6 +46,18 @@ class AmendmentPropertyTest {
     assertThat(conflictCount).isLessThan(seedCount / 2);
   }
 
+  /**
+   * In these cases a new file replaces one that main deleted too, and both versions swap two files.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {61493, 141268})
+  void rareCaseMergesWithoutAConflict(int seed) {
+    assertThat(new Scenario(seed).checkRebase()).isFalse();
+  }
+
+  /** What one draft of a rebase applies. */
+  private record Edit(ModelTree base, ModelTree theirs) {}
+
   private static final class Scenario extends MergeTestBase {
     private static final String MARKER_PREFIX = "marker";
 
@@ -56,7 +70,7 @@ class AmendmentPropertyTest {
       random = new Random(seed * 0x9e3779b97f4a7c15L);
     }
 
-    /** Returns whether a rebase had a conflict. */
+    /** Returns whether a rebase had a conflict, which ends the scenario. */
     boolean checkRebase() {
       try {
         checkVersions();
@@ -71,72 +85,162 @@ class AmendmentPropertyTest {
         transcript.setLength(0);
         landFiles(createChange("base", mainTrees));
       }
-      ModelTree base = mainTrees.getLast();
-      mainTrees.retainAll(List.of(base));
-      List<ModelTree> trees = new ArrayList<>(List.of(base));
-      FileEdit[] firstEdits = createChange("first", trees);
-      ChangesetId first = createDraft(readTip(), firstEdits);
-      ModelTree firstTree = trees.getLast();
+      mainTrees.subList(0, mainTrees.size() - 1).clear();
+      List<ModelTree> trees = new ArrayList<>(mainTrees);
+      ChangesetId parent = readTip();
+      List<Edit> edits = new ArrayList<>();
+      if (random.nextInt(3) == 0) {
+        parent = createDraft(parent, createChange("lower", trees));
+        edits.add(new Edit(trees.getFirst(), trees.getLast()));
+      }
+      ModelTree base = trees.getLast();
+      FileEdit[] firstFiles = createChange("first", trees);
+      ChangesetId first = createDraft(parent, firstFiles);
+      List<ModelTree> firstTrees = List.copyOf(trees);
+      edits.add(new Edit(base, firstTrees.getLast()));
       advanceMain();
-      ChangesetId queued = rebaseDraft(first);
-      if (random.nextBoolean()) {
-        trees.add(withdrawFile(firstTree, base, trees));
-      }
-      createChange("second", trees);
-      if (!isTraceable(trees.getLast(), firstTree, base)) {
-        trees.set(trees.size() - 1, firstTree);
-      }
-      ModelTree secondTree = trees.getLast();
-      // With the first version's marker, the second never undoes that as a whole.
+      List<ModelTree> queuedTrees = new ArrayList<>(List.of(mainTrees.getLast()));
+      ChangesetId queued = checkStack("first", first, readTip(), queuedTrees, edits);
+
       ChangesetId second =
-          amendDraft(
-              first,
-              Stream.concat(
-                      Stream.of(listEdits(secondTree, base)),
-                      Stream.of(firstEdits[firstEdits.length - 1]))
-                  .toArray(FileEdit[]::new));
+          createSecondVersion(first, firstFiles[firstFiles.length - 1], base, trees);
+      // The land lacks each edit that main had made too.
+      Edit amendment =
+          new Edit(
+              base.mergeChange(
+                  queuedTrees.get(queuedTrees.size() - 2), queuedTrees.getLast(), new HashSet<>()),
+              trees.getLast());
       boolean isOnSecond = random.nextInt(3) > 0;
-      ModelTree upperBase = isOnSecond ? secondTree : firstTree;
-      trees = new ArrayList<>(isOnSecond ? trees : trees.subList(0, 2));
+      trees = new ArrayList<>(isOnSecond ? trees : firstTrees);
+      ModelTree upperBase = trees.getLast();
       ChangesetId upper =
           createDraft(
               isOnSecond ? second : first,
               createChange("upper on " + (isOnSecond ? "second" : "first"), trees));
       transcript.append("\nland first");
       landDraft(queued);
-      ModelTree landBase = mainTrees.getLast();
-      mainTrees.add(mergeChange(landBase, base, firstTree));
-      // The land lacks each edit that main had made too.
-      ModelTree landedVersion = mergeChange(base, landBase, mainTrees.getLast());
+      mainTrees.addAll(queuedTrees);
       advanceMain();
-      boolean hasSecond = false;
-      if (random.nextBoolean()) {
-        ModelTree previous = mainTrees.getLast();
-        ChangesetId rebased = rebaseDraft(second);
-        transcript.append("\nland second");
-        mainTrees.add(mergeChange(previous, landedVersion, secondTree));
-        checkFiles(rebased, mainTrees.getLast());
-        ChangesetId landed = landDraft(rebased);
-        hasSecond = random.nextInt(3) == 0;
-        if (!hasSecond) {
-          transcript.append(" and revert");
-          landRevert(landed);
-          mainTrees.add(previous);
-        }
-        advanceMain();
-      }
-      ModelTree expected = mainTrees.getLast();
-      ChangesetId parent = readTip();
-      if (isOnSecond && !hasSecond && random.nextBoolean()) {
-        transcript.append("\nrebase second");
-        parent = rebaseDraft(second);
-      }
-      ChangesetId top = rebaseOnto(upper, parent);
+      boolean hasSecond = random.nextBoolean() && landSecondVersion(second, amendment);
+
+      edits.clear();
+      ChangesetId onto = readTip();
       if (isOnSecond && !hasSecond) {
-        expected = mergeChange(expected, landedVersion, secondTree);
+        if (random.nextBoolean()) {
+          onto = checkStack("second", second, onto, mainTrees, List.of(amendment));
+        } else {
+          edits.add(amendment);
+        }
       }
-      checkFiles(getParent(top), expected);
-      checkFiles(top, mergeChange(expected, upperBase, trees.getLast()));
+      edits.add(new Edit(upperBase, trees.getLast()));
+      checkStack("upper", upper, onto, mainTrees, edits);
+    }
+
+    /** With the first version's {@code marker}, the second never undoes that as a whole. */
+    private ChangesetId createSecondVersion(
+        ChangesetId first, FileEdit marker, ModelTree base, List<ModelTree> trees) {
+      ModelTree firstTree = trees.getLast();
+      if (random.nextBoolean()) {
+        trees.add(withdrawFile(firstTree, base, trees));
+      }
+      createChange("second", trees);
+      if (!isTraceable(trees.getLast(), firstTree, base)) {
+        transcript.append(" is replaced by first");
+        trees.add(firstTree);
+      }
+      return amendDraft(
+          first,
+          Stream.concat(Stream.of(listEdits(trees.getLast(), base)), Stream.of(marker))
+              .toArray(FileEdit[]::new));
+    }
+
+    /** Returns false if it also reverts the land. */
+    private boolean landSecondVersion(ChangesetId second, Edit amendment) {
+      ModelTree previous = mainTrees.getLast();
+      ChangesetId landed =
+          landDraft(checkStack("second", second, readTip(), mainTrees, List.of(amendment)));
+      boolean isKept = random.nextInt(3) == 0;
+      transcript.append(isKept ? " and land" : " and land and revert");
+      if (!isKept) {
+        landRevert(landed);
+        mainTrees.add(previous);
+      }
+      advanceMain();
+      return isKept;
+    }
+
+    /**
+     * Rebases {@code draft}, expects one draft for each of {@code edits}, and appends their trees
+     * to {@code history}. After a conflict it checks the resolved stack, and throws the conflict.
+     */
+    private ChangesetId checkStack(
+        String label,
+        ChangesetId draft,
+        ChangesetId onto,
+        List<ModelTree> history,
+        List<Edit> edits) {
+      transcript.append("\nrebase ").append(label);
+      Set<Integer> conflictIds = new HashSet<>();
+      boolean mayConflict = false;
+      for (Edit edit : edits) {
+        ModelTree ours = history.getLast();
+        history.add(ours.mergeChange(edit.base, edit.theirs, conflictIds));
+        mayConflict |=
+            !history.getLast().findCollisions().isEmpty()
+                || !edit.base.findCollisions().isEmpty()
+                || ours.addsToRemovedDirectory(edit.base, edit.theirs)
+                || edit.theirs.addsToRemovedDirectory(edit.base, ours);
+      }
+      List<ModelTree> expectedTrees =
+          history.subList(history.size() - edits.size(), history.size());
+      ChangesetId top;
+      try {
+        top = rebaseOnto(draft, onto);
+      } catch (ConflictException e) {
+        assertThat(mayConflict || !conflictIds.isEmpty())
+            .as("the model has a conflict: %s", e)
+            .isTrue();
+        if (!mayConflict
+            && e.getConflicts().stream().allMatch(each -> each.reason().equals("content"))) {
+          FileEdit[] resolutions =
+              e.getConflicts().stream()
+                  .map(each ->
+                      writeText(
+                          each.path().toString(),
+                          readBlob(each.merged()).replaceAll("(?m)^[<=>]{7}.*\n", "")))
+                  .toArray(FileEdit[]::new);
+          checkDrafts(rebaseOnto(draft, onto, resolutions), onto, expectedTrees, conflictIds);
+        }
+        throw e;
+      }
+      assertThat(conflictIds).as("unreported conflicts").isEmpty();
+      checkDrafts(top, onto, expectedTrees, conflictIds);
+      return top;
+    }
+
+    /** A file that conflicts must be in each draft once, and every other as in the model. */
+    private void checkDrafts(
+        ChangesetId top,
+        ChangesetId onto,
+        List<ModelTree> expectedTrees,
+        Set<Integer> conflictIds) {
+      ChangesetId draft = top;
+      for (ModelTree expected : expectedTrees.reversed()) {
+        Map<String, String> files = new HashMap<>(readFiles(draft));
+        files.keySet().removeIf(path -> path.startsWith(MARKER_PREFIX));
+        for (int id : conflictIds) {
+          if (!expected.files().containsKey(id)) {
+            assertThat(files.values()).filteredOn(text -> text.startsWith(id + " ")).hasSize(1);
+            files.values().removeIf(text -> text.startsWith(id + " "));
+          }
+        }
+        assertThat(files)
+            .isEqualTo(
+                expected.files().values().stream()
+                    .collect(Collectors.toMap(ModelTree.File::path, ModelTree.File::formatText)));
+        draft = getParent(draft);
+      }
+      assertThat(draft).isEqualTo(onto);
     }
 
     /** Returns {@code tree} with one file as in {@code base}, if that has a free path. */
@@ -184,23 +288,6 @@ class AmendmentPropertyTest {
       String marker = MARKER_PREFIX + uniqueNumber++;
       edits.add(writeText(marker, marker));
       return edits.toArray(FileEdit[]::new);
-    }
-
-    /** Call this after the rebase has succeeded. */
-    private static ModelTree mergeChange(ModelTree ours, ModelTree base, ModelTree theirs) {
-      Set<Integer> conflictIds = new HashSet<>();
-      ModelTree result = ours.mergeChange(base, theirs, conflictIds);
-      assertThat(conflictIds).as("unreported conflicts").isEmpty();
-      return result;
-    }
-
-    private void checkFiles(ChangesetId draft, ModelTree expected) {
-      Map<String, String> files = new HashMap<>(readFiles(draft));
-      files.keySet().removeIf(path -> path.startsWith(MARKER_PREFIX));
-      assertThat(files)
-          .isEqualTo(
-              expected.files().values().stream()
-                  .collect(Collectors.toMap(ModelTree.File::path, ModelTree.File::formatText)));
     }
   }
 }
