@@ -82,15 +82,19 @@ def run_piton(command, *arguments):
 
 
 def list_projects(draft):
-    """A file in the root directory may affect every project."""
+    """A file in the root directory may affect every project. A draft that deletes all of its projects is checked with the others."""
     paths = run_piton("drafts", "--paths", draft)["paths"]
-    return sorted({"./" + path.split("/")[0] if "/" in path else "." for path in paths})
+    projects = {"./" + path.split("/")[0] if "/" in path else "." for path in paths}
+    return sorted(projects) if projects & list_existing_projects(draft) else ["."]
+
+
+def list_existing_projects(draft: str) -> set[str]:
+    return {"."} | {"./" + entry["path"] for entry in run_piton("ls", "--rev", draft, ".")["entries"]}
 
 
 def check_draft(draft, projects, options):
-    existing = {"."} | {"./" + entry["path"] for entry in run_piton("ls", "--rev", draft, ".")["entries"]}
     with tempfile.TemporaryDirectory() as directory:
-        run_piton("checkout", "--rev", draft, directory, *existing.intersection(projects))
+        run_piton("checkout", "--rev", draft, directory, *list_existing_projects(draft).intersection(projects))
         return run_sandboxed(options.command, directory, options.share) == 0
 
 

@@ -8,9 +8,11 @@ A second resolution of the same draft did that without any fault.
 **Cause.** A drop supersedes its source, and the change's open draft only if that has an earlier base. The first resolution had the same base.
 
 **Fix.** If a resolution leaves nothing of a draft, the publication drops the change's open draft by name. The checks of who may replace a resolution apply.
+If a queue has already landed the first resolution, the rerun also exited 0. It now completes the rebase, names that changeset and exits 1.
 
 **Rejected.** Changing the rule of the base needs a new entry type, and lets a late rebase without resolutions close a newer draft.
 
-**Cost.** A discard over HTTP replaces whichever draft is open when it arrives, as any resolution does. The `piton` command names the draft that it saw.
+**Cost.** A discard over HTTP replaces whichever draft is open when it arrives, as any resolution does. The `piton` command names the draft that it saw,
+and reads the states of both stacks afterwards.
 
-**Test.** `ResolvedDraftTest.discardReplacesAnEarlierResolution`.
+**Tests.** `ResolvedDraftTest.discardReplacesAnEarlierResolution` and `RepeatedDraftTest.discardNamesTheLandOfAnEarlierResolution`.

@@ -402,6 +402,23 @@ class ResolvedDraftTest extends ClusterTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void authorMayReplaceAResolutionAtAPathThatTheDraftFrees(boolean isCorrected) {
+    ChangesetId base = landOnTip(store, writeText("f", "base"), writeText("freed", "obsolete"));
+    ChangesetId draft =
+        store.createDraft(ADMIN, createChange(base, writeText("f", "draft"), deleteFile("freed")));
+    ChangesetId onto = landOnTip(store, MAIN_FILE);
+    FileEdit[] move = {deleteFile("f"), writeFile("freed", "resolved", null, "f")};
+    rebaseDraft(ADMIN, draft, onto, move);
+
+    ChangesetId second =
+        isCorrected
+            ? rebaseDraft(ADMIN, draft, onto, RESOLVED_FILE)
+            : rebaseDraft(ADMIN, draft, onto, move);
+    assertThat(listIds(DraftState.OPEN)).containsExactly(second);
+  }
+
   @Test
   void resolutionWithRequiredPathsDoesNotReplaceThatOfTheAuthor() {
     ChangesetId draft = createDraft(GENESIS, "f");

@@ -248,6 +248,45 @@ class RepeatedDraftTest extends WorkspaceFixture {
   }
 
   @Test
+  void rebaseMovesToMainIfAQueueHasLandedEveryDraft() throws IOException {
+    writeFile("a", "draft");
+    repository.land(ADMIN, WorkspaceLander.createDraftRequest(commitChanges("m")));
+    writeFile("b", "local");
+
+    runCommand(workspace -> {
+      var result = new Rebases(workspace, queries, ADMIN).rebaseStack(Revision.main(), false);
+      assertThat(workspace.getState().base().changeset())
+          .isEqualTo(repository.readMain().changeset());
+      return result;
+    });
+    assertThat(repository.readFiles(commitChanges("next")))
+        .containsEntry("a", "file:draft")
+        .containsEntry("b", "file:local");
+  }
+
+  @Test
+  void discardNamesTheLandOfAnEarlierResolution() throws IOException {
+    writeFile("a", "draft");
+    ChangesetId draft = commitChanges("m");
+    repository.landFiles(FileEdit.writeText("a", "main"));
+    runCommand(
+        workspace -> new Rebases(workspace, queries, ADMIN).rebaseStack(Revision.main(), true));
+    ChangesetId resolved =
+        queries.rebaseDraft(
+            ADMIN,
+            draft,
+            new Revision.Id(repository.readMain().changeset()),
+            List.of(FileEdit.writeText("a", "wrong")));
+    repository.land(ADMIN, WorkspaceLander.createDraftRequest(resolved));
+    writeFile("a", "main");
+
+    assertThatThrownBy(() ->
+            runCommand(workspace ->
+                new Rebases(workspace, queries, ADMIN).finishRebase(createResolution())))
+        .hasMessageContaining("has already landed as " + repository.readMain().changeset());
+  }
+
+  @Test
   void resolvedCommitIsValidatedBeforeItsRebaseIsListed() throws IOException {
     writeFile("a", "draft");
     ChangesetId draft = commitChanges("m");

@@ -14,11 +14,13 @@ import dev.piton.api.Repository;
 import dev.piton.model.Changeset;
 import dev.piton.model.ChangesetId;
 import dev.piton.model.ErrorCode;
+import dev.piton.model.FileChange;
 import dev.piton.model.PitonException;
 import dev.piton.model.RepositoryPath;
 import dev.piton.query.read.DraftStack;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -220,9 +222,19 @@ final class SupersededDrafts {
       Repository repository, Changeset source, Changeset rebase, Set<RepositoryPath> ignoredPaths) {
     MergeResult result = mergeDraft(repository, source, requireNonNull(rebase.parent()));
     Map<RepositoryPath, MergedFile> files = result.getFiles();
+    Set<RepositoryPath> conflictPaths = new HashSet<>();
     for (TrackedFile file : result.getTrackedFiles()) {
       if (file.listPaths().stream().anyMatch(ignoredPaths::contains)) {
-        file.listPaths().forEach(files::remove);
+        conflictPaths.addAll(file.listPaths());
+      }
+    }
+    conflictPaths.forEach(files::remove);
+    // A resolution may move a conflicting file to a path that the draft frees.
+    if (!conflictPaths.isEmpty()) {
+      for (FileChange file : Delta.readFiles(repository, rebase)) {
+        if (file.copySource() != null && conflictPaths.contains(file.copySource().path())) {
+          files.remove(file.path());
+        }
       }
     }
     PathValues tree = new PathValues(repository, rebase.root());

@@ -339,6 +339,24 @@ class ReviewTest {
   }
 
   @Test
+  void queueGuardsEveryProjectThatItChecksForADeletedOne() throws Exception {
+    api.landFiles("Add a project", Map.of("deleted/file", "1"));
+    Map<String, Object> change = new HashMap<>(createChange("deleted/file"));
+    change.put("files", List.of(Map.of("path", "deleted/file", "delete", true)));
+    String draft = api.postJson("/v1/drafts", change).get("changeset").asString();
+
+    assertThat(
+            runQueueWithPause(
+                "land", () -> api.landFiles("Edit a checked file", Map.of("docs/checked", "1"))))
+        .contains(" landed ");
+    assertThat(
+            api.getJson("/v1/drafts?state=superseded&change=" + draft)
+                .findValuesAsString("changeset"))
+        .as("the queue rebased the draft, to check it again")
+        .containsExactly(draft);
+  }
+
+  @Test
   void queueDoesNotTakeALandAfterItsRebaseForARevertedOne() {
     String base = api.readTip();
     String draft = createDraft("lib/overtaken/file");

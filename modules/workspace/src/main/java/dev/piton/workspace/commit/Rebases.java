@@ -1,6 +1,7 @@
 package dev.piton.workspace.commit;
 
 import dev.piton.api.Caller;
+import dev.piton.api.DraftStatus;
 import dev.piton.api.FileEdit;
 import dev.piton.api.Repository;
 import dev.piton.api.Revision;
@@ -17,6 +18,8 @@ import dev.piton.model.RepositoryPath;
 import dev.piton.model.TreeDiff;
 import dev.piton.query.merge.DraftRewriter;
 import dev.piton.query.merge.PathValues;
+import dev.piton.query.read.DraftStack;
+import dev.piton.query.read.LogEntries.Header;
 import dev.piton.query.read.Snapshot;
 import dev.piton.workspace.Workspace;
 import dev.piton.workspace.checkout.Differences;
@@ -36,6 +39,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -60,20 +64,22 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
     workspace.checkNoPendingRebase();
     ChangesetId ontoId = onto.resolveId(workspace.getRepository());
     if (!keepsConflicts) {
-      return moveToNewDraft(
+      checkLocalEdits(
           new DraftRewriter(workspace.getRepository())
-              .previewRebase(caller, draft, ontoId, List.of()),
-          () -> queries.rebaseDraft(caller, draft, new Revision.Id(ontoId)));
+              .previewRebase(caller, draft, ontoId, List.of()));
     }
     ChangesetId result;
     try {
       result = resolveDraft(draft, ontoId, List.of(), List.of());
     } catch (ConflictException e) {
+      if (!keepsConflicts) {
+        throw e;
+      }
       return previewConflicts(draft, e);
     }
     return result.equals(ontoId)
-        ? workspace.update(UpdateRequest.of(new Revision.Id(result), true))
-        : moveToListedDraft(result, true);
+        ? workspace.update(UpdateRequest.of(new Revision.Id(result), keepsConflicts))
+        : moveToListedDraft(result, keepsConflicts);
   }
 
   /**
@@ -81,8 +87,12 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
    * the local edits are first checked against {@code preview}, an unlisted draft of the same tree.
    */
   public UpdateResult moveToNewDraft(ChangesetId preview, Supplier<ChangesetId> creator) {
-    workspace.update(UpdateRequest.ofDryRun(new Revision.Id(preview)));
+    checkLocalEdits(preview);
     return moveToListedDraft(creator.get(), false);
+  }
+
+  private void checkLocalEdits(ChangesetId preview) {
+    workspace.update(UpdateRequest.ofDryRun(new Revision.Id(preview)));
   }
 
   /** Any failure names {@code draft}, which stays open. */
@@ -232,7 +242,33 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
           "the rebase was completed as %s, with which local changes conflict at %s; nothing else was committed or landed. Review them, and repeat the command"
               .formatted(result, WorkspaceException.describePaths(update.conflictPaths())));
     }
+    checkDiscardedDrafts(repository, rebase, result);
     return true;
+  }
+
+  /** A draft that {@code result} omits is not withdrawn if its change has landed meanwhile. */
+  private static void checkDiscardedDrafts(
+      Repository repository, PendingRebase rebase, ChangesetId result) {
+    DraftStack stack = DraftStack.readStack(repository, result);
+    Set<ChangesetId> keptChanges =
+        readStatuses(repository, stack).stream()
+            .map(DraftStatus::change)
+            .collect(Collectors.toSet());
+    DraftStack source = DraftStack.readStack(repository, rebase.draft());
+    long baseSequence = Math.max(stack.getBaseSequence(), source.getBaseSequence());
+    for (DraftStatus status : readStatuses(repository, source)) {
+      if (!keptChanges.contains(status.change())
+          && !status.landings().isEmpty()
+          && status.landings().getLast().sequence() > baseSequence) {
+        throw new WorkspaceException(
+            "the rebase was completed as %s without draft=%s, but its change has already landed as %s; to withdraw it, revert that changeset"
+                .formatted(result, status.draft(), status.landings().getLast().changeset()));
+      }
+    }
+  }
+
+  private static List<DraftStatus> readStatuses(Repository repository, DraftStack stack) {
+    return repository.getDrafts().readStatuses(stack.drafts().stream().map(Header::id).toList());
   }
 
   /** The commit of the other selected changes follows the listing, too late to reject them. */
