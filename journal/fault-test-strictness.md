@@ -8,7 +8,7 @@ A review (a model) listed fault tests that had been loosened. This is their stat
 | `ReadingCasesTest` lands 150,000 files in one attempt; `LargeLandTest` has its long delay | Restored. Each passed once, at a load average of about 70 on 32 cores |
 | `change-voters` with two additions | Loses two disks of five again; see below |
 | `FleetRoutingTest` allows 3 requests a job, not 2.8 | The old limit contradicts two other tests; see below |
-| `spec/check --full` with 3 restarts, or 3 terms and 2 restarts | The second is restored, and passes with 226 million states. The first is not: it now ends incomplete at its limit of 8 GB, after 229 million states without a violation |
+| `spec/check --full` with 3 restarts, or 3 terms and 2 restarts | Restored. They pass with 233 and 226 million states. The first needs a memory limit above 8 GB, and took 17 minutes with a hash table of 2^28 slots |
 | `OutdatedVoterTest` | As strict. Its steps and assertions are unchanged. It only adds that a voter precedes 0.3.0, which is true of one that runs 0.1.0 |
 
 ## Requests for each job
