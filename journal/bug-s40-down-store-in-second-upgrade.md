@@ -11,7 +11,10 @@ responded. Release 0.2.0 keeps the record when it restores a backup into a new l
 **Fix.** A store whose Raft directory is of 0.2.0, or new, writes the marker `unconfirmed-rules`. It ignores the record until it applies such an entry itself. Deleting the record
 instead was rejected, since a snapshot would bring it back.
 
-**Cost.** This concerns only a history that began before 0.4.0. If a store that started empty has received nothing but a snapshot, and leads while a voter is silent, it uses the draft
-rules of 0.2.0 until that voter responds or is removed. Any draft or land under another leader ends that.
+**Failed attempt.** With only that, [O24](bug-o24-down-store-closes-release-gate.md) returned on a store that had started empty and received nothing but a snapshot. An independent tester of
+this fix (a model) showed it. A store now also deletes its marker when it probes an upgraded peer without one, which its recovery gate does before it can lead.
+
+**Cost.** One marker file, and one boolean at the end of a probe's response. Releases 0.3.0 to 0.5.0 have no marker, so the fix needs an upgrade from 0.2.0 directly to 0.6.0 or later.
 
 **Test.** `ChangeLifecycleTest.silentVoterCountsAsEarlierUntilTheUpgradedLogHasALaterType` and `LogDirectoryTest.preparesTheMachineOnlyForANewLogOrOneOfFormatVersion1`.
+`LogDirectoryTest.storeWithANewDiskTakesTheConfirmationOfTheUpgradeFromAPeer` covers the second part.

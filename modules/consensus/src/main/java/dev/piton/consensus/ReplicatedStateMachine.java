@@ -50,6 +50,18 @@ public interface ReplicatedStateMachine extends SnapshotVerifier {
    */
   default void prepareFirstStart() throws IOException {}
 
+  /**
+   * Returns whether the machine knows that its state's record of the voters' upgrade is about this
+   * log. It is false after {@link #prepareFirstStart}. Probe responses carry it, so it never
+   * blocks.
+   */
+  default boolean isUpgradeRecordConfirmed() {
+    return false;
+  }
+
+  /** Called on any thread, whenever a peer reports {@link #isUpgradeRecordConfirmed}. */
+  default void confirmUpgradeRecord() {}
+
   /** Applies committed entries. Indexes ascend, with gaps where Raft has entries of its own. */
   void applyEntries(List<CommittedEntry> entries) throws IOException;
 

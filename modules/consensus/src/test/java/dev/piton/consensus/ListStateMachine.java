@@ -19,6 +19,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
   final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   final List<Object> attachments = new CopyOnWriteArrayList<>();
   final AtomicInteger firstStartCount = new AtomicInteger();
+  private volatile boolean isUpgradeRecordConfirmed;
   volatile long leaderTerm;
   volatile int loadCount;
 
@@ -56,6 +57,17 @@ final class ListStateMachine implements ReplicatedStateMachine {
   @Override
   public void prepareFirstStart() {
     firstStartCount.incrementAndGet();
+    isUpgradeRecordConfirmed = false;
+  }
+
+  @Override
+  public boolean isUpgradeRecordConfirmed() {
+    return isUpgradeRecordConfirmed;
+  }
+
+  @Override
+  public void confirmUpgradeRecord() {
+    isUpgradeRecordConfirmed = true;
   }
 
   synchronized void loseLastValue() {

@@ -58,6 +58,23 @@ class LogDirectoryTest {
   }
 
   @Test
+  void storeWithANewDiskTakesTheConfirmationOfTheUpgradeFromAPeer() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode leader = cluster.startAll();
+      cluster.commitValue("value");
+      assertThat(cluster.nodes).noneMatch(node -> node.machine.isUpgradeRecordConfirmed());
+      RaftTestNode replaced = cluster.listOthers(leader).getFirst();
+      cluster.stopNode(replaced);
+      replaced.wipeDisk();
+      leader.machine.confirmUpgradeRecord();
+
+      cluster.startAll();
+
+      assertThat(replaced.machine.isUpgradeRecordConfirmed()).isTrue();
+    }
+  }
+
+  @Test
   void singleVoterRejectsLogThatIsBehindItsStateMachine() throws Exception {
     try (var cluster = new RaftTestCluster(directory, 1)) {
       RaftTestNode node = cluster.startAll();

@@ -40,7 +40,7 @@ final class RaftNode implements GatedReplica {
   final ReadStalls readStalls = new ReadStalls();
   private final CompactionBarrier compactionBarrier = new CompactionBarrier();
   final DivergenceDetector divergence;
-  private final boolean hasState;
+  private final ReplicatedStateMachine machine;
   private final NodeLock nodeLock;
   private final AtomicLong leaderCommitIndex = new AtomicLong();
   private volatile Progress lastProgress = new Progress(0, 0);
@@ -55,7 +55,7 @@ final class RaftNode implements GatedReplica {
       ReplicatedStateMachine machine) {
     this.nodeId = nodeId;
     this.storage = storage;
-    hasState = machine.hasState();
+    this.machine = machine;
     divergence = new DivergenceDetector(machine.getStateHistory());
     elections = new Elections(nodeId, electionTimeout, System::nanoTime);
     node = new NodeImpl("piton-" + GROUP_COUNT.incrementAndGet(), PeerIds.toPeerId(nodeId));
@@ -130,7 +130,7 @@ final class RaftNode implements GatedReplica {
             configuredIds,
             ReplicatedLog.CURRENT_RELEASE,
             divergence.getLocalSample(),
-            !hasState || isDiverged());
+            !machine.hasState() || isDiverged());
       }
     }
   }
@@ -176,6 +176,16 @@ final class RaftNode implements GatedReplica {
   @Override
   public void allowCandidacy() {
     Priorities.setPriority(node.getServerId(), ElectionPriority.Disabled);
+  }
+
+  @Override
+  public boolean isUpgradeRecordConfirmed() {
+    return machine.isUpgradeRecordConfirmed();
+  }
+
+  @Override
+  public void confirmUpgradeRecord() {
+    machine.confirmUpgradeRecord();
   }
 
   void forbidCandidacy() {

@@ -22,6 +22,7 @@ final class Prober {
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofMillis(250);
 
   private final String nodeId;
+  private final GatedReplica replica;
   private final LossDeclarations declarations;
   private final TransportClient client;
   private final PeerClocks clocks;
@@ -33,12 +34,14 @@ final class Prober {
 
   Prober(
       String nodeId,
+      GatedReplica replica,
       TransportClient client,
       PeerClocks clocks,
       LossDeclarations declarations,
       DivergenceDetector divergence,
       boolean hasLogMarker) {
     this.nodeId = nodeId;
+    this.replica = replica;
     this.declarations = declarations;
     this.clocks = clocks;
     this.divergence = divergence;
@@ -133,6 +136,7 @@ final class Prober {
       client.getIncarnations().writeTo(output);
       declarations.writeTo(output);
       output.writeBoolean(hasLogMarker(nodeId));
+      output.writeBoolean(replica.isUpgradeRecordConfirmed());
     });
   }
 
@@ -146,6 +150,10 @@ final class Prober {
       declarations.recordContact(peerId, input);
       // A response of a release before 0.6.0 ends here.
       logMarkers.put(peerId, input.available() > 0 && input.readBoolean());
+      // Releases 0.3.0 to 0.5.0 always rely on the record.
+      if (input.available() > 0 ? input.readBoolean() : state.release() >= 3) {
+        replica.confirmUpgradeRecord();
+      }
       return state;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

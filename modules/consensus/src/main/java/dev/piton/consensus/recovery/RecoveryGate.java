@@ -99,7 +99,13 @@ public final class RecoveryGate {
         new Contacts(options.dataDirectory().resolve("contacted"), client, declarations);
     this.prober =
         new Prober(
-            options.nodeId(), client, clocks, declarations, divergence, marker.existedAtStart());
+            options.nodeId(),
+            replica,
+            client,
+            clocks,
+            declarations,
+            divergence,
+            marker.existedAtStart());
   }
 
   /** Returns whether the replica may process Raft messages: the probing phase is over. */

@@ -188,12 +188,22 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
 
   /** Returns whether this log is known to have an entry under {@link ChangeRules}. */
   boolean hasChangeRules() {
-    return !storage.getUnconfirmedRules().isMarked() && storage.getMain().hasChangeRules();
+    return isUpgradeRecordConfirmed() && storage.getMain().hasChangeRules();
   }
 
   @Override
   public void prepareFirstStart() throws IOException {
     storage.getUnconfirmedRules().createMarker();
+  }
+
+  @Override
+  public boolean isUpgradeRecordConfirmed() {
+    return !storage.getUnconfirmedRules().isMarked();
+  }
+
+  @Override
+  public void confirmUpgradeRecord() {
+    storage.getUnconfirmedRules().deleteMarker();
   }
 
   /** Returns the applied index at a moment when every record through that entry is visible. */
@@ -238,7 +248,7 @@ public final class StoreStateMachine implements ReplicatedStateMachine {
       historyId = HistoryId.LEGACY;
     }
     if (proposal.getEntry().usesChangeRules()) {
-      storage.getUnconfirmedRules().deleteMarker();
+      confirmUpgradeRecord();
     }
     boolean isRejected =
         proposal.getEntry() instanceof StoreCommand.Advance advance && landsAbandonedDraft(advance);

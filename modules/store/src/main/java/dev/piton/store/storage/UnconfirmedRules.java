@@ -33,7 +33,10 @@ public final class UnconfirmedRules {
     isMarked = true;
   }
 
-  /** Follows a committed entry under {@link ChangeRules}. A marker that returns is harmless. */
+  /**
+   * Follows a committed entry under {@link ChangeRules}, or a peer without a marker. A marker that
+   * returns is harmless.
+   */
   public void deleteMarker() {
     if (isMarked) {
       isMarked = false;
