@@ -59,4 +59,4 @@ An independent tester of the store fixes (a model) found that the script's trigg
 a download links. It was changed to restart the follower after 8 MiB, and to require the refused download in the log. A second tester (a model) accepted that, and
 rejected a version without the JVM option as less strict. With the option and the new trigger, 0.5.0 missed the 70 s, and this fix met them at a load average of 80.
 
-**Test of that.** `MutualTlsTest.prefersAesOnlyWithC2`. No test measures the 70 s, which depend on the machine.
+**Test of that.** `MutualTlsTest.prefersAesOnlyWithC2`. The script is `scripts/recovery/lagging_follower_fills_its_disk.py`. CI does not run it, since its 70 s depend on the machine.
