@@ -21,7 +21,7 @@ files, or none of them (`ResolvedStack.putAsInTopDraft`). The rename detector as
 each file's first conflict moved an upper draft's rename down even where main's file could stay.
 
 **Cost:** A lower draft that has no path for a file of its own is a 400, as [M20](bug-m20-valid-resolutions-rejected.md) is for a file of main. It had
-silently passed the file to a later draft. That is about 1 in 2,000 conflicting stacks of the test on 11 paths, and 1 in 300 if renames replace files.
+silently passed the file to a later draft. That is about 1 in 2,000 conflicting stacks of the test on 11 paths, and 1 in 470 if renames replace files.
 
 **The oracle:** A file that both sides lack in the end has no blob in the conflict at its path, so the test cannot tell that it was reported. It is no longer exempt: it must
 equal the model up to one draft, and be absent from there on. `listBlockedIds` completes the model, whose trees omit conflicting files, and exempts nothing.

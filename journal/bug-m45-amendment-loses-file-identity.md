@@ -9,6 +9,7 @@
 | A file was duplicated, restored, or kept although the amendment deleted it | The temporary base lacked each file that conflicted in it, even by `directory_rename`. That forces no conflict if the amendment lacks the file, or main has moved it | Directory renames are ignored in the base, a conflicting file has a placeholder there, and a new file replaces what is in its way |
 
 **Disproved:** An edit that main made before the older version landed is no part of that land. An amendment that withdraws it rightly leaves it.
+Seed 237964, the only failure among 300,000, is a conflict that the model lacks. A land moves a file and adds a new one at its old path, which by the documented rules is no recorded rename.
 
 **Cost:** The trace reads a land's file list where a renamed or added file has other content than in the draft.
 

@@ -106,6 +106,9 @@ final class ResolvedStack {
   /** The index of the first draft that defers each file. */
   private final Map<TrackedFile, Integer> firstIndexes = new LinkedHashMap<>();
 
+  /** The files that have needed the resolution of a shared path, which later drafts then keep. */
+  private final Set<TrackedFile> filesWithSharedResolution = new LinkedHashSet<>();
+
   private final Set<RepositoryPath> writtenResolutionPaths = new HashSet<>();
   private final Map<TrackedFile, List<RepositoryPath>> parentPaths = new HashMap<>();
 
@@ -358,22 +361,19 @@ final class ResolvedStack {
     ResolvedDraft draft = createCleanDraft(merge);
     Map<TrackedFile, DeferredState> unplaced = listConflictingStates(merge);
     Set<TrackedFile> finalFiles = new HashSet<>();
-    List<TrackedFile> sharingFiles =
-        unplaced.keySet().stream().filter(file -> !listSharedPaths(file, index).isEmpty()).toList();
+    Map<TrackedFile, DeferredState> sharing = new LinkedHashMap<>(unplaced);
+    sharing.keySet().removeIf(file -> listSharedPaths(file, index).isEmpty());
+    sharing.keySet().stream()
+        .filter(file -> needsSharedResolution(file, index))
+        .forEach(filesWithSharedResolution::add);
     if (!putAsInTopDraft(
-        sharingFiles.stream().filter(file -> needsSharedResolution(file, index)).toList(),
+        sharing.keySet().stream().filter(filesWithSharedResolution::contains).toList(),
         index,
         draft,
         finalFiles)) {
       return null;
     }
-    List<TrackedFile> blockedFiles = new ArrayList<>();
-    for (TrackedFile file : sharingFiles) {
-      DeferredState state = requireNonNull(unplaced.remove(file));
-      if (!finalFiles.contains(file) && !putAtFreePath(file, state, draft)) {
-        blockedFiles.add(file);
-      }
-    }
+    unplaced.keySet().removeAll(sharing.keySet());
     unplaced.keySet().removeAll(finalFiles);
     // A file that replaces those in its way precedes them, since they must then look elsewhere.
     unplaced
@@ -383,11 +383,14 @@ final class ResolvedStack {
                     .anyMatch(output -> isBlocked(entry.getValue(), output.getPath()))
                 && versions.containsKey(entry.getKey())
                 && putAtResolvedPaths(entry.getKey(), entry.getValue(), draft));
+    sharing.keySet().removeAll(finalFiles);
+    sharing.entrySet().removeIf(entry -> putAtFreePath(entry.getKey(), entry.getValue(), draft));
     unplaced.entrySet().removeIf(entry -> putAtAgreedPath(entry.getKey(), entry.getValue(), draft));
     unplaced
         .entrySet()
         .removeIf(entry -> putAtResolvedPaths(entry.getKey(), entry.getValue(), draft));
     unplaced.entrySet().removeIf(entry -> putAtFreePath(entry.getKey(), entry.getValue(), draft));
+    List<TrackedFile> blockedFiles = new ArrayList<>(sharing.keySet());
     blockedFiles.addAll(unplaced.keySet());
     blockedFiles.addAll(moveReplacedFiles(index, draft, finalFiles));
     return putAsInTopDraft(blockedFiles, index, draft, finalFiles) ? draft : null;

@@ -48,8 +48,9 @@ class StackRebasePropertyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FILES, 75", "LINES, 90", "OVERWRITES, 75"})
-  void everyRebasedDraftHasTheEditsOfBothSides(Workload workload, int maxConflictPercent) {
+  @CsvSource({"FILES, 75, 4", "LINES, 90, 0", "OVERWRITES, 75, 20"})
+  void everyRebasedDraftHasTheEditsOfBothSides(
+      Workload workload, int maxConflictPercent, int maxRefusalsPer10000) {
     int seedCount = Integer.getInteger("piton.stack.seedCount", 2000);
     List<String> failures = new ArrayList<>();
     int conflictCount = 0;
@@ -67,14 +68,14 @@ class StackRebasePropertyTest {
         .as("shortest of %d failures", failures.size())
         .isEmpty();
     assertThat(conflictCount).isBetween(seedCount / 4, maxConflictPercent * seedCount / 100);
-    assertThat(refusalCount).isLessThanOrEqualTo(seedCount / 200);
+    assertThat(refusalCount).isLessThanOrEqualTo(maxRefusalsPer10000 * seedCount / 10_000);
   }
 
   /** In these cases, one resolution takes the only free path of another file in a lower draft. */
   @ParameterizedTest
   @ValueSource(ints = {26882, 69194, 75177})
   void fileStaysAtItsPathUntilTheResolvedOneIsFree(int seed) {
-    checkAcceptedResolution(seed);
+    checkAcceptedResolution(Workload.FILES, seed);
   }
 
   /**
@@ -84,11 +85,27 @@ class StackRebasePropertyTest {
   @ValueSource(
       ints = {36006, 37152, 39848, 51808, 59317, 69300, 71381, 81099, 88838, 91014, 103277, 132569})
   void twoConflictsShareAPath(int seed) {
-    checkAcceptedResolution(seed);
+    checkAcceptedResolution(Workload.FILES, seed);
   }
 
-  private static void checkAcceptedResolution(int seed) {
-    Scenario scenario = new Scenario(seed, Workload.FILES);
+  /**
+   * In these cases, a file that shares a resolution is in the way of another, or no longer
+   * conflicts in a middle draft. In the last, a new file collides with one that main moved.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "FILES, 133344",
+    "OVERWRITES, 126712",
+    "OVERWRITES, 158567",
+    "OVERWRITES, 105250",
+    "OVERWRITES, 57882"
+  })
+  void fileWithASharedResolutionIsInEveryDraft(Workload workload, int seed) {
+    checkAcceptedResolution(workload, seed);
+  }
+
+  private static void checkAcceptedResolution(Workload workload, int seed) {
+    Scenario scenario = new Scenario(seed, workload);
     assertThat(scenario.checkRebase()).isTrue();
     assertThat(scenario.isRefused).isFalse();
   }
