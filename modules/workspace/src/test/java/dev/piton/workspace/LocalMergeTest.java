@@ -150,6 +150,31 @@ class LocalMergeTest extends WorkspaceFixture {
     assertThat(runCommand(Workspace::getStatus).unresolvedPaths()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"d/x, d, true", "d, d/x, true", "d, d/x, false"})
+  void freedPathOfADisplacedConflictIsNotDeletedUnseen(
+      String draftPath, String mainPath, boolean writesResolution) throws IOException {
+    checkOut(Map.of("notes", FILE));
+    writeFile("notes", LINES + "draft\n");
+    writeFile(draftPath, "new");
+    commitChanges();
+    repository.replaceFiles(Map.of(mainPath, FILE + "main\n"));
+    rebaseStack();
+    Files.move(getRoot().resolve(draftPath), getRoot().resolve("moved"));
+    Files.deleteIfExists(getRoot().resolve("d"));
+
+    assertThatThrownBy(this::finishRebase).hasMessageContainingAll(mainPath, "piton cat");
+
+    Map<String, String> expected = new HashMap<>(Map.of("moved", "file:new"));
+    if (writesResolution) {
+      writeFile(mainPath, "both");
+      expected.put(mainPath, "file:both");
+    }
+    finishRebase();
+    assertThat(listChanges()).isEmpty();
+    assertThat(readFiles()).isEqualTo(expected);
+  }
+
   @Test
   void resolutionDoesNotConfirmAConflictOfItsOwnUpdate() throws IOException {
     checkOut(Map.of("keep", "file:keep"));

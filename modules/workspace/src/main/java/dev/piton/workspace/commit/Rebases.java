@@ -225,6 +225,7 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
         status.scan().changes().stream().filter(change -> paths.contains(change.path())).toList();
     ChangeBuilder.buildEdits(workspace, status, caller, changes)
         .forEach(edit -> resolutions.put(edit.path(), edit));
+    checkDisplacedConflicts(rebase, resolutions);
     ChangesetId result =
         resolveDraft(
             rebase.draft(),
@@ -269,6 +270,39 @@ public record Rebases(Workspace workspace, Queries queries, Caller caller) {
 
   private static List<DraftStatus> readStatuses(Repository repository, DraftStack stack) {
     return repository.getDrafts().readStatuses(stack.drafts().stream().map(Header::id).toList());
+  }
+
+  /**
+   * The preview has no version of a displaced file that also conflicts. Once its path is free, its
+   * absence is a resolution only after a refusal has named it.
+   */
+  private void checkDisplacedConflicts(
+      PendingRebase rebase, Map<RepositoryPath, FileEdit> resolutions) {
+    List<RepositoryPath> keptPaths =
+        resolutions.values().stream()
+            .filter(edit -> edit instanceof FileEdit.Write)
+            .map(FileEdit::path)
+            .toList();
+    Set<RepositoryPath> freedPaths = new TreeSet<>(rebase.displacedPaths());
+    freedPaths.retainAll(resolutions.keySet());
+    freedPaths.removeIf(
+        path -> keptPaths.stream().anyMatch(kept -> kept.isWithin(path) || path.isWithin(kept)));
+    if (freedPaths.isEmpty()) {
+      return;
+    }
+    workspace.writePendingRebase(
+        new PendingRebase(
+            rebase.draft(),
+            rebase.onto(),
+            rebase.preview(),
+            rebase.conflictPaths(),
+            rebase.displacedPaths().stream().filter(path -> !freedPaths.contains(path)).toList()));
+    throw new PitonException(
+        ErrorCode.CONFLICT,
+        ("main's files %s also conflict with draft %s, and have no version on disk; nothing was committed."
+                + " Write each resolution, starting from piton cat PATH --rev %s. The next run deletes any that is absent")
+            .formatted(
+                WorkspaceException.describePaths(freedPaths), rebase.draft(), rebase.onto()));
   }
 
   /** The commit of the other selected changes follows the listing, too late to reject them. */
