@@ -40,10 +40,17 @@ cluster's data and damaged its draft index.
 An earlier argument held that an emptied store has the files of a first start. That is so only if the store writes nothing outside its data directory.
 
 A store now creates `started-epochs/EPOCH` beside its keys, after it has synced its first log entry and before it acknowledges it. An interrupted first start
-therefore has no marker, or also a log. An upgraded or restored store creates it at its start. Probe responses carry it, and the recovery gate stays closed while no responder has a log
+therefore has no marker, or also a log. An upgraded store creates it at its start. Probe responses carry it, and the recovery gate stays closed while no responder has a log
 and one has the marker. So one surviving node directory protects the cluster. The stores then elect nobody and write no entry, so a disk that returns is the most recent log.
 
 The marker has a directory of its own, which `deploy` creates empty. The unit can then make it writable without the keys and `node.toml`, and another `cp -r` of the node directory keeps it.
+
+An independent tester of this fix (a model) found three gaps:
+
+- The volumes returned one at a time, and the empty stores elected the first, which had missed a land. A process that has seen every store empty now joins only a working
+  majority (`LogMarkerTest.emptyStoresDoNotElectTheFirstDiskThatReturns`). A restart lifts that, so that one surviving disk can still resume main.
+- A restored store had no marker until its first start, which could lack the volume. The restore now writes it.
+- A restore accepted an epoch that the marker named. It now rejects it. `HistoryIdentityTest.everyRestoreHasItsOwnEpochAndEmptiesTheCaches` checks both.
 
 **Cost.** A deliberate reset must also empty that directory. One byte in a probe response, which earlier releases ignore, and one synced file in each epoch. An existing unit must be
 replaced; until then the store logs a warning. The unit passes `systemd-analyze verify`, but was not run under systemd.

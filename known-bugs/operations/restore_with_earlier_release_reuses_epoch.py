@@ -54,6 +54,7 @@ def check_epochs(sandbox: Sandbox, is_control: bool) -> str:
         for name in STORES:
             shutil.rmtree(deployment.get_data_directory(name))
             deployment.get_config_file(name).with_name("restored-epochs").unlink(missing_ok=True)
+            shutil.rmtree(deployment.get_config_file(name).with_name("started-epochs"), ignore_errors=True)
     expect(epochs[0] != epochs[1], f"two histories have epoch={epochs[0]}")
     return f"the restores have epochs={epochs}"
 

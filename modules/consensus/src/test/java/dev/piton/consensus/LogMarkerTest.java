@@ -28,6 +28,12 @@ class LogMarkerTest {
     }
   }
 
+  private static void waitUntilAwaiting(List<RaftTestNode> nodes, List<String> peerIds) {
+    RaftTestCluster.waitUntil(
+        "awaitedPeerIds=" + peerIds,
+        () -> nodes.stream().allMatch(n -> n.log.getStatus().awaitedPeerIds().equals(peerIds)));
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1", "3, 3", "3, 1"})
   void emptiedStoresWaitUntilADiskReturns(int voterCount, int markerCount) throws Exception {
@@ -47,8 +53,40 @@ class LogMarkerTest {
       }
       assertGatesStayClosed(cluster.nodes);
 
-      cluster.stopNode(first);
+      cluster.nodes.forEach(cluster::stopNode);
       first.restoreDisk(disk);
+      cluster.startAll();
+      cluster.nodes.forEach(node -> assertThat(readValues(node)).containsExactly("value"));
+    }
+  }
+
+  @Test
+  void emptyStoresDoNotElectTheFirstDiskThatReturns() throws Exception {
+    try (var cluster = new RaftTestCluster(directory, 3)) {
+      RaftTestNode lagging = cluster.listOthers(cluster.startAll()).getFirst();
+      List<RaftTestNode> others = cluster.listOthers(lagging);
+      cluster.nodes.forEach(RaftTestCluster::readValues);
+      cluster.stopNode(lagging);
+      cluster.commitValue("value");
+      others.forEach(cluster::stopNode);
+      Path laggingDisk = lagging.copyDisk();
+      Path currentDisk = others.getFirst().copyDisk();
+      for (RaftTestNode node : others) {
+        node.wipeDisk();
+        cluster.startNode(node);
+      }
+      waitUntilAwaiting(others, List.of(lagging.id));
+      lagging.wipeDisk();
+      cluster.startNode(lagging);
+      waitUntilAwaiting(others, List.of());
+
+      cluster.stopNode(lagging);
+      lagging.restoreDisk(laggingDisk);
+      cluster.startNode(lagging);
+      assertGatesStayClosed(others);
+
+      cluster.stopNode(others.getFirst());
+      others.getFirst().restoreDisk(currentDisk);
       cluster.startAll();
       cluster.nodes.forEach(node -> assertThat(readValues(node)).containsExactly("value"));
     }

@@ -105,6 +105,11 @@ record ProbeRound(
     } else if (getMissingPeerIds().isEmpty()) {
       return true;
     }
+    return hasRecoveredQuorum();
+  }
+
+  /** Returns whether a majority of recovered voters, with the highest term's leader, responded. */
+  boolean hasRecoveredQuorum() {
     Set<String> recoveredIds =
         states.entrySet().stream()
             .filter(entry -> entry.getValue().recovered())

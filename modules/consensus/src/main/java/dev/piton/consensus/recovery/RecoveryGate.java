@@ -75,7 +75,7 @@ public final class RecoveryGate {
   private final CountDownLatch stopSignal = new CountDownLatch(1);
 
   private boolean loggedIncompleteVoters;
-  private boolean loggedLostLogs;
+  private boolean hasSeenAllLogsLost;
   private volatile @Nullable LogPosition bound;
   private volatile boolean open;
   private volatile List<String> awaitedPeerIds = List.of();
@@ -345,18 +345,21 @@ public final class RecoveryGate {
     return sufficient && !checkAllLogsLost(round);
   }
 
-  /** Returns whether opening would start a second history: no store has a log, but one had. */
+  /**
+   * Returns whether opening could lose the history: no store has a log, but one had. The disks may
+   * then return one at a time, the oldest first, so this process helps no election afterwards.
+   */
   private boolean checkAllLogsLost(ProbeRound round) {
     List<String> markedIds =
         round.states().keySet().stream().filter(prober::hasLogMarker).sorted().toList();
     if (markedIds.isEmpty() || round.getHighestPosition().index() > 0) {
-      return false;
+      return hasSeenAllLogsLost && !round.hasRecoveredQuorum();
     }
-    if (!loggedLostLogs) {
-      loggedLostLogs = true;
+    if (!hasSeenAllLogsLost) {
+      hasSeenAllLogsLost = true;
       LOG.error(
-          "stores={} have had a log in this epoch, but every known store is empty. Start them with"
-              + " their data directories and current node directories, or restore a backup. To"
+          "stores={} have had a log in this epoch, but every known store is empty. Restart each only"
+              + " with its data directory and current node directory, or restore a backup. To"
               + " start an empty main instead, stop every node, empty its data directory, and delete"
               + " each store's file={}",
           markedIds,

@@ -29,6 +29,11 @@ public final class LogMarker {
     isWriteAttempted = new AtomicBoolean(existedAtStart);
   }
 
+  public static void writeFile(Path file) throws IOException {
+    FileOperations.createDirectory(requireNonNull(file.getParent()));
+    AtomicFiles.writeText(file, "", AtomicFiles.PUBLIC);
+  }
+
   public boolean existedAtStart() {
     return existedAtStart;
   }
@@ -42,8 +47,7 @@ public final class LogMarker {
       return;
     }
     try {
-      FileOperations.createDirectory(requireNonNull(file.getParent()));
-      AtomicFiles.writeText(file, "", AtomicFiles.PUBLIC);
+      writeFile(file);
     } catch (IOException e) {
       LOG.warn(
           "cannot write file={}, so this store would take the loss of its data directory for a first start: {}",

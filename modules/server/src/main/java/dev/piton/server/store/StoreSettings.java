@@ -40,7 +40,11 @@ public final class StoreSettings {
         Set.copyOf(raft.lostStores()),
         ReplicatedLogOptions.DEFAULT_ELECTION_TIMEOUT,
         ReplicatedLogOptions.DEFAULT_SNAPSHOT_THRESHOLD_BYTES,
-        config.keys().getStartedEpochsDirectory().resolve(config.epoch()));
+        getLogMarkerFile(config));
+  }
+
+  static Path getLogMarkerFile(NodeConfig config) {
+    return config.keys().getStartedEpochsDirectory().resolve(config.epoch());
   }
 
   static Path getLogDirectory(Path stateDirectory) {

@@ -3,6 +3,7 @@ package dev.piton.server.store;
 import dev.piton.client.HttpTransport;
 import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
+import dev.piton.consensus.storage.LogMarker;
 import dev.piton.io.AtomicFiles;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.endpoint.NodeStatus;
@@ -23,6 +24,9 @@ final class UsedEpochs {
     if (readRecord(config).contains(config.epoch())) {
       throw createRejection(config, "has been restored on this machine before");
     }
+    if (Files.exists(StoreSettings.getLogMarkerFile(config))) {
+      throw createRejection(config, "has already run on this machine");
+    }
   }
 
   /** A replaced machine has no record. */
@@ -41,6 +45,8 @@ final class UsedEpochs {
   static void recordEpoch(NodeConfig config) throws IOException {
     AtomicFiles.writeText(
         getRecordFile(config), readRecord(config) + config.epoch() + "\n", AtomicFiles.PUBLIC);
+    // The store's first start may already lack its volume.
+    LogMarker.writeFile(StoreSettings.getLogMarkerFile(config));
   }
 
   private static String readRecord(NodeConfig config) throws IOException {

@@ -132,6 +132,7 @@ class BackupTest {
       Path replacedConfig = restored.getNode("store-1").configFile();
       FileOperations.deleteRecursively(restored.getNode("store-1").dataDirectory());
       Files.delete(replacedConfig.resolveSibling("restored-epochs"));
+      FileOperations.deleteRecursively(replacedConfig.resolveSibling("started-epochs"));
       assertRejected(
           CLUSTER.createCommand("restore", backup, "--config", replacedConfig),
           "has already run on store=");

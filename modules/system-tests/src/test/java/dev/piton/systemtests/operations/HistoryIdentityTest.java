@@ -9,6 +9,7 @@ import dev.piton.systemtests.harness.HttpApi;
 import dev.piton.systemtests.harness.Polling;
 import dev.piton.systemtests.harness.Signal;
 import dev.piton.systemtests.harness.TestCluster;
+import dev.piton.systemtests.harness.TestCommand;
 import dev.piton.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -136,7 +137,12 @@ class HistoryIdentityTest {
           LocalCluster.open(cluster.getDirectory()).getNode(store.name()).configFile();
       FileOperations.deleteRecursively(store.dataDirectory());
       Files.deleteIfExists(configFile.resolveSibling("restored-epochs"));
-      cluster.createCommand("restore", backup, "--config", configFile).runSuccessfully();
+      TestCommand restore = cluster.createCommand("restore", backup, "--config", configFile);
+      assertThat(restore.run().assertExitCode(1).stderr()).contains("has already run on this");
+      cluster.deleteStartedEpochs(store);
+      restore.runSuccessfully();
+      // The first start may lack the restored volume.
+      assertThat(configFile.resolveSibling("started-epochs")).isNotEmptyDirectory();
     }
     cluster.runClusterCommand("up");
   }
