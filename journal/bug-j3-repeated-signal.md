@@ -19,3 +19,4 @@ Only SIGKILL ends a publication that makes progress.
 ## Test
 
 `CallerContextTest.repeatedSignalsDoNotInterruptAPublication` and `twoSignalsAtOnceLetACommandCleanUp`, one for each half of the fix.
+Since [W14](bug-w14-killed-checkout-lacks-files.md), the tester's script must watch the original directory through a descriptor, because the path is always complete. It then passes.

@@ -11,7 +11,7 @@ update, which the same command's `--resolved` confirmed: the mistake of [D42](bu
 **Fix.** The pending rebase records the files that its preview displaces, and `rebase`, `revert` and `status` list them as conflicts. If the update to the resolved draft has
 conflicts, the command exits 3 before it commits or lands more.
 
-A tester of the fix (a model) showed a displaced file that also conflicts in content. The preview cannot hold it, so its absence counted as its resolution even
+A tester of the fix (a model) showed a displaced file that also conflicts, in content or as an addition to a moved directory. The preview cannot hold it, so its absence counted as its resolution even
 after the user had freed its path. The first such run now exits 3 and names it (`freedPathOfADisplacedConflictIsNotDeletedUnseen`). A second preview with
 its markers was rejected: the record of a rebase is valid for one preview, so a crash between the two would strand the user's resolutions.
 
