@@ -16,7 +16,7 @@ import java.nio.file.StandardCopyOption;
 
 /** Creates a store's data from a backup. */
 public final class StoreRestorer {
-  /** Exists from the start of a restore until it succeeds. */
+  /** Exists from the start of a restore until it succeeds, or finds that the cluster runs. */
   private static final String STAGING_NAME = "restoring";
 
   private StoreRestorer() {}
@@ -64,11 +64,11 @@ public final class StoreRestorer {
       if (!FileOperations.listDirectory(stateDirectory).isEmpty()) {
         throw new ConfigException(stateDirectory, "is not empty; a restore never replaces data");
       }
-      UsedEpochs.checkRecord(config);
-      if (!isNewEpoch) {
-        UsedEpochs.checkPeers(config);
-      }
       Path stagingDirectory = stateDirectory.resolveSibling(STAGING_NAME);
+      if (!isNewEpoch) {
+        UsedEpochs.checkPeers(config, stagingDirectory);
+      }
+      UsedEpochs.checkRecord(config, stagingDirectory);
       FileOperations.createDirectory(stagingDirectory);
       deleteEntries(stagingDirectory);
       try {

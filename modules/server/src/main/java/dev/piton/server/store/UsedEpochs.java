@@ -5,6 +5,7 @@ import dev.piton.config.ConfigException;
 import dev.piton.config.NodeConfig;
 import dev.piton.consensus.storage.LogMarker;
 import dev.piton.io.AtomicFiles;
+import dev.piton.io.FileOperations;
 import dev.piton.security.TlsContexts;
 import dev.piton.server.endpoint.NodeStatus;
 import java.io.IOException;
@@ -20,23 +21,32 @@ final class UsedEpochs {
 
   private UsedEpochs() {}
 
-  static void checkRecord(NodeConfig config) throws IOException {
+  /** {@code marker} keeps the store from starting without data. */
+  static void checkRecord(NodeConfig config, Path marker) throws IOException {
     if (readRecord(config).contains(config.epoch())) {
-      throw createRejection(config, "has been restored on this machine before");
+      throw createRejection(
+          config,
+          "has been restored on this machine before",
+          "delete " + marker + " and start this store");
     }
     if (Files.exists(StoreSettings.getLogMarkerFile(config))) {
       throw createRejection(config, "has already run on this machine");
     }
   }
 
-  /** A replaced machine has no record. */
-  static void checkPeers(NodeConfig config) throws IOException {
+  /**
+   * A replaced machine has no record. Deletes {@code marker} if a peer has run the epoch, since the
+   * store then gets its data from the others.
+   */
+  static void checkPeers(NodeConfig config, Path marker) throws IOException {
     try (HttpTransport transport = new HttpTransport(TlsContexts.createNodeContext(config.keys()));
         StorePeers peers = new StorePeers(config, transport)) {
       for (NodeStatus status : peers.readStatuses(peers.getNames())) {
         if (status.raft() != null
             && (status.raft().leaderId() != null || status.raft().term() > 1)) {
-          throw createRejection(config, "has already run on store=" + status.name());
+          FileOperations.deleteRecursively(marker);
+          throw createRejection(
+              config, "has already run on store=" + status.name(), "start this store without data");
         }
       }
     }
@@ -54,12 +64,13 @@ final class UsedEpochs {
     return Files.exists(file) ? Files.readString(file) : "";
   }
 
-  private static ConfigException createRejection(NodeConfig config, String reason) {
+  private static ConfigException createRejection(
+      NodeConfig config, String reason, String joinStep) {
     return new ConfigException(
         config.dataDirectory(),
-        ("epoch=%s %s. To join that cluster, start this store without data. To restore the backup,"
+        ("epoch=%s %s. To join that cluster, %s. To restore the backup,"
                 + " run `piton deploy` with a new directory, and copy every node's directory")
-            .formatted(config.epoch(), reason));
+            .formatted(config.epoch(), reason, joinStep));
   }
 
   private static Path getRecordFile(NodeConfig config) {

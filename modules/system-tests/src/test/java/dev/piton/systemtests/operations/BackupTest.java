@@ -136,6 +136,9 @@ class BackupTest {
       assertRejected(
           CLUSTER.createCommand("restore", backup, "--config", replacedConfig),
           "has already run on store=");
+      assertThat(restored.getNode("store-1").dataDirectory().resolve("restoring"))
+          .as("the marker that would block the advised start")
+          .doesNotExist();
       restored.kill();
       Path configFile = restored.getNode("store-0").configFile();
       assertRejected(
@@ -144,6 +147,7 @@ class BackupTest {
       assertRejected(
           CLUSTER.createCommand("restore", backup, "--config", configFile),
           "restored on this machine before");
+      assertThat(restored.getNode("store-0").dataDirectory().resolve("restoring")).exists();
     } finally {
       restored.kill();
     }
