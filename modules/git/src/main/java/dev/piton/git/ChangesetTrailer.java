@@ -30,6 +30,12 @@ final class ChangesetTrailer {
     return body + (endsWithTrailers ? "\n" : "\n\n") + KEY + ": " + changeset + "\n";
   }
 
+  /** Returns the message that {@link #appendTrailer} extended, without its trailing white space. */
+  static String removeTrailer(String message) {
+    Matcher trailer = LAST_LINE.matcher(message);
+    return trailer.find() ? message.substring(0, trailer.start()).stripTrailing() : message;
+  }
+
   static @Nullable ChangesetId findChangeset(String message) {
     Matcher trailer = LAST_LINE.matcher(message);
     return trailer.find() ? ChangesetId.parse(trailer.group(1)) : null;

@@ -122,10 +122,6 @@ record CommitConverter(
   }
 
   private Description describeCommit(GitCommit commit, Map<String, String> fileExtensions) {
-    Limits.checkLimit(
-        "message length_bytes",
-        Utf8.countBytes("message", commit.message()),
-        Limits.MAX_MESSAGE_BYTES);
     Map<String, String> extensions = new HashMap<>(resumePoint.getExtensions());
     extensions.putAll(fileExtensions);
     extensions.put(ResumePoint.REPLACEMENTS_EXTENSION, git.getReplacementsDigest());
@@ -146,11 +142,26 @@ record CommitConverter(
         author.person(),
         /* subject= */ "",
         author.time(),
-        Text.create(commit.message(), uploader::addObject),
+        Text.create(fitMessage(commit.message()), uploader::addObject),
         new GitCommitId(commit.id().name()),
         /* draft= */ null,
         Text.empty(),
         extensions);
+  }
+
+  /** A message that is too long loses what an export adds: U+FFFD for each NUL, and the trailer. */
+  private static String fitMessage(String message) {
+    String fitted = isTooLong(message) ? message.replace('\ufffd', '\0') : message;
+    if (isTooLong(fitted)) {
+      fitted = ChangesetTrailer.removeTrailer(fitted);
+    }
+    Limits.checkLimit(
+        "message length_bytes", Utf8.countBytes("message", fitted), Limits.MAX_MESSAGE_BYTES);
+    return fitted;
+  }
+
+  private static boolean isTooLong(String message) {
+    return Utf8.countBytes("message", message) > Limits.MAX_MESSAGE_BYTES;
   }
 
   private static String checkHeaderLength(String name, String header) {

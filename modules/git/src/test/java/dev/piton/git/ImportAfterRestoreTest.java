@@ -7,8 +7,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.piton.api.Change;
+import dev.piton.api.LandRequest;
 import dev.piton.model.FileChange;
 import dev.piton.model.FileMode;
+import dev.piton.model.Limits;
 import dev.piton.model.RepositoryPath;
 import dev.piton.testing.InMemoryRepository;
 import java.io.ByteArrayOutputStream;
@@ -58,6 +61,26 @@ class ImportAfterRestoreTest extends GitFixture {
     exportToMirror();
     assertThat(git.runGit("grep", "-h", "", "main").lines())
         .containsExactlyInAnyOrderElementsOf(readMainFiles().values());
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'m', 0})
+  void restoresALandWhoseMessageHasTheMaximumLength(char character) throws Exception {
+    git.addCommits(formatFile("a", "1"));
+    importMain();
+    InMemoryRepository restored = new InMemoryRepository();
+    importMain(restored);
+    String message = String.valueOf(character).repeat(Limits.MAX_MESSAGE_BYTES);
+    Change change =
+        Change.of(
+            repository.readMain().changeset(), "A <a>", message, List.of(writeText("a", "2")));
+    repository.land(InMemoryRepository.ADMIN, new LandRequest.OfChange("key", change));
+    exportToMirror();
+
+    assertThat(importMain(restored).importedCount()).isEqualTo(1);
+    assertThat(restored.readMain().root()).isEqualTo(readTip().root());
+    assertThat(restored.readChangeset(restored.readMain().changeset()).description().message())
+        .isEqualTo(readTip().description().message());
   }
 
   @Test
