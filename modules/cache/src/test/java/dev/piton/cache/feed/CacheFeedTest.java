@@ -40,6 +40,9 @@ import org.junit.jupiter.api.Test;
 class CacheFeedTest {
   private static final RepositoryPath FILE = RepositoryPath.of("src/hot.txt");
   private final AtomicInteger blameCount = new AtomicInteger();
+  private final AtomicInteger blockedWarmerCount = new AtomicInteger();
+  private volatile CompletableFuture<Boolean> warmerRelease =
+      CompletableFuture.completedFuture(true);
   private final InMemoryRepository origin =
       new InMemoryRepository() {
         @Override
@@ -50,6 +53,9 @@ class CacheFeedTest {
 
         @Override
         public BlameBatch readBlames(BlameBatch.Request request) {
+          CompletableFuture<Boolean> release = warmerRelease;
+          blockedWarmerCount.addAndGet(release.isDone() ? 0 : 1);
+          release.join();
           return BlameBatch.collectBlames(
               request.paths(), path -> computeBlame(this, request.changeset(), path));
         }
@@ -69,6 +75,7 @@ class CacheFeedTest {
 
   @AfterEach
   void closeCaches() {
+    warmerRelease.complete(true);
     region.close();
     central.close();
   }
@@ -107,6 +114,10 @@ class CacheFeedTest {
 
   @Test
   void stampedeOnAChangedFileComputesItsBlameOnceInEachCache() throws InterruptedException {
+    // A warmer would compute the blame too. That of a binary file makes both wait for the origin.
+    warmerRelease = new CompletableFuture<>();
+    landAndWait(FileEdit.writeText("binary", "\0"));
+    waitUntil(() -> blockedWarmerCount.get() == 2);
     String content = IntStream.range(0, 20_000).mapToObj(index -> index + "\n").collect(joining());
     region.readBlame(landAndWait(FileEdit.writeText(FILE.toString(), content)).changeset(), FILE);
     ChangesetId tip =
