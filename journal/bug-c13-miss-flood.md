@@ -26,7 +26,7 @@ for a subject on two cores, and tried 900 misses a second. With distinct ids, 5 
 All 20 archives then succeeded with 5,000 jobs that retry at once, with one unknown id and with distinct ones. The tests are in `OfferedSlotsTest`.
 
 **Fourth fix.** 0.5.0 was worse than 0.4.0 above 5,000 jobs. [The bound on the heap](bug-n18-miss-flood-ends-host.md) had shortened the queue of misses from 8,192 to about 640 whenever the idle ones are at their
-limit. The jobs' retries filled it, and a full queue drops its newest request, servable or not. A node now remembers for 8 s the ids whose wait failed. In an outage, a miss of such an id gets
+limit. The jobs' retries filled it, and a full queue drops its newest request, servable or not. A node now remembers for 8 s a hash of the misses whose wait failed. In an outage, an equal miss of the same subject gets
 its 503 before the queue, if its subject has queued misses. Failed reads out of 60, one run each, at a load average of 60 to 90 on 32 cores:
 
 | Flood | 0.4.0 | Before | After |
@@ -35,7 +35,7 @@ its 503 before the queue, if its subject has queued misses. Failed reads out of 
 | 13,000 jobs, one id | | 29 with 503 | 2 with 429 |
 | 13,000 jobs, each repeats its own id | | 8 with 503, 20 with 429 | 20 with 429 |
 
-A 429 comes from the queue of every read, when the processors are saturated. The cost: at most 16,384 remembered ids at a default host, and an id that becomes servable can fail for 8 s more while such a flood
+A 429 comes from the queue of every read, when the processors are saturated. The cost: at most 16,384 remembered hashes at a default host, and a miss that becomes servable can fail for 8 s more while such a flood
 lasts. The test is `OfferedSlotsTest.retryOfAFailedMissStaysOutOfItsSubjectsQueue`.
 
 **Open, and no complete fix exists.** A miss of an id that the node has not tried is servable or not by what only the upstream knows. It must wait for the response, and holds memory meanwhile. A finite heap

@@ -1,7 +1,6 @@
 package dev.piton.api;
 
 import dev.piton.model.HeapSizes;
-import dev.piton.model.ObjectId;
 import dev.piton.model.RepositoryPath;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -36,10 +35,10 @@ public interface RequestContext {
   default void beginUpstreamWork() {}
 
   /**
-   * As {@link #beginUpstreamWork()}, for a load that starts with {@code missId}. In an outage, an
-   * id that has just failed gets no capacity that other misses wait for.
+   * As {@link #beginUpstreamWork()}, for the misses with the hash {@code missesHash}. In an outage,
+   * misses that have just failed get no capacity that others wait for.
    */
-  default void beginUpstreamWork(ObjectId missId) {
+  default void beginUpstreamWork(int missesHash) {
     beginUpstreamWork();
   }
 

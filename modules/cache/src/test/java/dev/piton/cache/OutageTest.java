@@ -5,8 +5,10 @@ import static dev.piton.cache.CacheFixtures.fetchIds;
 import static dev.piton.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.piton.api.Deadline;
 import dev.piton.api.FeedEvent;
 import dev.piton.api.FileEdit;
+import dev.piton.api.RequestContext;
 import dev.piton.api.Tip;
 import dev.piton.api.Want;
 import dev.piton.cache.objects.CachedObject;
@@ -21,10 +23,15 @@ import dev.piton.model.StoredObject;
 import dev.piton.model.TreeId;
 import dev.piton.testing.InMemoryRepository;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +66,69 @@ class OutageTest {
                               .toList())));
         }
       };
+
+  /** The upstream buffers its response, so the host receives no object of the stalled batch. */
+  @Test
+  void readDoesNotWaitForTheBatchOfAnUnservableOne() {
+    CountDownLatch stallStart = new CountDownLatch(1);
+    CountDownLatch outageEnd = new CountDownLatch(1);
+    InMemoryRepository region =
+        new InMemoryRepository() {
+          @Override
+          public void fetch(List<Want> wants, Consumer<StoredObject> sink) {
+            if (stallStart.getCount() > 0) {
+              stallStart.countDown();
+              CacheFixtures.awaitLatch(outageEnd);
+            }
+            super.fetch(wants, sink);
+          }
+        };
+    Tip tip =
+        region.landFiles(
+            FileEdit.writeText("a/unservable", "1"), FileEdit.writeText("b/servable", "2"));
+    try (HostCache host = CacheFixtures.openHost(region);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> unservable = executor.submit(() -> fetchIds(host, createWalk(tip, "a/unservable")));
+      CacheFixtures.awaitLatch(stallStart);
+      Want.Walk walk = createWalk(tip, "b/servable");
+      try {
+        assertThat(fetchIds(host, walk)).isEqualTo(fetchIds(region, walk));
+        assertThat(unservable).isNotDone();
+      } finally {
+        outageEnd.countDown();
+      }
+    }
+  }
+
+  @Test
+  void onlyEqualReadsReportTheSameMissesToAdmission() {
+    Tip tip = origin.landFiles(FileEdit.writeText("a/1", "1"), FileEdit.writeText("b/2", "2"));
+
+    assertThat(readFirstMissesHash(tip, "a/1"))
+        .isEqualTo(readFirstMissesHash(tip, "a/1"))
+        .isNotEqualTo(readFirstMissesHash(tip, "b/2"));
+  }
+
+  private int readFirstMissesHash(Tip tip, String path) {
+    List<Integer> hashes = new ArrayList<>();
+    RequestContext context =
+        new RequestContext() {
+          @Override
+          public Deadline getDeadline() {
+            return Deadline.after(TIMEOUT);
+          }
+
+          @Override
+          public void beginUpstreamWork(int missesHash) {
+            hashes.add(missesHash);
+          }
+        };
+    try (HostCache host = CacheFixtures.openHost(origin)) {
+      ScopedValue.where(RequestContext.CURRENT, context)
+          .run(() -> fetchIds(host, createWalk(tip, path)));
+    }
+    return hashes.getFirst();
+  }
 
   @Test
   void largeBlobIsFoundByItsIdAfterRestart() {

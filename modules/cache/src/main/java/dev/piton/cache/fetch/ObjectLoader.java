@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -26,15 +27,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads a batch of misses in one upstream request, with single flight per object across overlapping
  * batches. A request first runs its own load and only then waits for others, so loads cannot wait
- * for each other. Thread-safe.
+ * for each other. A batch stalls as a whole if the upstream cannot serve one part, so those who
+ * need another part then leave it, and share a load only with equal requests. Thread-safe.
  */
 public final class ObjectLoader {
   /** An absent object, and the wants whose response starts with it. */
   record Miss(ObjectId id, List<Want> wants) {}
 
+  /**
+   * @param group {@link #ANY_REQUEST}, or the hash of the misses of the only requests that may join
+   */
+  private record LoadKey(ObjectId id, int group) {}
+
+  /** The upstream request for the misses of one owner. */
+  private static final class Batch {
+    final int missesHash;
+    final int group;
+    volatile Deadline stallTime = Deadline.after(STALL_TIMEOUT);
+
+    Batch(int missesHash, int group) {
+      this.missesHash = missesHash;
+      this.group = group;
+    }
+  }
+
+  private static final class Load extends CompletableFuture<@Nullable CachedObject> {
+    final Batch batch;
+
+    Load(Batch batch) {
+      this.batch = batch;
+    }
+  }
+
   /** Called after each loaded object, with the loads that others may be waiting for. */
   private interface ProgressListener {
-    void recordProgress(Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned);
+    void recordProgress(Map<ObjectId, Load> owned);
   }
 
   /** Ends an upstream response that exceeds its {@link FetchBuffer}. */
@@ -64,14 +91,18 @@ public final class ObjectLoader {
   /** How long the output of a load's owner may delay those who joined it. */
   private static final Duration MAX_OUTPUT_TIME = Duration.ofSeconds(1);
 
+  /** A batch that receives no object for this long is stalled. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final int ANY_REQUEST = 0;
+
   /** A request with more misses holds too much to wait without its slot. */
   private static final int MAX_IDLE_MISS_COUNT = 32;
 
   public final LongAdder missCount = new LongAdder();
   private final Upstream upstream;
   private final ObjectCache objects;
-  private final Map<ObjectId, CompletableFuture<@Nullable CachedObject>> loads =
-      new ConcurrentHashMap<>();
+  private final Map<LoadKey, Load> loads = new ConcurrentHashMap<>();
 
   public ObjectLoader(Upstream upstream, ObjectCache objects) {
     this.upstream = upstream;
@@ -90,11 +121,13 @@ public final class ObjectLoader {
       return;
     }
     RequestContext context = RequestContext.getCurrent();
-    context.beginUpstreamWork(misses.getFirst().id());
+    int missesHash = computeHash(misses);
+    context.beginUpstreamWork(missesHash);
     Deadline slowTime = Deadline.after(SLOW_LOAD_TIME);
     try {
       shareLoads(
           misses,
+          new Batch(missesHash, ANY_REQUEST),
           fetchBuffer,
           owned -> {
             if (slowTime.isExpired()) {
@@ -111,8 +144,7 @@ public final class ObjectLoader {
   /**
    * Cancels the {@code owned} loads if {@code output} blocks, so that another request claims them.
    */
-  private void runOutput(
-      Runnable output, Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned) {
+  private void runOutput(Runnable output, Map<ObjectId, Load> owned) {
     CompletableFuture<Boolean> isBlocked = new CompletableFuture<>();
     var _ =
         isBlocked
@@ -120,7 +152,7 @@ public final class ObjectLoader {
             .thenAccept(hasTimedOut -> {
               if (hasTimedOut) {
                 owned.forEach((id, load) -> {
-                  loads.remove(id, load);
+                  removeLoad(id, load);
                   load.cancel(false);
                 });
               }
@@ -134,53 +166,88 @@ public final class ObjectLoader {
     }
   }
 
-  private void shareLoads(List<Miss> misses, FetchBuffer fetchBuffer, ProgressListener listener) {
-    Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned = new HashMap<>();
-    Map<ObjectId, CompletableFuture<@Nullable CachedObject>> joined = new HashMap<>();
+  /** Equal for equal wants. A collision only makes two requests share a wait or a failure. */
+  private static int computeHash(List<Miss> misses) {
+    int hash = 0;
+    for (Miss miss : misses) {
+      for (Want want : miss.wants()) {
+        hash =
+            31 * hash
+                + (want instanceof Want.Walk walk
+                    ? Objects.hash(walk.root(), walk.paths().toPaths(), walk.depth())
+                    : want.hashCode());
+      }
+    }
+    return hash;
+  }
+
+  private void removeLoad(ObjectId id, Load load) {
+    loads.remove(new LoadKey(id, load.batch.group), load);
+  }
+
+  private void shareLoads(
+      List<Miss> misses, Batch batch, FetchBuffer fetchBuffer, ProgressListener listener) {
+    Map<ObjectId, Load> owned = new HashMap<>();
+    Map<ObjectId, Load> joined = new HashMap<>();
     List<Miss> ownMisses = new ArrayList<>();
     try {
       for (Miss miss : misses) {
-        CompletableFuture<@Nullable CachedObject> load = new CompletableFuture<>();
-        CompletableFuture<@Nullable CachedObject> running = loads.putIfAbsent(miss.id(), load);
+        Load load = new Load(batch);
+        Load running = loads.putIfAbsent(new LoadKey(miss.id(), batch.group), load);
         (running == null ? owned : joined).put(miss.id(), running == null ? load : running);
         // A load may have ended between the miss and the claim.
         if (running == null && !fetchBuffer.addIfPresent(objects.peekObject(miss.id()))) {
           ownMisses.add(miss);
         }
       }
-      fetchMisses(ownMisses, fetchBuffer, owned, listener);
+      fetchMisses(
+          ownMisses,
+          fetchBuffer,
+          owned,
+          loadsById -> {
+            batch.stallTime = Deadline.after(STALL_TIMEOUT);
+            listener.recordProgress(loadsById);
+          });
     } catch (RuntimeException e) {
       owned.values().forEach(load -> SharedLoads.shareFailure(load, e));
       throw e;
     } finally {
       owned.forEach((id, load) -> {
-        loads.remove(id, load);
+        removeLoad(id, load);
         load.complete(fetchBuffer.findObject(id));
       });
     }
     List<Miss> unresolved = new ArrayList<>();
+    List<Miss> stalled = new ArrayList<>();
     for (Miss miss : misses) {
-      CompletableFuture<@Nullable CachedObject> load = joined.get(miss.id());
-      if (load != null
-          && (!fetchBuffer.isFull() || miss.equals(misses.getFirst()))
-          && !fetchBuffer.addIfPresent(
-              SharedLoads.joinLoad(
-                  load,
-                  RequestContext.getCurrent().getDeadline(),
-                  "an upstream fetch",
-                  isIdle(misses, fetchBuffer)))
-          && !load.isCancelled()) {
-        unresolved.add(miss);
+      Load load = joined.get(miss.id());
+      if (load != null && (!fetchBuffer.isFull() || miss.equals(misses.getFirst()))) {
+        Deadline deadline = RequestContext.getCurrent().getDeadline();
+        boolean mayLeave = batch.group == ANY_REQUEST && load.batch.missesHash != batch.missesHash;
+        CachedObject loaded =
+            SharedLoads.joinLoad(
+                load,
+                deadline,
+                "an upstream fetch",
+                isIdle(misses, fetchBuffer),
+                () -> mayLeave ? load.batch.stallTime : deadline);
+        if (!fetchBuffer.addIfPresent(loaded) && !load.isCancelled()) {
+          (mayLeave && load.batch.stallTime.isExpired() ? stalled : unresolved).add(miss);
+        }
       }
       listener.recordProgress(Map.of());
     }
     fetchMisses(unresolved, fetchBuffer, Map.of(), listener);
+    if (!stalled.isEmpty()) {
+      int stalledHash = computeHash(stalled);
+      shareLoads(stalled, new Batch(stalledHash, stalledHash | 1), fetchBuffer, listener);
+    }
   }
 
   private void fetchMisses(
       List<Miss> misses,
       FetchBuffer fetchBuffer,
-      Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned,
+      Map<ObjectId, Load> owned,
       ProgressListener listener) {
     if (misses.isEmpty()) {
       return;
@@ -197,7 +264,7 @@ public final class ObjectLoader {
   private void fetchOnce(
       List<Miss> misses,
       FetchBuffer fetchBuffer,
-      Map<ObjectId, CompletableFuture<@Nullable CachedObject>> owned,
+      Map<ObjectId, Load> owned,
       ProgressListener listener) {
     List<Want> wants = new ArrayList<>(misses.size());
 

@@ -31,15 +31,23 @@ public final class SharedLoads {
    * before what this one names was created.
    */
   public static <T> @Nullable T joinLoad(Future<T> load, Deadline deadline, String subject) {
-    return joinLoad(load, deadline, subject, true);
+    return joinLoad(load, deadline, subject, true, () -> deadline);
   }
 
-  /** {@code mayLendSlot} is false while the request holds objects. */
+  /**
+   * @param mayLendSlot false while the request holds objects
+   * @param stallTime the time, which the load's progress moves, from which this returns null
+   */
   public static <T> @Nullable T joinLoad(
-      Future<T> load, Deadline deadline, String subject, boolean mayLendSlot) {
+      Future<T> load,
+      Deadline deadline,
+      String subject,
+      boolean mayLendSlot,
+      Supplier<Deadline> stallTime) {
     try {
-      return runLendingSlot(
-          mayLendSlot && !load.isDone(), () -> deadline.awaitResult(load, subject));
+      return SharedLoads.<@Nullable T>runLendingSlot(
+          mayLendSlot && !load.isDone() && !stallTime.get().isExpired(),
+          () -> awaitStall(load, deadline, stallTime) ? null : deadline.awaitResult(load, subject));
     } catch (CancellationException _) {
       return null;
     } catch (PitonException e) {
@@ -50,8 +58,24 @@ public final class SharedLoads {
     }
   }
 
+  /** Returns whether {@code stallTime} passed before the end of {@code load} and the deadline. */
+  private static boolean awaitStall(
+      Future<?> load, Deadline deadline, Supplier<Deadline> stallTime) {
+    while (!load.isDone() && !deadline.isExpired()) {
+      Deadline stall = stallTime.get();
+      if (stall.nanos() - deadline.nanos() >= 0) {
+        deadline.awaitCompletion(load);
+      } else if (stall.isExpired()) {
+        return true;
+      } else {
+        stall.awaitCompletion(load);
+      }
+    }
+    return false;
+  }
+
   /** Runs {@code wait} as in {@link RequestContext#offerSlot}, if {@code mayLendSlot}. */
-  static <T> T runLendingSlot(boolean mayLendSlot, Supplier<T> wait) {
+  static <T extends @Nullable Object> T runLendingSlot(boolean mayLendSlot, Supplier<T> wait) {
     RequestContext context = RequestContext.getCurrent();
     if (mayLendSlot) {
       context.offerSlot();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
-import dev.piton.model.ObjectId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,10 +44,10 @@ final class OfferedSlots {
 
   private final Set<Ticket> interrupted = new HashSet<>();
 
-  /** The objects whose wait failed, oldest first, with the time until which that counts. */
-  private final SequencedMap<ObjectId, Deadline> failedIds = new LinkedHashMap<>();
+  /** The misses whose wait failed, oldest first, with the time until which that counts. */
+  private final SequencedMap<Integer, Deadline> failedHashes = new LinkedHashMap<>();
 
-  private final int maxFailedIdCount;
+  private final int maxFailureCount;
 
   /** Until then, a miss without a response counts as unservable rather than slow. */
   private Deadline outageEnd = Deadline.after(Duration.ZERO);
@@ -56,10 +55,10 @@ final class OfferedSlots {
   /** {@code isBlocking} tests whether a request of the same subject waits for such a slot. */
   OfferedSlots(
       IntSupplier maxTakenCount,
-      int maxFailedIdCount,
+      int maxFailureCount,
       Consumer<Ticket> slotReleaser,
       Predicate<Ticket> isBlocking) {
-    this.maxFailedIdCount = maxFailedIdCount;
+    this.maxFailureCount = maxFailureCount;
     this.maxTakenCount = maxTakenCount;
     this.slotReleaser = slotReleaser;
     this.isBlocking = isBlocking;
@@ -86,11 +85,11 @@ final class OfferedSlots {
     if (isUnavailable && !isInterrupted && taken.containsKey(request)) {
       outageEnd = Deadline.after(RequestContext.TIMEOUT);
     }
-    ObjectId missId = request.getMissId();
-    if (missId != null && (isUnavailable || isInterrupted)) {
-      failedIds.putLast(missId, Deadline.after(RequestContext.TIMEOUT));
-      if (failedIds.size() > maxFailedIdCount) {
-        failedIds.pollFirstEntry();
+    Integer missesHash = request.getMissesHash();
+    if (missesHash != null && (isUnavailable || isInterrupted)) {
+      failedHashes.putLast(missesHash, Deadline.after(RequestContext.TIMEOUT));
+      if (failedHashes.size() > maxFailureCount) {
+        failedHashes.pollFirstEntry();
       }
     }
     return isInterrupted;
@@ -101,7 +100,7 @@ final class OfferedSlots {
    * subject has queued misses. Such retries would fill the queue, which then rejects servable ones.
    */
   synchronized boolean isRepeatedFailure(Ticket request) {
-    Deadline failureEnd = failedIds.get(request.getMissId());
+    Deadline failureEnd = failedHashes.get(request.getMissesHash());
     return failureEnd != null && !failureEnd.isExpired() && isOutage() && isBlocking.test(request);
   }
 

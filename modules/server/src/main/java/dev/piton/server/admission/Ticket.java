@@ -4,9 +4,9 @@ import dev.piton.api.Deadline;
 import dev.piton.api.RequestContext;
 import dev.piton.model.ErrorCode;
 import dev.piton.model.MemoryLimitException;
-import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -65,7 +65,7 @@ public final class Ticket implements RequestContext {
   /** The sum of {@link #mergeBytes} and the largest nested comparison so far. */
   private long peakMergeBytes;
 
-  private @Nullable ObjectId missId;
+  private @Nullable Integer missesHash;
   private boolean hasOfferedSlot;
   private boolean hasBeenServed;
   private boolean hasCompressor;
@@ -138,14 +138,15 @@ public final class Ticket implements RequestContext {
   }
 
   @Override
-  public void beginUpstreamWork(ObjectId missId) {
-    this.missId = missId;
+  public void beginUpstreamWork(int missesHash) {
+    // Another subject's failures, such as by a short timeout, must not count.
+    this.missesHash = Objects.hash(getSubject(), missesHash);
     beginUpstreamWork();
   }
 
-  /** For the request's own thread. Returns the first object of its latest load, if any. */
-  @Nullable ObjectId getMissId() {
-    return missId;
+  /** For the request's own thread. Returns the hash of its subject and latest misses, if any. */
+  @Nullable Integer getMissesHash() {
+    return missesHash;
   }
 
   /**
@@ -488,9 +489,7 @@ public final class Ticket implements RequestContext {
     requestClass = newClass;
     if (newClass.isMiss() && controller.getOfferedSlots().isRepeatedFailure(this)) {
       throw PitonException.unavailable(
-          "the upstream has just failed to send object="
-              + missId
-              + ", and other misses are queued");
+          "the upstream has just failed to send these objects, and other misses are queued");
     }
     acquireSlot();
   }

@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.piton.api.RequestContext;
 import dev.piton.cache.upstream.SharedLoads;
-import dev.piton.model.ChangesetId;
-import dev.piton.model.Digest;
 import dev.piton.model.ErrorCode;
-import dev.piton.model.ObjectId;
 import dev.piton.model.PitonException;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,13 +131,13 @@ class OfferedSlotsTest {
   @Test
   void retryOfAFailedMissStaysOutOfItsSubjectsQueue() {
     AdmissionLimits limits = AdmissionLimits.of(2, 16 << 20);
-    ObjectId failedId = new ChangesetId(Digest.compute(new byte[] {1}));
-    ObjectId otherId = new ChangesetId(Digest.compute(new byte[] {2}));
+    int failedHash = 1;
+    int otherHash = 2;
     CompletableFuture<Boolean> failure = new CompletableFuture<>();
     CompletableFuture<Boolean> response = CompletableFuture.completedFuture(true);
     CompletableFuture<Boolean> slotRelease = new CompletableFuture<>();
     try (AdmissionController controller = AdmissionController.start(limits)) {
-      FakeRequest failed = submitMiss(controller, "ci", failedId, failure);
+      FakeRequest failed = submitMiss(controller, "ci", failedHash, failure);
       waitUntil(() -> startedWaitCount.get() == 1);
       long slotCount =
           AdmissionLimits.getSubjectShare(limits.getMaxRunning(RequestClass.READ_MISS));
@@ -161,17 +158,17 @@ class OfferedSlotsTest {
       failure.completeExceptionally(PitonException.unavailable("timeout"));
       assertThat(failed.workResult.join()).contains(ErrorCode.UNAVAILABLE);
 
-      FakeRequest retry = submitMiss(controller, "ci", failedId, response);
+      FakeRequest retry = submitMiss(controller, "ci", failedHash, response);
       waitUntil(() ->
           retry.workResult.isDone() || controller.getQueuedCount(RequestClass.READ_MISS) == 2);
-      FakeRequest servable = submitMiss(controller, "ci", otherId, response);
+      FakeRequest servable = submitMiss(controller, "ci", otherHash, response);
       waitUntil(() -> controller.getQueuedCount(RequestClass.READ_MISS) >= 2);
-      assertThat(submitMiss(controller, "other", failedId, response).workResult.join()).isEmpty();
+      assertThat(submitMiss(controller, "other", failedHash, response).workResult.join()).isEmpty();
       slotRelease.complete(true);
 
       assertThat(retry.workResult.join()).contains(ErrorCode.UNAVAILABLE);
       assertThat(servable.workResult.join()).isEmpty();
-      assertThat(submitMiss(controller, "ci", failedId, response).workResult.join()).isEmpty();
+      assertThat(submitMiss(controller, "ci", failedHash, response).workResult.join()).isEmpty();
     }
   }
 
@@ -201,15 +198,15 @@ class OfferedSlotsTest {
   private FakeRequest submitMiss(
       AdmissionController controller,
       String subject,
-      @Nullable ObjectId missId,
+      @Nullable Integer missesHash,
       CompletableFuture<Boolean> response) {
     FakeRequest request = new FakeRequest(RequestClass.READ, subject);
     request.work =
         ticket -> {
-          if (missId == null) {
+          if (missesHash == null) {
             ticket.beginUpstreamWork();
           } else {
-            ticket.beginUpstreamWork(missId);
+            ticket.beginUpstreamWork(missesHash);
           }
           ticket.offerSlot();
           startedWaitCount.incrementAndGet();

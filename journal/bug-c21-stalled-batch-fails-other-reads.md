@@ -1,0 +1,16 @@
+# C21. In an outage, an unservable read fails other reads of its changeset
+
+**Found by** an independent tester of the caches (a model).
+
+**Symptom.** At a cold host, 11 unservable reads made 10 of 10 reads of files that the region held fail with 503. One alone delayed them by up to 7.7 s.
+
+**Cause.** A read joined the load of the changeset or of a tree, which another read had requested in one batch with its unservable file. That load ends only with its batch.
+
+**Fix.** Once a batch has received no object for 2 s, a request with other misses leaves it. It loads its part itself, and shares that load only with equal requests.
+[The record of failed misses](bug-c13-miss-flood.md) had the same mistake, since it named only the first object. It now has a hash of the whole request.
+
+**Rejected.** Admitting what the batch has received does not suffice: the upstream buffers its response, so that may be nothing.
+
+**Cost.** Behind an upstream that is silent for 2 s, each distinct request goes upstream, where overlapping ones shared a load before. A servable read can wait 2 s for each such batch.
+
+**Test.** `OutageTest.readDoesNotWaitForTheBatchOfAnUnservableOne`.
