@@ -32,9 +32,10 @@ valid tokens on a fast host, as another tester showed.
 
 - A pause that stops the boot clock looks like a forward step of the wall clock, and the cache assumed the step. Now it keeps bounds that cover both, and a token that expires between them gets a 503.
   It probes its upstream until the doubt ends, and meanwhile reports no time downstream. A probe counts as current only if the wall clock also measured under 2 s.
-- A boot discarded the record. Its last time, written every 10 s, is now a lower bound after a boot.
+- A boot discarded the record. Its last time, written every 10 s, is now a lower bound after a boot. A tester of the fix (a model) showed that only responses caused
+  that write, so a boot lost the time of an outage; a timer does it now.
 
-**Cost of the third fix.** After a forward step of a cache's wall clock past a valid token's expiry, that token gets 503 for up to 500 ms and a probe, or for the rest of an outage. A small synced write every 10 s.
+**Cost of the third fix.** After a forward step of a cache's wall clock past a valid token's expiry, that token gets 503 for up to 500 ms and a probe, or for the rest of an outage. The same holds for a fast clock that is stepped back only in part, which equals a pause after which that clock was set right. A small synced write every 10 s.
 
 **Tests of the third fix.** `ClockSkewTest.hostWhoseWallClockJumpsPastTheExpiryAsksItsUpstream`, `ClusterClockTest`.
 

@@ -21,7 +21,7 @@ would make one copy of another cluster's file revoke every key for good.
 **Third fix.** A node with an empty data directory got only files that were once valid, so it accepted the key. Now each request between nodes names the sender's
 keys, and the response names those that are revoked. A read is checked again before its response. An empty cache has only data from such responses, so it has
 no window. A store learns from its probes of the others, which it repeats every 500 ms while they fail. Revocations spread only in responses, since a host runs beside untrusted jobs.
-Sending the whole revoked list was rejected: it grows without a bound.
+Sending the whole revoked list was rejected: it grows without a bound. A tester of the fix (a model) showed that `cluster status` then missed a stale file, so a node also reports the ids that its file lists.
 
 **Still open: a revocation by 0.4.0 or earlier.** Such a file lists no revoked ids. The upstream infers the revocation if the node also has a newer key that it knows, since
 keys leave oldest first. That leaves a node with only key A below an upstream with only key B. Keys have no time and no order outside a file, so these inputs also arise

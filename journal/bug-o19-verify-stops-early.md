@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `StoppedNodeTest.verifyContinuesAfterAStoreThatIsDown`.
+
+A later lead, that `verify` exits 4 if a store cannot open its checkpoint, did not hold. A truncated table and a damaged manifest give exit code 1. A store that has lost
+either file stops, and exit code 4 then reports that it did not respond.

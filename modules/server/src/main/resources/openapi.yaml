@@ -968,6 +968,10 @@ components:
         token_key_ids:
           type: array
           items: {type: string}
+        listed_token_key_ids:
+          type: array
+          description: The keys in the node's file, revoked ones included.
+          items: {type: string}
         revoked_token_key_ids:
           type: array
           items: {type: string}

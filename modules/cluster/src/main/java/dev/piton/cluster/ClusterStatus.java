@@ -275,6 +275,12 @@ public record ClusterStatus(List<NodeStatus> nodes, List<String> problems) {
       if (!expectedIds.containsAll(actualIds)) {
         problems.add(
             "accepts revoked tokens, or those of a key that authority/ lacks; copy its token-keys.json, or restore the current authority/");
+      } else if (!status
+          .path("listed_token_key_ids")
+          .valueStream()
+          .map(JsonNode::asString)
+          .allMatch(expectedIds::contains)) {
+        problems.add("rejects a revoked key that its file still lists; copy its token-keys.json");
       }
       if (!actualIds.contains(expectedIds.getLast())) {
         problems.add("rejects new tokens; copy its token-keys.json");

@@ -94,6 +94,11 @@ public final class TokenVerifier {
     return getKeyIds();
   }
 
+  /** Returns the ids in the file as it was last read, revoked ones included. */
+  public List<String> getListedKeyIds() {
+    return listedIds;
+  }
+
   /** As {@link #readKeyIds}, without a check of the file. */
   public List<String> getKeyIds() {
     return listedIds.stream().filter(id -> !isRevoked(id)).toList();

@@ -64,8 +64,8 @@ interface Backend extends AutoCloseable {
   /** Starts using the upstreams or the stores of {@code config}. */
   void updatePeers(NodeConfig config);
 
-  /** Asks other nodes for what the check of tokens lacks. Runs periodically, and never blocks. */
-  default void probePeers() {}
+  /** Keeps current what the check of tokens needs. Runs periodically, and never blocks. */
+  default void refreshTokenState() {}
 
   /** Hands this node's duties to others, while it still serves. */
   default void prepareShutdown() throws InterruptedException {}

@@ -157,7 +157,8 @@ final class CacheBackend implements Backend {
   }
 
   @Override
-  public void probePeers() {
+  public void refreshTokenState() {
+    clock.saveEstimate();
     if (clock.isInDoubt(Instant.now())) {
       upstream.probeNodes();
     }

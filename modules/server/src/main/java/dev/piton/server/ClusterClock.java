@@ -80,16 +80,21 @@ final class ClusterClock {
       times = new BootTimes(sample, times.local().plus(Duration.between(times.cluster(), sample)));
     }
     estimate = times;
-    saveEstimate(times, times.cluster().plusNanos(uptimeNanos));
+    saveEstimate();
   }
 
-  private void saveEstimate(BootTimes times, Instant time) {
-    if (file != null
-        && !(times.isCloseTo(saved) && isWithin(time, savedTime, RECORD_INTERVAL))
+  /** Writes the record if it is outdated. It does not block, and must also run during an outage. */
+  synchronized void saveEstimate() {
+    BootTimes times = estimate;
+    if (file == null || (times == null && minBootTime.equals(Instant.MIN))) {
+      return;
+    }
+    Instant time = addUptime(times == null ? minBootTime : times.cluster());
+    if (((times != null && !times.isCloseTo(saved)) || !isWithin(time, savedTime, RECORD_INTERVAL))
         && (writer == null || !writer.isAlive())) {
-      saved = times;
+      saved = times == null ? saved : times;
       savedTime = time;
-      // The caller is a thread of the transport, and the disk may hang.
+      // The caller may be a thread of the transport, and the disk may hang.
       writer =
           Thread.ofPlatform()
               .name("clock-writer")
@@ -98,11 +103,14 @@ final class ClusterClock {
     }
   }
 
-  private void writeRecord(Path file, BootTimes times, Instant time) {
+  /** Without {@code times}, the first three lines are empty, as for another boot. */
+  private void writeRecord(Path file, @Nullable BootTimes times, Instant time) {
     try {
-      RecordFile.writeText(
-          file,
-          Files.readString(BOOT_ID_FILE) + times.cluster() + "\n" + times.local() + "\n" + time);
+      String estimateLines =
+          times == null
+              ? "\n\n"
+              : Files.readString(BOOT_ID_FILE) + times.cluster() + "\n" + times.local();
+      RecordFile.writeText(file, estimateLines + "\n" + time);
     } catch (IOException e) {
       if (!hasWriteFailed) {
         LOG.warn("cannot record the stores' time in file={}: {}", file, e.toString());

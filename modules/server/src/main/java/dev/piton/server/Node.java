@@ -270,7 +270,7 @@ public final class Node {
       } catch (TimeoutException _) {
         server.abortOverdueRequests(backend.getDiskStallTime());
         tokenKeys.saveRevocations();
-        backend.probePeers();
+        backend.refreshTokenState();
         reloadPeers(backend::updatePeers);
       }
     }

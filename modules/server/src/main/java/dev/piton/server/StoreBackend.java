@@ -130,7 +130,7 @@ final class StoreBackend implements Backend {
   }
 
   @Override
-  public void probePeers() {
+  public void refreshTokenState() {
     peers.probeFailedPeers();
   }
 

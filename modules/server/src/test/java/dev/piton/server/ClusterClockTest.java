@@ -86,6 +86,15 @@ class ClusterClockTest {
     Instant laterTime = STORES_TIME.plus(Duration.ofDays(1));
     assertThat(clock.getTimeBounds(laterTime)).isEqualTo(TimeBounds.of(laterTime));
     assertThat(clock.findClusterTime(laterTime)).isEmpty();
+
+    Files.delete(file);
+    clock.saveEstimate();
+    while (!Files.exists(file)) {
+      Thread.sleep(10);
+    }
+    assertThat(new ClusterClock(file).getTimeBounds(Instant.EPOCH).earliest())
+        .as("after another boot in the same outage")
+        .isBetween(STORES_TIME, STORES_TIME.plusSeconds(300));
   }
 
   @Test

@@ -59,6 +59,7 @@ public final class NodeEndpoints {
             .<ObjectNode>valueToTree(current)
             .put("epoch", historyId.deriveEpoch(current.epoch()))
             .putPOJO("token_key_ids", tokenVerifier.readKeyIds())
+            .putPOJO("listed_token_key_ids", tokenVerifier.getListedKeyIds())
             .putPOJO("revoked_token_key_ids", tokenVerifier.readRevokedKeyIds())
             .put("configured_epoch", current.epoch())
             .put("history", historyId.isNone() ? null : historyId.toString()));

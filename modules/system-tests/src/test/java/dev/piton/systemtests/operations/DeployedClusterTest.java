@@ -136,8 +136,12 @@ class DeployedClusterTest {
     nodes.add(
         TestCommand.of(Distribution.getExecutable(), "serve", "--config", configFile).start());
     Polling.waitUntil(
-        "no problems", () -> runPiton("cluster", "status", deployment).contains("No problems."));
+        "the stale file",
+        () -> runPiton("cluster", "status", deployment).contains("host: rejects a revoked key"));
     assertThat(host.sendRequest("GET", "/v1/main", new byte[0]).statusCode()).isEqualTo(401);
+    copyNodeDirectory("host");
+    Polling.waitUntil(
+        "no problems", () -> runPiton("cluster", "status", deployment).contains("No problems."));
   }
 
   private String formatNode(String role, NodeConfig ports) {

@@ -52,6 +52,10 @@ class ClockSkewTest {
       cluster.startNode(host, variables);
       assertThat(readStatus(host, token, target)).as("in an outage").isEqualTo(401);
       assertThat(readStatus(host, cluster.getToken(), target)).isEqualTo(200);
+      Instant outageTime = Instant.now();
+      Polling.waitUntil(
+          "a record of the outage's time, for the next boot",
+          () -> Instant.parse(Files.readAllLines(record).get(3)).isAfter(outageTime));
     }
   }
 
