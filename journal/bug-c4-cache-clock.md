@@ -37,7 +37,7 @@ valid tokens on a fast host, as another tester showed.
 
 **Cost of the third fix.** After a forward step of a cache's wall clock past a valid token's expiry, that token gets 503 for up to 500 ms and a probe, or for the rest of an outage. The same holds for a fast clock that is stepped back only in part, which equals a pause after which that clock was set right. A small synced write every 10 s.
 
-**Tests of the third fix.** `ClockSkewTest.hostWhoseWallClockJumpsPastTheExpiryAsksItsUpstream`, `ClusterClockTest`.
+**Tests of the third fix.** `ClockSkewTest.hostWhoseWallClockJumpsPastTheExpiryAsksItsUpstream`, `ClusterClockTest`. No test covers the wall clock's check of a probe, or the interval of the probes.
 
 **Still open, and no fix exists.** Take a cache in an outage whose machine was off or paused for an hour that none of its clocks counted, and one that was off or paused for a second. Their clocks,
 files and messages are equal. A token that expired in that hour must be rejected by the first, and a read of a known id with it must be served by the second.
